@@ -17,13 +17,11 @@ from msgspec.structs import replace
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
-from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
-from cellvpp.grid.importers.formats import read_network
-from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.source import open_grid
-from cellvpp.model.build.network_import import import_network
+from cellvpp.grid.substations import join_feeders
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.simulator.fleet.shard import derive_network_limits, derive_source_setpoint_pu
+from cellvpp.simulator.fleet.true_network import separate_metered_power
 from cellvpp.simulator.targets import DeskTable, Target
 from checks.reference.ac_solvers import open_solver
 from checks.workloads.public_networks import SIMBENCH_CODE, export_network
@@ -65,34 +63,24 @@ def list_net_exports(records):
         yield power_w - load_w, load_w
 
 
-def compute_reserved_load_va(path, lv, planning):
-    """Return the part of each home's load in the file that `lv` has as fixed power."""
-    no_load = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
-    unreserved = import_network(read_network(path), no_load, ImportOptions()).source.grid.lv
-    bus_va = np.zeros(lv.resistance_pu.shape[:2], complex)
-    for sign, power in ((1, lv.fixed_power), (-1, unreserved.fixed_power)):
-        if power.size:
-            bus_va += sign * np.tensordot([1, 1j, -1, -1j], power, 1)
-    share = PHASE_SHARE[lv.connection_phases - 1, : bus_va.shape[1]]
-    total_share = np.full(bus_va.shape, 1e-9)
-    np.add.at(total_share, get_connection_buses(lv), share)
-    return (share * (bus_va / total_share)[get_connection_buses(lv)]).sum(axis=1)
-
-
 def replay_intervals(records, path, source, planning):
     """Return the voltage ranges, of shape (intervals, simulator or reference, low or high)."""
     feeders = range(len(source.layout.cell_start) - 1)
     grid, solver = source.build(feeders), open_solver(path, source.names.homes.tolist())
-    reserved_va, ranges_pu = FIXED_SHARE * compute_reserved_load_va(path, grid.lv, planning), []
+    # A sample's load includes the fixed power that its home's meter measures.
+    lv, metered = separate_metered_power(grid.lv)
+    grid, ranges_pu = join_feeders(grid._replace(lv=lv)), []
     source_pu = derive_source_setpoint_pu(grid, derive_network_limits(grid, planning))
     reference_source_pu = None  # the file's
     if (source_pu != grid.source_voltage_pu).any():
         (reference_source_pu,) = set(source_pu.tolist())  # a solver takes one value for all sources
     for active_w, load_w in list_net_exports(records):
-        reactive_var = -planning.reactive_ratio * load_w
+        reactive_var = metered.export_var - planning.reactive_ratio * (load_w - metered.load_w)
         injections = Injections(active_w, reactive_var, source_pu, (FIXED_SHARE,) * 2)
-        simulated_pu = PowerFlow(grid).solve_feeders(injections, feeders).extremes_pu
-        load_va = reserved_va - active_w - 1j * reactive_var
+        simulated_pu = (
+            PowerFlow(grid).solve_feeders(injections, range(grid.feeder_count)).extremes_pu
+        )
+        load_va = -active_w - 1j * reactive_var
         solution = solver.solve(load_va, reference_source_pu, FIXED_SHARE)
         reference_pu = solution.voltage_v / planning.nominal_voltage_v
         ranges_pu.append([(np.nanmin(pu), np.nanmax(pu)) for pu in (simulated_pu, reference_pu)])

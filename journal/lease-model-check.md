@@ -79,3 +79,25 @@ few lines. Directed cluster tests and mutants cover the real heads.
 | `feeder-defaults` | default grants that move between cells | 2 | 452,295 | 63 s |
 | `feeder-classes` | slow grants | 2 | 874,709 | 135 s |
 | `feeder-defaults-and-classes` | both | 1 | 87,313 | 18 s |
+
+## With limits that rest on measured state
+
+The model now calls the production rule 6, under which an exceeded row stops only the growth that worsens it. It has 38 weakenings.
+A second model, `measured_state.py`, lets N and a load move between rounds, with a budget per phase, negative limits and a
+failover. It has eight more. Each weakening has a counterexample.
+
+It found one hole in the new rules. A deposed head with a stale, empty ledger could take a new grant and release the older
+ones, which its successor's leases still used. A release now needs a commit.
+
+| configuration | states, all safe |
+| --- | --- |
+| `cell` | 1,799,123 |
+| `cell-bands` | 2,382,704 |
+| `cell-lowered-defaults` | 1,619,537 |
+| `cell-long-leases` | 17,312,885 |
+| `cell-extensions` | 89,734 |
+| `cell-merged-slots` | 729,381 |
+| `feeder` | 850,018 |
+| `feeder-narrow-defaults` | 10,422 |
+
+The full search of the configurations with changing defaults and lease classes was not completed under these rules.
