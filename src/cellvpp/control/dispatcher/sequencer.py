@@ -137,7 +137,14 @@ class Sequencer:
             if self.corrector:
                 self.corrector.stop()
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
-            self._context.commit(plan, lambda: self._execute_plan(plan, target))
+            started_s = self._context.now_s
+
+            def execute_plan() -> None:
+                # On a slow node, the report's commit and its return each take about as long again.
+                target.report_due_s -= 2 * (self._context.now_s - started_s)
+                self._execute_plan(plan, target)
+
+            self._context.commit(plan, execute_plan)
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
         if request.client_sequence is None:
