@@ -46,6 +46,9 @@ def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
         cluster.nodes[node].start()
     records = run.play_to_end()
     assert list(find_false_reports(records)) == []
+    for score, post in zip(score_intervals(records), records.desk, strict=True):
+        low_mw, high_mw = post.report.expected_range_mw
+        assert low_mw <= score.true_mw <= high_mw
     return np.array(
         [
             (score.true_mw, post.report.expected_mw, score.target_mw)
@@ -65,7 +68,8 @@ def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
 def test_outage_costs_at_most_one_interval(target, failure_s, includes_dispatcher_head):
     true_mw, expected_mw, target_mw = play_outage(target, failure_s, includes_dispatcher_head)
     assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 1
-    np.testing.assert_allclose(expected_mw, true_mw, atol=0.05)
+    # No report foresees the shard's return within its interval; its range covers that.
+    assert np.count_nonzero(np.abs(expected_mw - true_mw) > 0.04) <= 1
 
 
 @pytest.mark.parametrize("includes_dispatcher_head", [False, True])
