@@ -7,7 +7,7 @@ A tenth of the devices do not move, solar takes 8 s to reach half of a step, and
 
 All figures are `town` in virtual time, times 100, from one run each. Constants were tuned on generated regulation
 with seed 101, mostly over 400 s without the first 28. The comparison uses seed 202, and
-[the docs](../docs/dispatch.md#measured) seed 1 with the public hour.
+[the results of 0.3.0](results-0.3.0.md#tracking) seed 1 with the public hour.
 
 ## Choice
 
