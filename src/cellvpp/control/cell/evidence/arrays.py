@@ -18,7 +18,7 @@ from cellvpp.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.compiler import borrowing_kernel, inline_kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel, noalias_kernel
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.market.offers import DOWN, UP
@@ -177,7 +177,7 @@ def _store_lapse_range(state: Round, evidence: Evidence, home: int, keeps_range:
     range_w[DOWN, home] = max(down_w, range_w[DOWN, home] * keeps_range)
 
 
-@borrowing_kernel
+@noalias_kernel
 def store_setpoints(
     table: DeviceTable,
     setpoints_w: Int32Array,
@@ -192,10 +192,10 @@ def store_setpoints(
         if not is_addressed[cell]:
             continue
         for home in get_span(table.home_start, cell):
-            is_expired = commands.sent_expiry_s[home] <= now_s
-            if is_expired or commands.state[home] == UNACKNOWLEDGED:
-                commands.held_w[home] = held_w = commands.sent_w[home] * (not is_expired)
-                commands.held_expiry_s[home] = commands.sent_expiry_s[home]
+            sent_s, sent_w = commands.sent_expiry_s[home], commands.sent_w[home]
+            if (sent_s <= now_s) | (commands.state[home] == UNACKNOWLEDGED):
+                commands.held_w[home] = held_w = sent_w * (sent_s > now_s)
+                commands.held_expiry_s[home] = sent_s
                 commands.low_w[home], commands.high_w[home] = min(held_w, 0), max(held_w, 0)
             commands.sent_w[home], commands.state[home] = 0, UNREACHABLE
         for device in get_span(table.band_start[::KIND_COUNT], cell):
@@ -207,7 +207,7 @@ def store_setpoints(
                 commands.sent_expiry_s[home] = expiry_s
 
 
-@borrowing_kernel
+@noalias_kernel
 def store_answers(
     homes: Int64Array,
     confirmed_w: Int32Array,
@@ -216,8 +216,11 @@ def store_answers(
     commands: Commands,
 ) -> None:
     """Record one gateway's acknowledgement. `may_answer` has shape (homes of the shard,)."""
+    first_home = homes[0]
+    is_contiguous = homes[-1] - first_home == len(homes) - 1  # LLVM vectorises this case apart
     for index in range(len(homes)):
-        home, answer_w = np.uint64(homes[index]), confirmed_w[index]
+        home = np.uint64(first_home + index if is_contiguous else homes[index])
+        answer_w = confirmed_w[index]
         if answer_w == NO_ANSWER:
             commands.state[home] = UNACKNOWLEDGED if may_answer[home] else UNREACHABLE
         else:
