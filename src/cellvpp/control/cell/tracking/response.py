@@ -44,11 +44,9 @@ def compute_knot_weights(
 
     The downlink delay that all homes have in common is learnt as part of the response.
     """
-    downlink_s, indices = (
-        link_delay_s * (_DELAY_FACTORS - _DELAY_FACTORS[0]),
-        np.arange(len(KNOTS_S)),
-    )
-    elapsed_s = age_s[:, None] - downlink_s - reading_age_s * _DELAY_FACTORS
+    factors = _DELAY_FACTORS if link_delay_s or reading_age_s else _DELAY_FACTORS[:1]
+    downlink_s, indices = link_delay_s * (factors - factors[0]), np.arange(len(KNOTS_S))
+    elapsed_s = age_s[:, None] - downlink_s - reading_age_s * factors
     positions = np.interp(elapsed_s, KNOTS_S, indices, left=-1)
     return np.asarray(np.maximum(1 - np.abs(positions[:, :, None] - indices), 0).mean(axis=1))
 

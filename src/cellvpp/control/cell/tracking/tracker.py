@@ -55,6 +55,7 @@ _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, 
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
 _MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
+_MAX_INSTANT_STEP_COUNT: Final = 8  # that are kept apart, in case the response proves slow
 
 
 class Tracker:
@@ -159,6 +160,8 @@ class Tracker:
         self._is_addressed, self._expiry_s = is_addressed, expiry_s
         if self.is_learning:
             self._checkpoints.commit_state()
+        else:
+            self.observer.commands.merge_steps(_MAX_INSTANT_STEP_COUNT)
 
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
