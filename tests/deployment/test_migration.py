@@ -12,6 +12,7 @@ import pytest
 from cellvpp.deployment.cluster_directory import BACKUP_NAME, ClusterDirectory
 from cellvpp.deployment.migration import migrate_directory
 from cellvpp.errors import InputError
+from cellvpp.model.compiler import compile_next_version
 from cellvpp.runtime.transport.sockets import reserve_port
 from cellvpp.runtime.wal.file_system import LocalFileSystem
 from cellvpp.runtime.wal.store import LogStore
@@ -100,6 +101,15 @@ def test_cluster_of_0_3_0_resumes_with_its_limit_and_held_model_change(name, tmp
     assert "version 3: active" in confirmation
     assert "compiler_version: 1 ->" in recompilation and "version 4: active" in recompilation
     assert "Nothing differs" in repetition
+
+
+def test_recompiled_model_of_0_3_0_changes_no_feeder(tmp_path):
+    directory = extract_directory("preset-0.3.0", tmp_path)
+    old = directory.load_index()
+    new = compile_next_version(old, None, old.planning, old.timing, old.gateways, directory.store)
+    for before, after in zip(old.shards, new.shards, strict=True):
+        assert before.bundle_digest != after.bundle_digest
+        assert before.physics_digests == after.physics_digests
 
 
 def test_migration_that_fails_at_any_write_completes_when_repeated(tmp_path, monkeypatch):

@@ -11,12 +11,12 @@ from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
-from cellvpp.model.bundle import build_bundle
+from cellvpp.model.bundle import BundleSource, build_bundle
 from cellvpp.model.container import encode_container
 from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
 from cellvpp.model.physics_digest import compute_physics_digests
-from cellvpp.model.store import ModelStore, compute_digest, save_record
+from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 
 
 class ShardJob(NamedTuple):
@@ -57,7 +57,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         gateway_ids=tuple(np.flatnonzero(np.bincount(contracts.gateway)).tolist()),
         bundle_digest=bundle_digest,
         input_digest=input_digest,
-        physics_digests=compute_physics_digests(grid, job.planning),
+        physics_digests=_find_physics_digests(grid, job),
     )
     return CompiledShard(
         shard,
@@ -66,6 +66,17 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         create_name_table(grid.ids.homes, grid.names.homes),
         int(np.count_nonzero(contracts.lease_class == POLLED_CLASS)),
     )
+
+
+def _find_physics_digests(grid: Grid, job: ShardJob) -> tuple[str, ...]:
+    """An unchanged feeder keeps its digest, which an earlier release may have computed."""
+    digests = compute_physics_digests(grid, job.planning)
+    if not job.previous or job.previous.physics_digests in (digests, ()):
+        return digests
+    source = load_record(job.store, job.previous.bundle_digest, BundleSource)
+    recomputed = compute_physics_digests(source.grid, source.planning)
+    stored = dict(zip(recomputed, job.previous.physics_digests, strict=True))
+    return tuple(stored.get(digest, digest) for digest in digests)
 
 
 def _compact_names(grid: Grid) -> Names:
