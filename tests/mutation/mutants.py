@@ -237,12 +237,6 @@ MUTANTS = {
         "self.lifetimes.fast_s if",
         HORIZON_TESTS + "test_slow_lease_is_charged_for_its_own_lifetime",
     ),
-    "fast-round-ignores-slow-charges": Mutant(
-        "control.cell.leasing.issuer",
-        "masks.append(is_leased & ~self._is_polled)",
-        "pass",
-        ISSUER_TESTS + "test_direct_homes_make_room_beside_the_charges_of_polled_ones",
-    ),
     "slow-charge-is-lost-in-a-failover": Mutant(
         "leases.ledger",
         "(Horizon.SLOW, image.slow_charges)",

@@ -25,6 +25,9 @@ from cellvpp.grid.model import POLLED_CLASS
 # A polled home is charged its largest limit for minutes, so its plan must ride out more noise.
 _POLLED_NOISE_PU: Final = 0.002
 _GRANT_DEADBAND_PU: Final = 0.001  # of the expected voltage at a cell's terminal
+# The unknown power of a cut-off cell counts in its box, and again in its neighbours' readings. So it
+# keeps its last tolerance, unless the estimate of that falls by more than this.
+_CUT_OFF_DOUBT_PU: Final = 0.015
 # A token bucket limits how often a cell is planned for a change of its rows alone.
 _PLANS_PER_ROUND: Final = 0.15
 _MAX_PLAN_BURST: Final = 6.0
@@ -42,6 +45,7 @@ class CellPlanner:
             TreePlanner(tiers.cells.trees, tiers.planning, inherited_w, noise_pu) for _ in range(2)
         )
         self._expected_pu = np.zeros((len(noise_pu), tiers.cells.trees.phase_count, 2), np.float32)
+        self._tolerance_pu = np.zeros_like(self._expected_pu)
         self._tokens = _MAX_PLAN_BURST - np.linspace(0, 1, len(noise_pu))  # staggered
         self.limits_w = inherited_w  # replaced, never changed
 
@@ -69,10 +73,10 @@ class CellPlanner:
         unused_pu = rows.trees.expand_to_buses(unused_pu * self._tiers.ratio[:, None, None])
         problem = Problem(rows.trees, room, state, reach, requests, None, unused_pu)
         self._tokens = np.minimum(self._tokens + _PLANS_PER_ROUND, _MAX_PLAN_BURST)
-        has_token = self._tokens >= 1
+        change_pu = abs(expected_pu - self._expected_pu).max(axis=(1, 2))
+        has_token = (self._tokens >= 1) | (change_pu > 3 * _GRANT_DEADBAND_PU)
         is_outdated = self._unbudgeted.find_outdated_trees(problem, has_token)
-        has_moved = (abs(expected_pu - self._expected_pu) > _GRANT_DEADBAND_PU).any(axis=(1, 2))
-        is_outdated |= has_moved & has_token
+        is_outdated |= (change_pu > _GRANT_DEADBAND_PU) & has_token
         self._expected_pu[is_outdated] = expected_pu[is_outdated]
         yield from self._unbudgeted.plan_trees(problem, is_outdated)
         limits_w = self._unbudgeted.limits_w
@@ -114,7 +118,12 @@ class CellPlanner:
         ports = [tiers.sum_ports(limits_w, reach) for limits_w in (requests.lowest_w, floors_w)]
         ports += map(tiers.sum_ports, parts)
         least_pu = np.maximum(idle_pu / 2, LEAST_ROOM_PU / tiers.ratio[:, None, None])
-        tolerances_pu = np.maximum(default_pu, least_pu), default_pu - planned_pu
+        tolerance_pu = np.maximum(default_pu, least_pu)
+        is_fixed = (requests.lowest_w == requests.defaults_w).all(axis=0)
+        is_cut_off = np.logical_and.reduceat(is_fixed, trees.connection_start[:-1])[:, None, None]
+        doubt_pu = np.float32(_CUT_OFF_DOUBT_PU) * is_cut_off
+        self._tolerance_pu = self._tolerance_pu.clip(tolerance_pu, tolerance_pu + doubt_pu)
+        tolerances_pu = self._tolerance_pu, default_pu - planned_pu
         base_w = rows.sum_unabsorbed_export(np.maximum(self._unbudgeted.limits_w, floors_w))
         return CellDemand._make(
             [rows.sum_limits(requests.defaults_w), *ports, *tolerances_pu, base_w]

@@ -22,6 +22,8 @@ from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
 _ABSORPTION_MARGIN_PU: Final = 0.01
 # A reading is frozen if it has not changed while the model of its voltage has moved this far.
 _FROZEN_MOVEMENT_PU: Final = 0.006
+# By which N may worsen from one sample to the next, although no reading shows it.
+_HIDDEN_DRIFT_PU: Final = 0.0001
 
 
 class Readings(NamedTuple):
@@ -87,6 +89,7 @@ class StateEstimator:
         self._voltage_pu, self._first_residual_pu = np.full((2, home_count), np.nan, np.float32)
         self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
         # Of the newest sample:
+        self._correction_pu = np.full_like(tiers.cell_unmetered_pu, np.inf)
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
 
@@ -110,16 +113,17 @@ class StateEstimator:
                 measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
             yield
-        correction_pu, feeder_correction_pu = self._spread_residuals(residual_pu)
+        correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
         yield
         feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
         largest_load = bound_load_effect(tiers.cells.trees, readings.load_w, True)[..., ::-1]
         change = tiers.cell_drift + np.maximum(tiers.cell_step, largest_load)
-        if readings.error_w.any():
-            hidden_pu = self._bound_hidden_pu(readings, correction_pu)
+        if readings.error_w.any() or is_unread.any():
+            hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
             correction_pu += hidden_pu
             # A source at the edge of its planned band steps no further.
             change[VOLTAGE] -= np.minimum(hidden_pu, tiers.planning.direct_change.source_step_pu)
+        self._correction_pu = correction_pu
         # A rating needs no reserve for load beyond the planning bound.
         unused_w = np.maximum(tiers.planned_flow_w + idle.flow_va.real, 0)
         np.minimum(change[FLOW, ..., IMPORT], unused_w, out=change[FLOW, ..., IMPORT])
@@ -176,8 +180,10 @@ class StateEstimator:
         self.residual_pu = residual_pu
         return residual_pu
 
-    def _spread_residuals(self, residual_pu: Float32Array) -> tuple[Float32Array, Float32Array]:
-        """Return both tiers' corrections. Without readings, the source's planned band applies."""
+    def _spread_residuals(
+        self, residual_pu: Float32Array
+    ) -> tuple[Float32Array, Float32Array, BoolArray]:
+        """Return both tiers' corrections, and the cells with no reading of their own."""
         tiers = self._tiers
         cells, feeders = tiers.cells, tiers.feeders
         correction_pu = spread_residuals(cells.trees, residual_pu, cells.unmetered_pu)
@@ -185,18 +191,24 @@ class StateEstimator:
         port_pu = np.asarray(offset_pu / tiers.ratio[:, None], np.float32).ravel()
         feeder_pu = spread_residuals(feeders.trees, port_pu, feeders.unmetered_pu)
         np.copyto(feeder_pu, tiers.feeder_prior_pu, where=np.isnan(feeder_pu))
-        if np.isnan(offset_pu).any():
+        if (is_unread := np.isnan(offset_pu[:, 0])).any():
             inherited_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
-            inherited_pu += tiers.cell_unmetered_pu
             np.copyto(correction_pu, inherited_pu, where=np.isnan(correction_pu))
         self._offset_pu = np.nan_to_num(offset_pu)
         np.maximum(correction_pu, tiers.least_correction_pu, out=correction_pu)
-        return correction_pu, feeder_pu
+        return correction_pu, feeder_pu, is_unread
 
-    def _bound_hidden_pu(self, readings: Readings, correction_pu: Float32Array) -> Float32Array:
+    def _bound_hidden_pu(
+        self, readings: Readings, correction_pu: Float32Array, is_unread: BoolArray
+    ) -> Float32Array:
         """A wrong estimate of power hides part of N, but not the part that the model knows."""
-        usage, _ = self._tiers.compute_usage(readings.error_w)
-        return np.asarray((self._tiers.cell_prior_pu - correction_pu).clip(0, usage[VOLTAGE]))
+        tiers = self._tiers
+        usage, _ = tiers.compute_usage(readings.error_w)
+        hidden_pu = (tiers.cell_prior_pu - correction_pu).clip(0, usage[VOLTAGE])
+        buses = np.flatnonzero(tiers.cells.trees.expand_to_buses(is_unread))
+        hidden_pu[buses] = np.maximum(hidden_pu[buses], tiers.cell_unmetered_pu[buses])
+        largest_pu = self._correction_pu + np.float32(_HIDDEN_DRIFT_PU) - correction_pu
+        return np.asarray(largest_pu.clip(0, hidden_pu))
 
     def _create_state(
         self, tier: Tier, signed_pu: Float32Array, flow_va: Phasors, change: Float32Array
