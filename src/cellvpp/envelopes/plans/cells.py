@@ -25,8 +25,8 @@ from cellvpp.grid.model import POLLED_CLASS
 # A polled home is charged its largest limit for minutes, so its plan must ride out more noise.
 _POLLED_NOISE_PU: Final = 0.002
 _GRANT_DEADBAND_PU: Final = 0.001  # of the expected voltage at a cell's terminal
-# The unknown power of a cut-off cell counts in its box, and again in its neighbours' readings. So it
-# keeps its last tolerance, unless the estimate of that falls by more than this.
+# The unknown power of a cut-off cell counts in its box, and again in its neighbours' readings. So
+# it keeps its last tolerance, unless the estimate of that falls by more than this.
 _CUT_OFF_DOUBT_PU: Final = 0.015
 # A token bucket limits how often a cell is planned for a change of its rows alone.
 _PLANS_PER_ROUND: Final = 0.15

@@ -24,6 +24,9 @@ _ABSORPTION_MARGIN_PU: Final = 0.01
 _FROZEN_MOVEMENT_PU: Final = 0.006
 # By which N may worsen from one sample to the next, although no reading shows it.
 _HIDDEN_DRIFT_PU: Final = 0.0001
+# Growth leaves this much of a row, and this fraction of the relief that devices now give it.
+_LEAST_DOUBT_PU: Final = 0.0008
+_EFFECT_DOUBT: Final = 0.08
 
 
 class Readings(NamedTuple):
@@ -38,6 +41,7 @@ class Readings(NamedTuple):
     error_w: Float32Array  # (2, homes) by which the net power may overstate each direction
     is_stale: BoolArray  # the voltage is an earlier sample's, or a polled home's
     is_repeated: BoolArray  # an earlier sample had this reading
+    unread_load_w: Float32Array  # that any one offline or polled home may add
 
     @classmethod
     def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
@@ -47,7 +51,16 @@ class Readings(NamedTuple):
         unknown_w, is_set = tiers.planned_load_w * (load_w == UNKNOWN), zeros > 0
         device_va, error_w = 0 * load_va, np.stack([zeros, zeros])
         return cls(
-            known_w, unknown_w, -load_va, device_va, zeros, zeros + np.nan, error_w, is_set, is_set
+            known_w,
+            unknown_w,
+            -load_va,
+            device_va,
+            zeros,
+            zeros + np.nan,
+            error_w,
+            is_set,
+            is_set,
+            zeros,
         )
 
 
@@ -69,6 +82,7 @@ class State(NamedTuple):
     load_w: Float32Array  # (homes,)
     uncontrolled_va: Phasors  # (homes,)
     terminal_pu: Float32Array  # (cells, P) N at each cell's LV source
+    doubt_pu: Float32Array | float = 0.0  # of the cells' voltage room, which growth leaves unused
 
 
 class _Solution(NamedTuple):
@@ -107,6 +121,9 @@ class StateEstimator:
             absorbing = measured = self._solve_tiers(injected_va, idle.tap_pu)
             relief_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0, _ABSORPTION_MARGIN_PU)
             model_pu[..., EXPORT] = absorbing.voltage_pu + relief_pu
+            # Absorption on a high phase does not end when it lowers another.
+            lowered_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0)
+            model_pu[..., IMPORT] += lowered_pu * (absorbing.voltage_pu < 1)
             yield
         if residual_pu is None:
             if readings.device_va.any():
@@ -137,7 +154,14 @@ class StateEstimator:
                 state.voltage_room_pu[:] -= usage[VOLTAGE]
                 state.flow_w[:] += usage[FLOW]
         terminal_pu = tiers.refer_to_cells(idle.feeder_voltage_pu) + self._offset_pu
-        return State(cells, feeders, readings.load_w, readings.uncontrolled_va, terminal_pu)
+        effect_pu = (idle.voltage_pu - measured.voltage_pu) * np.float32(_EFFECT_DOUBT)
+        doubt_pu = np.dstack([effect_pu, -effect_pu]).clip(0) + np.float32(_LEAST_DOUBT_PU)
+        if readings.unread_load_w.any():
+            unread = bound_load_effect(tiers.cells.trees, readings.unread_load_w, True)
+            doubt_pu += unread[VOLTAGE]
+        return State(
+            cells, feeders, readings.load_w, readings.uncontrolled_va, terminal_pu, doubt_pu
+        )
 
     def _solve_tiers(self, injected_va: Phasors, tap_pu: Float32Array | None = None) -> _Solution:
         """Solve the feeders, then the cells, and then the feeders with the cells' losses."""

@@ -1,5 +1,6 @@
 """The rows of each tier in one state, and the check that the tier's ledger applies to a round."""
 
+from copy import copy
 from typing import Final
 
 import numpy as np
@@ -32,6 +33,7 @@ from cellvpp.vectorisation import get_span
 
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018
+_LEAST_GROWTH_ROOM_PU: Final = 0.001  # the rest covers the AC error at a voltage beyond its limit
 
 # A cell's gains are calibrated once a voltage row is this full, and again when the reach or the
 # load of a port has moved by this fraction.
@@ -183,9 +185,17 @@ class CellRows:
         """
         if not (limits_w > previous_w).any():
             return limits_w
+        rows, room_pu = copy(self), self.state.cells.voltage_room_pu - self.state.doubt_pu
+        rows._voltage_room_pu = np.maximum(room_pu, _LEAST_GROWTH_ROOM_PU)
+        return rows._limit_growth(grant, charges_w, previous_w, limits_w)
+
+    def _limit_growth(
+        self, grant: Grant, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+    ) -> Int32Array:
         effect_pu = self.compute_terminal_effect_pu(np.maximum(charges_w, limits_w))
         room = self.compute_room(np.maximum(grant.allowance_pu, effect_pu))
-        room, held_w = self.apply_budgets(room, grant.budget_w), (charges_w, previous_w)
+        budget_w = np.minimum(grant.budget_w, self.limit_ports(charges_w, limits_w))
+        room, held_w = self.apply_budgets(room, budget_w), (charges_w, previous_w)
         limits_w = limit_growth(self.trees, room, self.reach, held_w, limits_w, is_gradual=True)
         upper_w = self._scale_totals(charges_w, np.maximum(charges_w, limits_w), grant.total_w)
         if (is_exceeded := self.sum_limits(charges_w) > grant.total_w).any():
@@ -208,6 +218,23 @@ class CellRows:
         is_outside = is_outside.repeat(np.diff(self.trees.connection_start[cell_start]))
         is_stopped |= is_outside & (limits_w[EXPORT] < 0)
         return np.where(np.outer([1, 0], is_stopped), np.minimum(lowest_w, limits_w), limits_w)
+
+    def limit_ports(self, charges_w: Int32Array, limits_w: Int32Array) -> Float32Array:
+        """Return the reach that other cells' rows admit now. A grant knows only their older N."""
+        tiers, upper_w = self.tiers, np.maximum(charges_w, limits_w)
+        trees = self.create_feeder_trees(upper_w)
+        room = np.full((2, len(trees.branches), trees.phase_count, 2), UNLIMITED, np.float32)
+        usage_pu = compute_usage(self.trees, charges_w, reach=self.reach)[VOLTAGE]
+        np.minimum.at(room[VOLTAGE], tiers.port_nodes, self.compute_tolerance_pu(usage_pu))
+        held_w, port_w = (
+            np.ceil(tiers.sum_ports(each_w, self.reach)).astype(np.int32)
+            for each_w in (charges_w, upper_w)
+        )
+        reach = Reach(
+            np.zeros(held_w.shape, np.float32), np.full(held_w.shape, UNLIMITED, np.float32)
+        )
+        port_w = limit_growth(trees, room, reach, (held_w, held_w), port_w, is_gradual=False)
+        return port_w.astype(np.float32)
 
     def _subtract_allowance(self, allowance_pu: Float32Array) -> Float32Array:
         terminal_pu = self.trees.expand_to_buses(allowance_pu * self.tiers.ratio[:, None, None])

@@ -83,6 +83,9 @@ class ReadingSampler:
         unknown_w = (
             self._tiers.planned_load_w * is_unknown + self._tiers.reserved_load_w * ~has_load
         )
+        largest_w = np.where(
+            has_load, telemetry.load_w.astype(np.float32), self._tiers.planned_load_w * ~is_online
+        )
         readings = Readings(
             load_w,
             unknown_w * planning.measured_state,
@@ -93,6 +96,7 @@ class ReadingSampler:
             error_w=np.empty(charges_w.shape, np.float32),
             is_stale=is_stale,
             is_repeated=self._find_repeated_readings() if is_stale.any() else is_stale,
+            unread_load_w=(largest_w - load_w).clip(0),
         )
         meters = _Meters(
             is_online,

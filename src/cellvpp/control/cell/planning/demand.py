@@ -122,6 +122,7 @@ def _sum_devices(
                 request_w[EXPORT, home] = max(powers.maximum_w[device], 0)
             else:
                 need_w[IMPORT, home] = min(max(-powers.preferred_w[device], 0), charge_w)
+    shard_sunlight = solar_w.sum() / max((homes.solar_rating_w * (solar_w > 0)).sum(), 1)
     for cell in range(len(table.home_start) - 1):
         available_w = rated_w = 0
         for index in get_span(table.home_start, cell):
@@ -133,5 +134,6 @@ def _sum_devices(
             rated_w += homes.solar_rating_w[index] * (homes.status[index] != OFFLINE)
         for index in get_span(table.home_start, cell):
             if homes.status[index] == OFFLINE:
-                own_w = homes.solar_rating_w[index] * available_w / max(rated_w, 1)
+                sunlight = available_w / rated_w if rated_w else shard_sunlight
+                own_w = homes.solar_rating_w[index] * sunlight
                 homes.preferred_w[index] = max(own_w - homes.battery_rating_w[index], 0)
