@@ -20,7 +20,10 @@ from cellvpp.leases.image import NO_CEILING
 # Above any grant that a feeder can honour. Limits that no grant makes safe need this one.
 _IMPOSSIBLE_GRANT: Final = NO_CEILING // 2
 # Leases are fitted this far inside the next model, so that their charges fit it despite noise.
-_MARGIN_PU: Final = 0.0005
+# The margin grows in each round, because a noisy feeder would otherwise never be ready.
+_FIRST_MARGIN_PU: Final = 0.0004
+_MARGIN_GROWTH_PU: Final = 0.0001
+_MAX_MARGIN_PU: Final = 0.005
 
 
 class Observation(NamedTuple):
@@ -67,11 +70,13 @@ class MeasuredBounds:
     def __init__(self, active: ShardModel, model: ShardModel, old_homes: Int32Array) -> None:
         self._active, self._model, self._old_homes = active, model, old_homes
         self._estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
+        self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
 
     def update_rows(self, observation: Observation, has_same_supply: BoolArray) -> Task:
         """A home whose cell has another MV network gives no residual, and a new one no reading."""
         model, old_homes, tiers = self._model, self._old_homes, self._model.tiers
+        self._margin_pu = min(self._margin_pu + _MARGIN_GROWTH_PU, _MAX_MARGIN_PU)
         readings = Readings(
             *(remap_array(values, old_homes, axis=-1) for values in observation.readings)
         )
@@ -116,9 +121,9 @@ class MeasuredBounds:
             self._rows,
             self._create_feeder_rows(rating_factor, reserved_w, leases_w),
         )
-        tolerance_pu = np.maximum(feeder_rows.floor.allowance_pu - _MARGIN_PU, 0)
+        tolerance_pu = np.maximum(feeder_rows.floor.allowance_pu - self._margin_pu, 0)
         grant = feeder_rows.reduce_grant(rows.compute_least_grant(leases_w), tolerance_pu)
-        allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(_MARGIN_PU)
+        allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(self._margin_pu)
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
