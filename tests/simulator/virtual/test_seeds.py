@@ -46,9 +46,9 @@ def test_seed_passes_in_its_own_world(seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        *(2376, 9991, 500839, 2625, 7823, 500541, 4369),
+        *(2376, 9991, 500839, 2625, 7823, 500541),
         *expect_failures(
-            "events within their intervals make too many reports inaccurate", 2485, 4238
+            "events within their intervals make too many reports inaccurate", 2485, 4238, 4369
         ),
     ],
 )

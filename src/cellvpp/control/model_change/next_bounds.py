@@ -123,7 +123,9 @@ class MeasuredBounds:
         )
         tolerance_pu = np.maximum(feeder_rows.floor.allowance_pu - self._margin_pu, 0)
         grant = feeder_rows.reduce_grant(rows.compute_least_grant(leases_w), tolerance_pu)
-        allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(self._margin_pu)
+        allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(
+            self._margin_pu
+        )
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
