@@ -112,8 +112,11 @@ def test_nodes_with_empty_disks_fetch_the_model_and_restart_on_it():
     check_dispatch(cluster)
 
 
-def test_offline_homes_keep_their_defaults_and_their_neighbours_get_less():
+@pytest.mark.parametrize("rating_factor", [1, 0.01])
+def test_offline_homes_keep_their_defaults_and_their_neighbours_get_less(rating_factor):
     cluster = start_cluster(FieldLink(at_s=0, cells=1, offline=0.15))
+    for feeder in 0, 1:
+        cluster.send_request(DerateFeeder(feeder, rating_factor), FeederView)
     old_w = collect_state(cluster, lambda homes: homes.leases.state.default_w[0])
     apply_change(cluster, planning=TIGHT_LIMIT)
     cluster.run_for(20)
