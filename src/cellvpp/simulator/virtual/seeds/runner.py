@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cellvpp.audit.run import audit_run
 from cellvpp.consensus.messages import Heartbeat
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
+from cellvpp.errors import InputError
 from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -51,7 +52,12 @@ def run_seed(
     if not has_reserve:  # a reserve keeps the box inside the limits even where the ledger is wrong
         planning = replace(scenario.planning, minimum_headroom_fraction=1.0)
         scenario = replace(scenario, planning=planning)
-    cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count)
+    try:
+        cluster = VirtualCluster(
+            scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count
+        )
+    except InputError as error:
+        return SeedResult(seed, [f"its grid was refused: {error}"], Counter())
     if write_trace:
         write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
         _trace_cluster(cluster, write_trace)
