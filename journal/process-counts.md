@@ -58,3 +58,14 @@ The first fit had 1,800 and 800 B. Realistic `ruvela` then took 6.2 GB in 6 proc
 2 cores, and 8.9 GB with three phases.
 
 The estimate of cores is a sum, so it does not warn that each of `national`'s 8 nodes needs most of one core.
+
+## The fit of version 0.4.0
+
+A home now takes 1,650 B in the ideal field, 2,050 B in the realistic one, and 1,300 B more with three phases.
+`round-cost.md` says where the increase is.
+
+| run | processes | measured | model |
+| --- | --- | --- | --- |
+| ideal `ruvela`, no fault | 19 | 7.5, 7.6 GB | 7.8 GB |
+| realistic `ruvela`, a killed node; 2.1 cores on a busy machine | 5 | 6.9, 7.0 GB | 6.9 GB |
+| with three phases, before `round-cost.md`; 4.0 cores | 8 | 11.2, 11.8 GB | 11.3 GB |

@@ -18,10 +18,10 @@ GIB = 2**30
 @pytest.mark.parametrize(
     ("table", "home_count", "machine", "expected"),
     [
-        ({}, 3_000_000, Machine(2, 5 * GIB), (3, 1)),
+        ({}, 3_000_000, Machine(2, 6 * GIB), (3, 1)),
         ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
         ({}, 30_000_000, Machine(32, 128 * GIB), (8, 16)),
-        ({}, 3_000_000, Machine(32, 5 * GIB), (3, 3)),
+        ({}, 3_000_000, Machine(32, 6 * GIB), (3, 3)),
         ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
         ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),
         ({"nodes": 7, "fleets": 2}, 30_000, Machine(1, 4 * GIB), (7, 2)),
@@ -38,8 +38,8 @@ def test_grid_larger_than_memory_is_refused():
 
 @pytest.mark.parametrize("options", [("realistic", 1), ("ideal", 3)])
 def test_realistic_field_and_three_phases_need_more_memory(options):
-    with pytest.raises(InputError, match=r"5\.0 GiB is available"):
-        choose_process_counts(ClusterTable(), Workload(3_000_000, *options), Machine(2, 5 * GIB))
+    with pytest.raises(InputError, match=r"6\.0 GiB is available"):
+        choose_process_counts(ClusterTable(), Workload(3_000_000, *options), Machine(2, 6 * GIB))
 
 
 @pytest.mark.parametrize(

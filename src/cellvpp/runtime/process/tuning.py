@@ -1,6 +1,6 @@
 """Interpreter and allocator settings for node and fleet processes.
 
-`journal/process-tuning.md` gives the gain of each.
+`journal/process-tuning.md` and `journal/round-cost.md` give the gain of each.
 """
 
 import ctypes

@@ -19,10 +19,10 @@ MAX_DEFAULT_NODE_COUNT: Final = 12
 
 # Fits to measured peaks through a failover; see `journal/process-counts.md`.
 PROCESS_BYTES: Final = 150e6
-HOME_BYTES: Final = {"ideal": 1300, "realistic": 1600}
-THREE_PHASE_HOME_BYTES: Final = 1100  # in addition
+HOME_BYTES: Final = {"ideal": 1650, "realistic": 2050}
+THREE_PHASE_HOME_BYTES: Final = 1300  # in addition
 HOME_CORES: Final = {"ideal": 0.4e-6, "realistic": 0.66e-6}
-THREE_PHASE_HOME_CORES: Final = 1.6e-6  # in addition; extrapolated from an overloaded run
+THREE_PHASE_HOME_CORES: Final = 0.7e-6  # in addition
 
 # Processes that share cores stall, and each needless election adds load; see `journal/overload.md`.
 _STALL_S_PER_HOME_AND_CORE: Final = 2e-6

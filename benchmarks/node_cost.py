@@ -1,0 +1,87 @@
+"""Measure the nodes' CPU time per home in virtual time: python -m benchmarks.node_cost
+
+Three nodes replicate one uneven shard, which follows a regulation signal under a cloud. The time
+leaves out the transport and the disk. Equal digests show that two checkouts sent the same frames.
+"""
+
+import argparse
+import cProfile
+import time
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cellvpp.control.node import ControlNode
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+START_S, DURATION_S = 16, 48
+HANDLERS = ["receive_from_node", "receive_from_gateway", "submit", "confirm_durable"]
+
+
+def start_cluster(home_count, arguments):
+    cloud = {"kind": "cloud_edge", "at_s": 24, "duration_s": 24, "ramp_s": 20, "irradiance": 0.2}
+    scenario = {
+        "seed": arguments.seed,
+        "start_time": "12:00",
+        "duration_s": START_S + DURATION_S,
+        "grid": {"homes": home_count, "phases": arguments.phases, "size_skew": 1.0},
+        "field": {"model": arguments.field},
+        "desk": {"regulation_mw": home_count / 7500},
+        "events": [cloud | {"solar_systems": home_count * 2 // 15}],
+    }
+    return VirtualRun(VirtualCluster(msgspec.convert(scenario, Scenario), shard_count=1)).cluster
+
+
+class NodeTimer:
+    """Wraps the entry points of `ControlNode`."""
+
+    def __init__(self, profile):
+        self.cpu_s, self.digest, self._profile = 0.0, xxhash.xxh3_64(), profile
+        self._is_running = False
+        for name in [*HANDLERS, "run_background", "advance"]:
+            setattr(ControlNode, name, self._wrap_method(getattr(ControlNode, name)))
+
+    def _wrap_method(self, method):
+        def call_method(*arguments):
+            if self._is_running:  # `advance` delivers the node's own messages
+                return method(*arguments)
+            start_s, profile, self._is_running = time.thread_time(), self._profile, True
+            result = profile.runcall(method, *arguments) if profile else method(*arguments)
+            self.cpu_s += time.thread_time() - start_s
+            self._is_running = False
+            for _, frame in result.gateway_frames if result else ():
+                for value in msgspec.structs.astuple(frame):
+                    if isinstance(value, np.ndarray):
+                        self.digest.update(value.tobytes())
+            return result
+
+        return call_method
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--homes", type=int, default=250_000)
+    parser.add_argument("--phases", type=int, default=1)
+    parser.add_argument("--field", default="realistic")
+    parser.add_argument("--seed", type=int, default=11)
+    parser.add_argument("--profile", action="store_true")
+    arguments = parser.parse_args()
+    start_cluster(1500, arguments).run_for(START_S + DURATION_S)  # loads the kernels
+    cluster = start_cluster(arguments.homes, arguments)
+    cluster.run_for(START_S)
+    profile = cProfile.Profile() if arguments.profile else None
+    timer = NodeTimer(profile)
+    cluster.run_for(DURATION_S)
+    if profile:
+        profile.print_stats("tottime")
+    cost_ns = 1e9 * timer.cpu_s / arguments.homes / DURATION_S
+    print(
+        f"{timer.cpu_s:.2f} CPU s, {cost_ns:.0f} ns per home and second", timer.digest.hexdigest()
+    )
+
+
+if __name__ == "__main__":
+    main()
