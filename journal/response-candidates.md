@@ -34,5 +34,5 @@ In the first minute, while the loop learns, 87 / 70% of intervals are on target.
 ## Clouds
 
 Under a cloud front one shard is on target in 62% of intervals, with 30.9 MW of error. A second-order predictor of the
-baseline, fitted offline, cut its prediction error from 22.4 to 18.8 MW. That is too little to reach the tolerance, so it
-was not built.
+baseline, fitted offline, cut its prediction error from 22.4 to 18.8 MW. That is too little to reach the tolerance, but it
+makes reports more accurate: see [cloud-ramps.md](cloud-ramps.md).

@@ -125,6 +125,7 @@ class MeteredBaseline(HeadMessage, frozen=True):
     baseline_w: int
     slope_w_per_s: float
     response_s: float  # in which the shard achieves half of a change in its shares
+    acceleration_w_per_s2: float = 0.0
 
 
 class HeadToken(HeadMessage, frozen=True):

@@ -20,6 +20,7 @@ from cellvpp.market.offers import (
     map_fields,
     sum_rows,
 )
+from cellvpp.market.ramp import Ramp
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
@@ -97,7 +98,7 @@ class Market:
             baseline_w += baseline.baseline_w - int(
                 offers.baseline_w[self.feeders[baseline.shard]].sum()
             )
-            baseline_w += round(baseline.slope_w_per_s * (age_s + baseline.response_s))
+            baseline_w += round(_predict_step_w(baseline, age_s + baseline.response_s))
         if request.net_export_mw is None:
             target_w = round(1e6 * (request.export_change_mw or 0))
         else:
@@ -115,7 +116,11 @@ class Market:
     def predict_drift_w(self, time_s: float) -> int:
         """Return how far the baseline moves by `time_s` beyond that of `clear_target`."""
         lead_s, baselines = time_s - self._context.now_s, self._list_metered_baselines()
-        return round(sum(item.slope_w_per_s * (lead_s - item.response_s) for item, _ in baselines))
+        drifts_w = (
+            _predict_step_w(item, age_s + lead_s) - _predict_step_w(item, age_s + item.response_s)
+            for item, age_s in baselines
+        )
+        return round(sum(drifts_w))
 
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s
@@ -233,3 +238,7 @@ class Market:
             if now_s < received_s + _METERED_BASELINE_VALIDITY_S
             and is_available[self.feeders[baseline.shard]].any()
         ]
+
+
+def _predict_step_w(baseline: MeteredBaseline, lead_s: float) -> float:
+    return Ramp(baseline.slope_w_per_s, baseline.acceleration_w_per_s2).predict_step_w(lead_s)

@@ -36,3 +36,14 @@ def test_sustained_ramp_is_extrapolated(slope_w_per_s, from_s):
     times_s = np.arange(15.0)
     predicted_w = predict_baselines_w(lambda time_s: slope_w_per_s * time_s.clip(0), times_s)
     assert predicted_w[from_s:] == pytest.approx(slope_w_per_s * (times_s[from_s:] + 2), rel=0.01)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_decelerating_ramp_is_extrapolated_to_its_end(sign):
+    def compute_baseline_w(time_s):
+        return sign * (400 - (20 - time_s.clip(0, 20)) ** 2)
+
+    times_s = np.arange(26.0)
+    predicted_w = predict_baselines_w(compute_baseline_w, times_s)
+    # A linear extrapolation has an error of 12 W.
+    assert predicted_w[10:] == pytest.approx(compute_baseline_w(times_s[10:] + 2), abs=3.5)

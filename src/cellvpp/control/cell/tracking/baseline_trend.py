@@ -7,6 +7,8 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.cell.tracking.readings import ShardReading
+from cellvpp.market.clearing import CORRECTION_PERIOD_S
+from cellvpp.market.ramp import Ramp
 
 # A slope is limited to the larger of these; `journal/dispatcher-reports.md` compares other values.
 _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread
@@ -22,14 +24,17 @@ class BaselineTrend:
         self._measured_s = -np.inf
         self._mean_w = np.full(len(home_counts), np.nan)
         self._raw_slopes_w_per_s = deque([0.0], _SLOPE_HISTORY_LENGTH)  # newest first
-        self.slope_w_per_s = 0.0
+        self._slopes_w_per_s = deque([0.0] * 4, 4)  # limited; oldest first
+        self._ramp = Ramp()  # as of `_measured_s`
 
     def record_reading(self, reading: ShardReading, is_usable: BoolArray, age_s: float) -> None:
         mean_w = (reading.net_export_w - reading.change_w) / np.maximum(reading.home_count, 1)
         mean_w[~is_usable] = np.nan
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
             raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w) / elapsed_s
-            self.slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
+            slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
+            self._slopes_w_per_s.append(slope_w_per_s)
+            self._ramp = Ramp(slope_w_per_s, self._compute_acceleration_w_per_s2())
             self._raw_slopes_w_per_s.appendleft(raw_slope_w_per_s)
         self._measured_s, self._mean_w = reading.time_s - age_s, mean_w
 
@@ -40,7 +45,10 @@ class BaselineTrend:
     def predict_step_w(self, time_s: float) -> float:
         """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""
         lead_s = time_s - self._measured_s
-        return self.slope_w_per_s * lead_s if lead_s < 2 * _SLOPE_HISTORY_LENGTH else 0.0
+        return self._ramp.predict_step_w(lead_s) if lead_s < 2 * _SLOPE_HISTORY_LENGTH else 0.0
+
+    def predict_ramp(self, time_s: float) -> Ramp:
+        return self._ramp.advance_time(min(time_s - self._measured_s, 2 * _SLOPE_HISTORY_LENGTH))
 
     def compute_error_w(self, time_s: float) -> float:
         """Return the error at `time_s` if the slope changes as much as it recently has."""
@@ -54,6 +62,15 @@ class BaselineTrend:
         new_w_per_s = _MAX_NEW_SLOPE_HOME_W_PER_S * int(self._home_counts.sum())
         limits_w_per_s = sustained_w_per_s, -new_w_per_s, new_w_per_s
         return min(max(slope_w_per_s, min(limits_w_per_s)), max(limits_w_per_s))
+
+    def _compute_acceleration_w_per_s2(self) -> float:
+        """Apply a monotonised central limiter to the last three changes of the slope.
+
+        The result is 0 unless they have one sign, which a step's do not and noise's seldom do.
+        """
+        changes = np.diff(self._slopes_w_per_s) / CORRECTION_PERIOD_S
+        bounds = np.append(2 * changes, changes[-2:].mean())
+        return float(np.clip(0, bounds.min(), bounds.max()))
 
     def _sum_homes(self, mean_w: Float64Array) -> float:
         return float(np.nansum(mean_w * self._home_counts))

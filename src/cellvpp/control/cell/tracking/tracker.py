@@ -292,9 +292,10 @@ class Tracker:
         """Add to the observer's commands those that will follow the baseline until `end_s`."""
         available_w = self._offering.offers.available_w * self._is_addressed[:, None, None]
         planned_s = max(self._planned_s, self._context.now_s - CORRECTION_PERIOD_S)
+        ramp = self._trend.predict_ramp(planned_s + self._compute_response_s())
         last_s, period_s = end_s - CORRECTION_PERIOD_S / 2, CORRECTION_PERIOD_S
         for time_s in np.arange(last_s, self._context.now_s, -period_s)[::-1].tolist():
-            moved_w = goal_w - (time_s - planned_s) * self._trend.slope_w_per_s
+            moved_w = goal_w - ramp.predict_step_w(time_s - planned_s)
             kind_w = self._law.compute_commands_w(moved_w, available_w.sum(axis=0), time_s, time_s)
             self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
 
@@ -328,14 +329,19 @@ class Tracker:
         drift_w = self._trend.compute_drift_w(
             self._totals.baseline_w / offering_counts.clip(1), now_s
         )
+        ramp = self._trend.predict_ramp(now_s)
         baseline = MeteredBaseline(
             DISPATCHER_GROUP,
             self._shard.id,
             round(self._offering.offers.baseline_w.sum() + drift_w),
-            self._trend.slope_w_per_s,
-            float(self.observer.model.compute_rise_times_s(0.5)[BATTERY]),
+            ramp.slope_w_per_s,
+            self._compute_response_s(),
+            ramp.acceleration_w_per_s2,
         )
         self._context.send_to_head(baseline)
+
+    def _compute_response_s(self) -> float:
+        return float(self.observer.model.compute_rise_times_s(0.5)[BATTERY])
 
     def _start_learning(self, is_response_known: bool) -> None:
         if not is_response_known:
