@@ -36,3 +36,20 @@ In the first minute, while the loop learns, 87 / 70% of intervals are on target.
 Under a cloud front one shard is on target in 62% of intervals, with 30.9 MW of error. A second-order predictor of the
 baseline, fitted offline, cut its prediction error from 22.4 to 18.8 MW. That is too little to reach the tolerance, but it
 makes reports more accurate: see [cloud-ramps.md](cloud-ramps.md).
+
+## A step before the response is learnt
+
+On 3,000 homes, a step to -1.6 MW at 8 s gave a report at 12 s of -1.60 ± 0.22 MW, for a true -0.98. We first blamed
+growing limits, wrongly. Only the first 3% of solar's response had been read, and steep candidates fit that onset best.
+The range had one standard deviation of the candidates, and the error was three.
+
+| option | result at 12 s | decision |
+| --- | --- | --- |
+| candidates with a dead time, three times as many | error 0.60 MW, range ± 0.31 | no gain |
+| the same, with a steepness of at most 3 | error 0.13 MW, but 0.26 for 0.00 with devices twice as fast | rejected |
+| the candidates' spread at 99.9%, on the whole prediction | range ± 0.59 MW, and wider when settled too | rejected |
+| add that spread on the part after the newest reading | the range holds at half, equal and twice the response time | chosen |
+
+With the regulation signal on 9,000 homes, the mean width goes from 140 to 197 MW in the first minute, and from 62 to
+64 MW after 200 s. The prediction is unchanged, so that report still understates its shortfall. The test that expects
+an error under 0.1 MW from 8 s still fails: at 8 s only the prior describes solar's response.

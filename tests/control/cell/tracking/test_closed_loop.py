@@ -5,7 +5,7 @@ import pytest
 
 from cellvpp.arrays import BATTERY, SOLAR
 from cellvpp.audit.false_report import find_false_reports
-from cellvpp.audit.true_power import list_true_intervals
+from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol import entries
@@ -134,7 +134,16 @@ def test_learning_stops_once_the_links_are_fast():
     assert get_cell_head(run).state.tracking is None
 
 
-@pytest.mark.xfail(reason="the first step is overstated while limits still grow", strict=True)
+@pytest.mark.parametrize("factor", [0.5, 1, 2])
+def test_range_covers_a_step_whose_response_is_not_learnt_yet(factor):
+    run = start_run(28, (Target(0, -0.6), Target(8, -1.6)), response_time_factor=factor)
+    for interval in list_true_intervals(run.play_to_end()):
+        true_w = interval.tracking.true_w
+        nearest_w = 1e6 * np.clip(true_w / 1e6, *interval.post.report.expected_range_mw)
+        assert nearest_w == pytest.approx(true_w, abs=compute_tolerance_w(true_w, 3000))
+
+
+@pytest.mark.xfail(reason="the step at 8 s precedes any reading of solar's response", strict=True)
 def test_new_cluster_reports_its_first_steps_truly():
     targets = (Target(0, -0.6), Target(8, -1.6), Target(32, 0.4), Target(44, -1.6))
     for interval in list_true_intervals(start_run(60, targets).play_to_end())[2:]:

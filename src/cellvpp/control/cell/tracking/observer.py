@@ -107,7 +107,10 @@ class PlantObserver:
             np.ptp(residuals_w) if len(residuals_w) else 0,
             _HOME_ERROR_W * offering_count**0.5,
         )
-        errors_w = model.compute_deviations_w(self._compute_regressors_w(time_s))
+        regressors_w = self._compute_regressors_w(time_s)
+        # The residual cannot correct the part of the response that follows the newest reading.
+        unobserved_w = regressors_w - (self._samples[-1].regressors_w if self._samples else 0)
+        errors_w = model.compute_deviations_w(regressors_w) + model.compute_spreads_w(unobserved_w)
         # Whatever its response, a kind stays between its lowest and its highest command.
         commands_w = self.commands.sum_steps_w().cumsum(axis=0)
         low_w = np.maximum(-errors_w, commands_w.min(axis=0, initial=0) - kind_w)

@@ -23,6 +23,7 @@ _GAIN_DEVIATION: Final = 0.07  # at first, around 1 less this; about a tenth of 
 _TYPICAL_HALF_RISE_TIMES_S: Final = np.array([1.5, 4, 4])
 _FORGETTING_RATE: Final = 0.002  # per reading, so the weights follow a change within minutes
 _DEGREES_OF_FREEDOM: Final = 4  # of a t-distribution, so that one disturbance excludes no candidate
+_NORMAL_QUANTILE: Final = 3.29  # two-sided, for the 99.9% of a report's range
 
 # Only mean delays are known. Those of the homes are assumed to be uniform within 70% of the mean.
 _DELAY_FACTORS: Final = np.linspace(0.35, 1.65, 13)
@@ -90,6 +91,12 @@ class ResponseModel:
         power_w, mean_w = _CURVES @ regressors_w.T, (self.values * regressors_w).sum(axis=1)
         variances = (self._gains * power_w - mean_w) ** 2 + self._variances * power_w**2
         return np.asarray((np.exp(self._log_weights) * variances).sum(axis=0) ** 0.5)
+
+    def compute_spreads_w(self, regressors_w: Float64Array) -> Float64Array:
+        """Return the bound on the candidates' disagreement about each kind's power."""
+        power_w, weights = self._gains * (_CURVES @ regressors_w.T), np.exp(self._log_weights)
+        errors_w = power_w - (weights * power_w).sum(axis=0)
+        return np.asarray(_NORMAL_QUANTILE * (weights * errors_w**2).sum(axis=0) ** 0.5)
 
     def update_values(
         self, regressors_w: Float64Array, measured_w: Float64Array, noise_w: Float64Array
