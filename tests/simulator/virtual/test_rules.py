@@ -113,13 +113,15 @@ def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():
 @pytest.mark.parametrize("group", [CELL_GROUP, FEEDER_GROUP], ids=["cell", "feeder"])
 def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
     cluster = start_cluster(CUT_HOMES)
-    spare_mw, initial_mw = list_held_spare_mw(cluster).sum(), get_spare_export_mw(cluster)
+    spare_mw = list_held_spare_mw(cluster).sum()
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK] if group == FEEDER_GROUP else [])
+    # Without the derate, new grants would cover the old envelopes even if nothing charged them.
+    cluster.send_request(DerateFeeder(0, 0.01), FeederView)
     cluster.kill_node(cluster.find_head_node(group))
     cluster.run_for(12 + EXTENSION_S)
     assert get_spare_export_mw(cluster) >= spare_mw > 0
     cluster.run_for(16)
-    assert get_spare_export_mw(cluster) < initial_mw
+    assert get_spare_export_mw(cluster) == 0
 
 
 def test_rule_9_grant_of_the_previous_head_authorises_nothing():
