@@ -101,3 +101,15 @@ On 95ede1b, 9,992 passed. Of all seeds, 4,375 activated a model change and 3,380
 | 2485, 4369 | 11 of 67 and 12 of 77 reports are inaccurate | [homes that nothing observes](false-reports.md) |
 | 4238 | 12 of 84 reports are inaccurate | not diagnosed |
 | 6391 | caps outlive target 3 by 0.3 s | the checker takes the newest committed target, but those caps belong to target 2. With that target the seed passes. The checker is unchanged |
+
+## A false alarm of P2 on a slow link
+
+Seeds 7113072 and 7115291 reported live envelopes 2,714 W and 750 W above the headroom. The ledgers were right.
+In 7115291, a home's export default fell from 1,500 W to 750 W in round 8, and to 0 in round 10. Its link was so slow
+that it still stored 1,500 W when later rounds were sent. The checker counted the stored default until *that* round had
+settled, although the home had already reported round 9, which carried 750 W. In 7113072, two homes counted with
+1,500 W after they had settled on 143 W.
+
+A stored default now stops counting while the home's settled lease is one that carried a default. Every default that the
+home can then follow was sent in that round or later, and counts by itself. Dropping the stored default altogether would
+miss a head that omits a lowered default from a lease, so it still counts if the settled lease carried none.

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.errors import SafetyError
-from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import FeederView
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -60,6 +61,27 @@ def test_default_that_is_only_in_flight_breaks_p2_after_a_derate():
     cluster.send_request(DerateFeeder(0, 0.01), FeederView)
     with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom"):
         cluster.run_for(30 + EXTENSION_S)
+
+
+@pytest.mark.parametrize("has_defaults", [False, True])
+def test_old_default_is_live_until_a_lease_with_defaults_has_settled(has_defaults):
+    cluster = start_cluster()
+    telemetry, frame = capture_frame(cluster, Telemetry), capture_frame(cluster, Envelopes)
+    live = LiveEnvelopes(cluster, cluster.topology.shards[0])
+    stored_w, zero_w = live.homes.leases.state.default_w, np.zeros_like(frame.export_limit_w)
+    original_w, sequence = stored_w.copy(), frame.lease_id.sequence + 10
+    lease = replace(frame, export_limit_w=zero_w, import_limit_w=zero_w)
+    lowering_lease = replace(lease, default_export_w=zero_w, default_import_w=zero_w)
+    for offset, sent in enumerate((lowering_lease if has_defaults else lease, lowering_lease)):
+        lease_id = frame.lease_id._replace(sequence=sequence + offset)
+        cluster.network.send_packet(Packet(0, GATEWAY, replace(sent, lease_id=lease_id)))
+    stored_w[:] = 0  # both leases arrive
+    np.testing.assert_array_equal(live.compute_limits_w(), original_w)
+
+    settled = replace(telemetry, settled_sequence=np.full_like(zero_w, sequence))
+    cluster.network.send_packet(Packet(GATEWAY, 0, settled))
+
+    np.testing.assert_array_equal(live.compute_limits_w(), 0 if has_defaults else original_w)
 
 
 def test_polled_lease_that_outlasts_its_charge_breaks_p2():

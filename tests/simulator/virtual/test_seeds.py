@@ -56,6 +56,11 @@ def test_basic_seed_has_true_reports_and_recovers(seed):
     assert run_seed(seed, is_basic=True).failures == []
 
 
+@pytest.mark.parametrize("seed", [7113072, 7115291])
+def test_seed_passes_with_defaults_that_fall_over_a_slow_link(seed):
+    assert run_seed(seed).failures == []
+
+
 def test_seeds_draw_every_combination_of_grid_and_field():
     scenarios = [draw_trial(seed).scenario for seed in range(1000)]
     combinations = {

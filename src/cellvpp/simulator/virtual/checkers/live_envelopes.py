@@ -7,7 +7,7 @@ counts in the same way, but has no expiry.
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
@@ -24,6 +24,7 @@ class _SentRound(NamedTuple):
     homes: Selection  # those of one gateway
     limits_w: Int32Array  # (2, homes)
     live_until_s: Float64Array  # (homes,) in true time
+    kind: Literal["lease", "default", "previous_default"] = "lease"
 
 
 class LiveEnvelopes:
@@ -58,10 +59,26 @@ class LiveEnvelopes:
         """Return each home's maximum over its default and its live envelopes."""
         self._rounds = [sent for sent in self._rounds if self._find_live(sent).any()]
         limits_w = self.homes.leases.state.default_w.copy()
+        has_settled_default = self._find_settled_defaults()
         for sent in self._rounds:
-            live_w = np.where(self._find_live(sent), sent.limits_w, NO_LEASE)
+            is_live = self._find_live(sent)
+            if sent.kind == "previous_default":
+                is_live &= ~has_settled_default[sent.homes]
+            live_w = np.where(is_live, sent.limits_w, NO_LEASE)
             limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], live_w)
         return limits_w
+
+    def _find_settled_defaults(self) -> BoolArray:
+        """Mark the homes whose settled lease carried a default.
+
+        They can follow only that default or a later one, and each of those counts by itself.
+        """
+        is_settled = np.zeros(len(self._settled_ids), np.bool_)
+        for sent in self._rounds:
+            if sent.kind == "default":
+                is_settled_round = self._settled_ids[sent.homes] == sent.lease_id
+                is_settled[sent.homes] |= is_settled_round & self._find_live(sent)
+        return is_settled
 
     def _inherit_rounds(self, old: "LiveEnvelopes") -> None:
         """The rounds of another shard are older than every round of this one."""
@@ -73,9 +90,9 @@ class LiveEnvelopes:
             end_s = np.full(match.old_count, -np.inf)
             limits_w[:, sent.homes] = sent.limits_w
             end_s[sent.homes] = np.where(old._find_live(sent), sent.live_until_s, -np.inf)
-            lease_id = sent.lease_id * is_same_shard
+            lease_id, kind = (sent.lease_id, sent.kind) if is_same_shard else (0, "lease")
             self._rounds.append(
-                _SentRound(lease_id, match.new, limits_w[:, match.old], end_s[match.old])
+                _SentRound(lease_id, match.new, limits_w[:, match.old], end_s[match.old], kind)
             )
 
     def _find_live(self, sent: _SentRound) -> BoolArray:
@@ -107,12 +124,14 @@ class LiveEnvelopes:
         That is the one that it stores now, or the newest that was sent, which it may never get.
         """
         forever_s = np.full(len(homes), np.inf)
-        self._rounds.append(_SentRound(lease_id, homes, defaults_w, forever_s))
+        self._rounds.append(_SentRound(lease_id, homes, defaults_w, forever_s, "default"))
         is_newest = self._default_ids[homes] < lease_id
         homes = homes[is_newest]
         stored_w = self.homes.leases.state.default_w
         previous_w = np.maximum(self._newest_defaults_w, stored_w)[:, homes]
-        self._rounds.append(_SentRound(lease_id - 1, homes, previous_w, forever_s[is_newest]))
+        self._rounds.append(
+            _SentRound(lease_id - 1, homes, previous_w, forever_s[is_newest], "previous_default")
+        )
         self._default_ids[homes] = lease_id
         self._newest_defaults_w[:, homes] = defaults_w[:, is_newest]
 
