@@ -61,6 +61,10 @@ def test_seed_passes_with_defaults_that_fall_over_a_slow_link(seed):
     assert run_seed(seed).failures == []
 
 
+def test_seed_passes_with_a_summary_from_another_model_version():
+    assert run_seed(7115139).failures == []
+
+
 def test_seeds_draw_every_combination_of_grid_and_field():
     scenarios = [draw_trial(seed).scenario for seed in range(1000)]
     combinations = {

@@ -90,9 +90,11 @@ class CoverageCounter:
         counters["lease shortened by its grant"] += bool((is_short & (frame.duration_s > 0)).any())
 
     def _count_summary(self, packet: Packet) -> None:
-        request = packet.message.grant_request
-        for head in self._cluster.list_heads(packet.message.group):
-            if request and request.held_id.sequence and isinstance(head, FeederHead):
+        summary, request = packet.message, packet.message.grant_request
+        if not (request and request.held_id.sequence):
+            return
+        for head in self._cluster.list_heads(summary.group):
+            if isinstance(head, FeederHead) and head.model.version == summary.model_version:
                 ledger = head.grants.ledger
                 for name, reported, granted in (
                     ("residual above its grant", request.residuals, ledger.limits),
