@@ -102,3 +102,9 @@ stopping the whole feeder avoids that, and one overloaded transformer must not t
 
 So such a branch of a cell is now compared at equal apparent power. 20 W of device power through it still fail, and so does
 import that takes a nearly full branch beyond its rating by lowering its voltage. The feeder's own branches are unchanged.
+
+## A divergence that depended on the previous case
+
+Seeds 7015272 and 7015294 reported that the stored defaults do not converge, in a corner with no device power at about
+0.5 pu. That solution started from another case's voltages, and load alone then converged from a flat start. A case that
+diverges is now solved once more from a flat start. Both findings are gone, and the test of a true collapse still fails its run.

@@ -81,6 +81,8 @@ class Feeder:
     def measure_constraints(self, injections: Injections, on_records: bool = False) -> Measurement:
         flow = self._records_flow if on_records and self._records_flow else self._flow
         solution = flow.try_solve_feeders(injections, range(1))
+        if solution.has_diverged[0]:  # it started from another case's solution, and now restarts
+            solution = flow.try_solve_feeders(injections, range(1))
         voltage_pu = np.abs(solution.lv.voltage_pu)
         parts = [voltage_pu, -voltage_pu]
         if self._has_ratings:
