@@ -78,10 +78,11 @@ I found no change of the realistic field's values, the generated grid, the toler
 | Relief settles within 0.045 pu of the limit (was 0.01 or 0.03) and at 1.08 pu or more (1.09); polled limits are 85% of direct ones in total (95% each); fairness gains 7% (10%) | Accepted as less service. No safety limit moved |
 | The flaws' scenario curtails until the failover, at a limit of 1.08 pu | Accepted. It shows the true overvoltage without disabling anything |
 | The lease model lost its weakenings of ceilings and nested horizons | Accepted. Residuals and lowered defaults have five new ones |
-| A failover books 4% of an operator limit's loss to the network (was 2%); `offline-failover` allows an error of 1.2% (1%); an outage's `expected_mw` may miss by 0.05 MW (0.04) | **Weaker:** these are limits of fault tests |
+| A failover books 4% of an operator limit's loss to the network (was 2%); `offline-failover` allows an error of 1.2% (1%) | **Weaker:** these are limits of fault tests |
 | Three estimator tests compare with the true change, not with a fixed baseline | Accepted: limits now grow during them, and the true change is what a report states |
 | A study's transformer reaches 93% (95%), and `max-total` 85% (90%); an undervoltage behind a regulator leaves the import of 0.002 pu | Accepted as less service, and as the contract |
-| Rules 7 and 9 require at least the held charge, instead of the same total | Accepted, with their mutants aimed at the new code |
+| Rules 7 and 9 require at least the held charge, instead of the same total | My acceptance was wrong for rule 9: a cell head that inherits nothing passed. **Restored** with an assertion on that head's charges |
+| The mutant `fast-round-ignores-slow-charges` was removed; a blocked model change's timeout is 60 s (was 25) | **Weaker** |
 
 ## One dispatch loop
 
@@ -90,6 +91,7 @@ I found no change of the realistic field's values, the generated grid, the toler
 | `after-infeasible` let true power leave the range; staggered lapses could overshoot by 100 kW instead of 50; two tests had no upper bound on the shortfall | **Restored** by their author before they landed |
 | `after-infeasible` allows a shortfall of 4.1 MW (was 1.5), and an error of 56% (50%) | The shortfall is pessimistic by design. The error is **weaker** |
 | After lost acknowledgements, `expected_mw` assumes the earlier setpoints, and `overshoot_mw` is 0 | **Weaker:** 0.3.0 inferred the answer from telemetry. The range still covers both cases |
+| One report of a shard's outage may miss by over 0.04 MW; `polled-homes-return` allows an error of 26% (was 20%), for an unknown cause | **Weaker:** both are limits of fault tests |
 | `offline-failover` is scored from 48 s (was 44) | Accepted: the longest lease is in doubt until then |
 | The tests of allowances, revisions and returning homes were deleted | Accepted. Two tests of true power replace them |
 | One report of a stalled shard may miss, if true power is on target | Accepted: every range still covers the truth |
@@ -103,6 +105,12 @@ I found no change of the realistic field's values, the generated grid, the toler
 | History, meter data, importers, CSIP-AUS and the scheduler | As strict, or a refusal became a feature with its own test |
 | A stated load bound withholds capacity instead of refusing the network | Accepted. `--keep-load-bound` keeps the refusal and its tests, and OpenDSS checks the newly accepted case |
 | `max-total` on Melbourne reaches 80% of the linear program (was 90%), and `test_refinement.py` was deleted | **Weaker:** a study now has a cluster's margins. Its safety is still checked in other engines |
+| The old optimiser's tests were deleted | Two properties still hold, and are **restored:** need before flexibility, and stability under a small change of demand |
+| The hierarchy reaches 91% and 88% of the optimum (was 97% and 92%); a smaller load bound may give 1% less; a frozen cell's neighbours keep 92% (99%) | **Weaker,** as service |
+| Calibration's random boxes were deleted | Accepted: that calibration now serves only defaults, whose every vertex is tested |
+| A study that withholds capacity may add 0.002 pu to load alone | Accepted: that is the contract |
+| No fixed seed reaches a refused model change | **Weaker** coverage |
+| The `neighbours` scenario sets `minimum_headroom_fraction = 1` | Accepted, for the reason that `--no-reserve` exists |
 
 ## What the earlier reviews left weaker
 

@@ -373,3 +373,25 @@ I wrote none of the system. `docs/guarantees.md` lists the promises and their ch
 | `delivered_power` | vacuous | a report no longer waits for slow homes, so `confirmed_mw` is almost always 0 | only acknowledgements before the answer count, which is stricter |
 | `shortfall_is_explicit` | 1 of 70 | a correction left 10 ms before the report, and the check took its partial acknowledgement | the change before a correction in the last 0.5 s also counts |
 | the CSIP-AUS client | never registered | it did not retry a 503 from before the first register | it retries |
+
+### Findings
+
+| # | run | failure | state |
+| --- | --- | --- | --- |
+| 25 | three-phase town | A partitioned node called a history complete at 228 s, after readers had seen 248 | fixed: a partial row is incomplete while a node is unreachable |
+| 26 | three-phase town | With a gateway cut, `baseline_mw` was -40 for a true 19 | fixed in d2c526f |
+| 27 | realistic city | After a gateway returned, a feeder derated to 1.5 MW had 1.52 MW of live envelopes for 56 s | a residual no longer counts as a previous grant. No later run of `city` finished |
+| 28 | ideal town | With a gateway cut, the other shards gave 4.21 MW for a target of 3.43, and `delivered_mw` was 3.21. Another report expected 4.1 MW from shares of zero | no later run finished |
+| 29 | Ruvela | A model change was still preparing after 6 minutes | a derate could cause that, until 9449b9c. Not rerun |
+| 24 | every realistic run | The median error of `expected_mw` exceeds 10% | **open:** 10.3% upward and 13.8% downward on three-phase `town`. `city` had 22.8% downward before d2c526f |
+
+### The last runs
+
+All used df2842d, side by side, at a load of up to 38 on 32 cores.
+
+| grid | field | result |
+| --- | --- | --- |
+| town, three phases, polled homes, CSIP-AUS clients, curves | realistic | 45 of 46: finding 24 |
+| city; town | realistic; ideal | no verdict. All six nodes ended in the same second, while they were under SIGSTOP, as the shell that had started them exited |
+
+Keep that shell alive for the whole run. The same mistake cost a run in the first check.

@@ -114,12 +114,16 @@ def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():
 def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
     cluster = start_cluster(CUT_HOMES)
     spare_mw = list_held_spare_mw(cluster).sum()
+    held_w = cluster.fleet.machine.simulations[0].homes.leases.state.held_w.copy()
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK] if group == FEEDER_GROUP else [])
     # Without the derate, new grants would cover the old envelopes even if nothing charged them.
     cluster.send_request(DerateFeeder(0, 0.01), FeederView)
     cluster.kill_node(cluster.find_head_node(group))
     cluster.run_for(12 + EXTENSION_S)
     assert get_spare_export_mw(cluster) >= spare_mw > 0
+    # A cell head without telemetry releases no grant, so the feeder's charge does not show its own.
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    assert (head.envelopes.issuer.ledger.compute_charges(head.context.now_s) >= held_w).all()
     cluster.run_for(16)
     assert get_spare_export_mw(cluster) == 0
 
