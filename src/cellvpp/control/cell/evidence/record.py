@@ -217,7 +217,8 @@ class EvidenceRecord:
             sent.limits_w[:, homes] - default_w, np.outer((-1, 1), _INHERITED_MARGIN * change_w)
         )
         leases.margin_w[:, homes] = margin_w = margin_w.clip(0)
-        leases.lapse_range_w[DOWN, homes], leases.lapse_range_w[UP, homes] = margin_w
+        range_w = np.minimum(margin_w, self._register.installed_w[:, homes])
+        leases.lapse_range_w[DOWN, homes], leases.lapse_range_w[UP, homes] = range_w
         readings.load_w[homes] = readings.preferred_w[:, homes] = 0
         limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT].clip(0))
         readings.preferred_w[SOLAR, homes] = np.rint(limit_w - change_w)
