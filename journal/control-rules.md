@@ -310,3 +310,30 @@ more than it, and as *met* only if every home has a reading.
 
 The console is ES modules with no build step, and vendors uPlot 1.6.32 with its MIT licence. Its tests need
 `chromium` and `firefox-esr`, and skip without them.
+
+## Process logs and restores
+
+Under `host`, processes log one JSON object per line to standard error, at most 20 lines per event and second.
+
+| `event` | meaning |
+| --- | --- |
+| `cannot listen` | the node's address does not resolve, or is on no interface. After 10 s the node exits with 1, and is restarted |
+| `lookup failed`, `cannot connect` | DNS failed, so the last addresses stay in use; a node is unreachable |
+| `handshake failed` | `reason` names the certificate, version or cluster file that does not match |
+| `connection failed` | a reset, 3 s of silence or above the rate limit, or a bad frame |
+| `log is damaged` | the node skipped corrupt frames, and repairs itself from its peers |
+| `failed` | a disk error or a broken invariant. The process exits without acknowledging anything more |
+
+After a restore, epochs skip one for every 10 s since the backup, and sequences 1,000 for every second. A power loss can
+drop the last 5 s of audit records, of which a node's peers have copies.
+
+## Regulators
+
+Limits hold for any voltage in a regulator's band, and for whatever its last tap leaves. Until a tap moves, a
+change upstream passes through, so they also cover the swing of all budgets (and, for leases, of self-supply), one
+step of each upstream tap, and the [change bound](../docs/envelopes.md#the-three-rows). They do not cover a capacitor or an MV customer that switches within the delay. The
+simulator moves taps after that delay.
+
+With *line drop compensation*, import raises the regulated bus and export lowers it. Limits cover both, for the
+load bound and all budgets in the zone. They take no credit for the line drop that this offsets, because power can reverse
+before the tap moves.
