@@ -37,3 +37,19 @@ days was not tuned.
 On the five real feeders a far home's watt displaces several others, and a gain of 8 cost 5.9 points in the
 first hour alone: 23.4 against 17.5 above the optimum. Three-phase grids therefore have a gain of 1. We did not
 measure what that does to their share of heavy losers.
+
+## Weights between cells, by accident
+
+The planner of 0.4.0 at first gave each cell the sum of its homes' weights, which is the design rejected above. It showed
+as one hour's upward capacity at 130% of a real hold, and we suspected the forecast. But the batteries used only 8% of
+their energy. Their envelopes shrank, as the curtailed cells' weights grew. On 3,000 homes from noon, seed 1, undispatched:
+
+| export weights | upward offer at 280 s, kW | lowest in the next hour, kW |
+| --- | --- | --- |
+| also between cells | 1,306 | 856 |
+| the same, without thin cloud | 1,124 | 739 |
+| **inside each cell** | 1,308 | 1,155 |
+| none | 1,326 | 1,206 |
+
+With a dispatch, the stated capacity is 1,190 kW. A hold of 1,000 kW had failed by minute 33, and one of 1,120 kW now
+lasts the hour. The forecast still takes the envelopes as constant. We did not measure the share of heavy losers again.

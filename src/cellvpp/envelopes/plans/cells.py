@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.plans.planner import Problem, Requests, TreePlanner
 from cellvpp.envelopes.safety.grants import CellDemand, Grant
@@ -146,5 +146,7 @@ def _divide_growth(
             growth_w[node] = own_w = max(np.float32(limits_w[node]) - start_w, zero_w)
             need_w[node] = min(max(np.float32(requests.need_w[node]) - floor_w, zero_w), own_w)
             unused_w[node] = max(reach.capacity_w[node] - floor_w - own_w, zero_w)
-            weights[node], grown_w[node] = requests.weights[node] * (own_w > 0), floor_w + own_w
+            # Export weights apply only inside a cell: between cells they displace upward offers.
+            weight = requests.weights[node] if direction == IMPORT else np.float32(1)
+            weights[node], grown_w[node] = weight * (own_w > 0), floor_w + own_w
     return need_w, growth_w, unused_w, weights, grown_w
