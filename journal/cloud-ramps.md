@@ -23,7 +23,8 @@ The last also ignores a step of the baseline, whose slope rises for only two rea
 
 ## Not solved
 
-The audit still fails, by one report. Two of the errors are at start-up, while limits grow. Others are at a cloud's
+The audit still fails: by one report, or by two since [curtailment weights](curtailment-weights.md) apply only inside
+cells. Two of the errors are at start-up, while limits grow. Others are at a cloud's
 onset, which no reading shows yet, and at the peak of its slope, after which the ramp ends sooner than predicted.
 
 The audit measures the shortfall against the report's `target_mw`, which contains the predicted baseline. In most of

@@ -63,6 +63,14 @@ of latency from 1,787 to 403 ms on the same two sizes.
 
 - Basic seeds 2485 and 4238 fail: events after the report make too many intervals inaccurate.
 - Live on the city, the median error of `expected_mw` was 13.5% upward, against a limit of 10%.
-- While limits still grow after start-up, a report can miss its range.
+- While limits still grow after start-up, a report can miss its range: the first one of `after-infeasible` has
+  15.9 ± 0.4 MW for a true 18.6. No estimate includes that growth. Its reports at 8 and 12 s hold the true power in
+  their ranges, but overstate the delivery while homes on slow links lapse.
+- That case then reports a shortfall of 5.4 MW for a true 1.6, where its test allows 4.1. The expected power is within
+  0.6 MW, and the rest is common doubt at its pessimistic end.
+- Direct and polled upward capacity are not additive. In the test of caps, the polled homes' estimate reaches the stated
+  91 kW, and the direct homes' offers then fall from 390 to 357 kW. The probable cause is a new plan for the lower load.
+- `delivered_mw` omits a correction towards the target that is not sent yet. In the test of clipped power it is 4.16 MW,
+  which equals the acknowledged setpoints. A correction follows 80 ms later, and the meters then show 4.32 MW.
 - On three phases 82% of intervals are on target, against 49% before.
 - A report describes the end of its interval, so it counts corrections not yet sent. A newer target can replace them.
