@@ -8,6 +8,7 @@ voltage with no device power](../docs/envelopes.md), called N, replace them. Thi
 
 `python -m benchmarks.scorecard ROW --homes 6000 --seed 4711`, in virtual time. Tuning used seed 1, on the same imported networks.
 Rows marked * used seed 77, before the margins on growth. Only `wrong-records` had an audit violation.
+The table predates the [rules for incomplete readings](#incomplete-readings), which have the newer noon and evening figures.
 
 | case | goal | measured |
 | --- | --- | --- |
@@ -56,3 +57,40 @@ excursion, so they are too short to show what the reserves prevent.
 | Growth alone leaves room for one unread load. That costs 2 to 4 points, and cleared 11 of 16 failing seeds. | Counting every offline home at its planning share would let one cut-off cell starve its feeder. |
 | A token bucket limits plans for noise. | Half of the three-phase cells were planned in every round. |
 | Readings cannot improve N beyond the source's band. | A low source can return at any time. The cost is capacity behind a tap that is lower than its record. |
+
+## Incomplete readings
+
+Live three-phase Ruvela at 19:00 had 5 and 9 live-box findings in two runs, down to 0.9349 pu, and six seeds had voltage findings.
+Each fix below has a test in `tests/envelopes/safety/test_estimation.py` that failed before it. Ruvela was not run again, so the
+first and the last row are only likely causes of its findings.
+
+| defect | fix | seed |
+| --- | --- | --- |
+| An offline home's load can be far above its planning share, and its battery can hide that from every reading. | Growth leaves room for the whole load step on branches with no reading below. The lower rows also leave room for the hidden part, on the whole path. | |
+| Export beyond an envelope raised N in the lower rows, although it can end at any time. | It counts as unknown load, like excess import. | 7013213 |
+| The only reading on a phase was 0.012 pu low, and relaxed that phase. | It counts as no better than the median of the phases. | 7115288 |
+| A cell's only home was polled, and drew 5.6 kW at 0.87 pu. Its residual against the averaged load relaxed the upper rows. | Such a cell takes the source's band. Unread load counts as an error of power, with its current at the emergency limit. | 7113207 |
+| A lowered limit could return to its unreleased charge while another cell's row was exceeded. | Rule 6 uses the previous limits across cells too. | |
+
+With seed 4711, noon curtailment rose from 28.0% and 30.5% to 32.6% and 35.1%. EV power served went from 66.1% and 75.5% to 66.1% and
+73.4%. The evening row now has two excursions that are no violation (at most 0.002 pu and 8.5 s), where it had none.
+
+Rejected:
+- Room for hidden load in the upper rows too, where it raises another phase. That curtailed 38.2% and 42.0%, and no finding needed
+  it. So those rows cover only the planning share on branches with a reading below.
+- Stopping every home of a cell whose overvoltage its phase records cannot explain. It changed no finding in four pairs of runs.
+
+### Open findings
+
+- **7013082, 7011209 and 7013139 are volt-var response alone.** A load of 4 to 8 kW unbalances a weak cell, and the inverters' reactive
+  power moves another phase through the neutral. With no active device power, the three voltages are 1.1188, 1.0879 and 0.9123 pu,
+  against findings of 1.1166, 1.0831 and 0.9123. The audit's load alone has no such response, and no envelope limits it. Self-supply
+  would relieve 7013082, but the box includes zero power, so a row without room stops it. That needs a change of contract.
+- **`wrong-records` counts relief that does not exist.** `compute_relief_pu` applies commanded absorption to the export of
+  noncompliant inverters, which absorb nothing. That adds about 0.004 pu of relief. With their ratio set to zero in that function, seeds
+  77 and 4711 have no violation, with one shard or the default. The audit is unchanged, so they still fail. The excursions are real:
+  load alone, which includes noncompliant solar, reaches 1.128 pu.
+- **7012215** (0.0005 pu): a residual of -0.005 pu under heavy import, with the source 0.005 pu high. Telemetry of different ages from
+  two cells may explain it; that is not confirmed.
+- A wholly offline cell keeps room only for its planning share, so that it does not stop its feeder's growth.
+- A mean residual overstated the room by up to 0.0045 pu at a transformer's bus. The tests check only the phases and buses of homes.

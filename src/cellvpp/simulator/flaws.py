@@ -115,7 +115,9 @@ class _NominalNeighbourRows(FeederRows):
 
 
 class _NominalNeighbourCellRows(CellRows):
-    def limit_ports(self, charges_w: Int32Array, limits_w: Int32Array) -> Float32Array:
+    def limit_ports(
+        self, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+    ) -> Float32Array:
         return np.full((1, 1), np.inf, np.float32)
 
     def compute_terminal_effect_pu(self, limits_w: Int32Array) -> Float32Array:

@@ -13,7 +13,12 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
-from cellvpp.envelopes.safety.residuals import find_outliers, gather_voltages, spread_residuals
+from cellvpp.envelopes.safety.residuals import (
+    find_outliers,
+    gather_voltages,
+    spread_residuals,
+    subtract_observed_effect,
+)
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
@@ -41,7 +46,8 @@ class Readings(NamedTuple):
     error_w: Float32Array  # (2, homes) by which the net power may overstate each direction
     is_stale: BoolArray  # the voltage is an earlier sample's, or a polled home's
     is_repeated: BoolArray  # an earlier sample had this reading
-    unread_load_w: Float32Array  # that any one offline or polled home may add
+    unread_load_w: Float32Array  # (2, homes) by side, that any one offline or polled home may add
+    unread_step_w: Float32Array  # further load of any one home, which neighbours' voltages show
 
     @classmethod
     def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
@@ -60,6 +66,7 @@ class Readings(NamedTuple):
             error_w,
             is_set,
             is_set,
+            error_w,
             zeros,
         )
 
@@ -156,12 +163,32 @@ class StateEstimator:
         terminal_pu = tiers.refer_to_cells(idle.feeder_voltage_pu) + self._offset_pu
         effect_pu = (idle.voltage_pu - measured.voltage_pu) * np.float32(_EFFECT_DOUBT)
         doubt_pu = np.dstack([effect_pu, -effect_pu]).clip(0) + np.float32(_LEAST_DOUBT_PU)
-        if readings.unread_load_w.any():
-            unread = bound_load_effect(tiers.cells.trees, readings.unread_load_w, True)
-            doubt_pu += unread[VOLTAGE]
+        self._add_unread_effect(readings, residual_pu, doubt_pu)
         return State(
             cells, feeders, readings.load_w, readings.uncontrolled_va, terminal_pu, doubt_pu
         )
+
+    def _add_unread_effect(
+        self, readings: Readings, residual_pu: Float32Array, doubt_pu: Float32Array
+    ) -> None:
+        """Add to `doubt_pu` the effect of one home's load that `residual_pu` does not show.
+
+        A large load lowers its own voltage, so its current is taken at the emergency limit.
+        """
+        tiers = self._tiers
+        trees, (lowest_pu, _) = tiers.cells.trees, tiers.planning.emergency_band_pu
+        for side in np.flatnonzero(readings.unread_load_w.any(axis=1)):
+            load_w = readings.unread_load_w[side] / lowest_pu
+            largest_w = np.maximum.reduceat(load_w, trees.connection_start[:-1])
+            port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
+            port_w = np.minimum(port_w, largest_w.repeat(trees.phase_count))
+            feeder_pu = bound_load_effect(tiers.feeders.trees, port_w, True)[VOLTAGE]
+            doubt_pu[..., side] += trees.expand_to_buses(tiers.refer_to_cells(feeder_pu[..., side]))
+            doubt_pu[..., side] += bound_load_effect(trees, load_w, True)[VOLTAGE, ..., side]
+        if readings.unread_step_w.any():
+            step_pu = bound_load_effect(trees, readings.unread_step_w / lowest_pu, True)[VOLTAGE]
+            is_read = ~(np.isnan(residual_pu) | readings.is_stale)
+            doubt_pu += subtract_observed_effect(trees, is_read, step_pu)
 
     def _solve_tiers(self, injected_va: Phasors, tap_pu: Float32Array | None = None) -> _Solution:
         """Solve the feeders, then the cells, and then the feeders with the cells' losses."""
@@ -219,8 +246,26 @@ class StateEstimator:
             inherited_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
             np.copyto(correction_pu, inherited_pu, where=np.isnan(correction_pu))
         self._offset_pu = np.nan_to_num(offset_pu)
+        self._restrict_single_readings(residual_pu, correction_pu)
         np.maximum(correction_pu, tiers.least_correction_pu, out=correction_pu)
         return correction_pu, feeder_pu, is_unread
+
+    def _restrict_single_readings(
+        self, residual_pu: Float32Array, correction_pu: Float32Array
+    ) -> None:
+        """Raise `correction_pu` on a phase with one reading to the median of its cell's phases.
+
+        A cell with one reading in all gets at least the source's planning band.
+        """
+        trees, is_read = self._tiers.cells.trees, ~np.isnan(residual_pu)
+        counts = self._tiers.sum_ports(np.stack([is_read, is_read], dtype=np.float32))[0]
+        if (is_single := counts.reshape(-1, trees.phase_count, 1) == 1).any():
+            median_pu = np.median(correction_pu[trees.bus_start[:-1]], axis=1, keepdims=True)
+            least_pu = trees.expand_to_buses(np.where(is_single, median_pu, -np.inf))
+            np.maximum(correction_pu, least_pu, out=correction_pu)
+        has_one_reading = np.add.reduceat(is_read, trees.connection_start[:-1]) == 1
+        buses = np.flatnonzero(trees.expand_to_buses(has_one_reading))
+        correction_pu[buses] = np.maximum(correction_pu[buses], self._tiers.cell_prior_pu[buses])
 
     def _bound_hidden_pu(
         self, readings: Readings, correction_pu: Float32Array, is_unread: BoolArray

@@ -90,3 +90,28 @@ def spread_residuals(
                 shared_pu = max(mean_pu[node], mean_pu[parent, phase, side]) + METER_ERROR_PU
                 correction_pu[node] = np.maximum(correction_pu[node], shared_pu)
     return correction_pu
+
+
+@kernel
+def subtract_observed_effect(
+    trees: Trees, is_read: BoolArray, effect_pu: Float32Array
+) -> Float32Array:
+    """Return the part of `effect_pu`, (buses, P, 2), from branches with no reading below them.
+
+    `is_read` marks connections. Each observes only its own phases.
+    """
+    branches, phase_count = trees.branches, len(trees.slots[0].load_effect)
+    is_observed = np.zeros((len(branches), phase_count), np.bool_)
+    for connection in np.flatnonzero(is_read):
+        bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
+        for phase in range(phase_count):
+            is_observed[bus, phase] |= (trees.connection_set[connection] + 1) >> phase & 1 > 0
+    for index in range(len(branches) - 1, -1, -1):
+        for phase in range(phase_count):
+            is_observed[branches[index].parent, phase] |= is_observed[index, phase]
+    observed_pu = np.zeros_like(effect_pu)
+    for index in range(len(branches)):
+        for phase, side in np.ndindex(phase_count, 2):
+            above_pu, node = observed_pu[branches[index].parent, phase, side], (index, phase, side)
+            observed_pu[node] = effect_pu[node] if is_observed[index, phase] else above_pu
+    return effect_pu - observed_pu

@@ -194,7 +194,7 @@ class CellRows:
     ) -> Int32Array:
         effect_pu = self.compute_terminal_effect_pu(np.maximum(charges_w, limits_w))
         room = self.compute_room(np.maximum(grant.allowance_pu, effect_pu))
-        budget_w = np.minimum(grant.budget_w, self.limit_ports(charges_w, limits_w))
+        budget_w = np.minimum(grant.budget_w, self.limit_ports(charges_w, previous_w, limits_w))
         room, held_w = self.apply_budgets(room, budget_w), (charges_w, previous_w)
         limits_w = limit_growth(self.trees, room, self.reach, held_w, limits_w, is_gradual=True)
         upper_w = self._scale_totals(charges_w, np.maximum(charges_w, limits_w), grant.total_w)
@@ -219,21 +219,23 @@ class CellRows:
         is_stopped |= is_outside & (limits_w[EXPORT] < 0)
         return np.where(np.outer([1, 0], is_stopped), np.minimum(lowest_w, limits_w), limits_w)
 
-    def limit_ports(self, charges_w: Int32Array, limits_w: Int32Array) -> Float32Array:
+    def limit_ports(
+        self, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+    ) -> Float32Array:
         """Return the reach that other cells' rows admit now. A grant knows only their older N."""
         tiers, upper_w = self.tiers, np.maximum(charges_w, limits_w)
         trees = self.create_feeder_trees(upper_w)
         room = np.full((2, len(trees.branches), trees.phase_count, 2), UNLIMITED, np.float32)
         usage_pu = compute_usage(self.trees, charges_w, reach=self.reach)[VOLTAGE]
         np.minimum.at(room[VOLTAGE], tiers.port_nodes, self.compute_tolerance_pu(usage_pu))
-        held_w, port_w = (
+        held_w, last_w, port_w = (
             np.ceil(tiers.sum_ports(each_w, self.reach)).astype(np.int32)
-            for each_w in (charges_w, upper_w)
+            for each_w in (charges_w, previous_w, upper_w)
         )
         reach = Reach(
             np.zeros(held_w.shape, np.float32), np.full(held_w.shape, UNLIMITED, np.float32)
         )
-        port_w = limit_growth(trees, room, reach, (held_w, held_w), port_w, is_gradual=False)
+        port_w = limit_growth(trees, room, reach, (held_w, last_w), port_w, is_gradual=False)
         return port_w.astype(np.float32)
 
     def _subtract_allowance(self, allowance_pu: Float32Array) -> Float32Array:

@@ -20,7 +20,7 @@ def test_offline_home_counts_with_its_load_beyond_the_planning_bound():
     power = np.zeros((FIXED_ROW_COUNT, len(grid.lv.parent), 1), np.float32)
     power[FIXED_LOAD_W, bus] = 6000 * is_large.sum()
     grid = grid._replace(lv=grid.lv._replace(fixed_power=power, metered_power=power))
-    table = build_device_table(np.int32([0, 10]), *np.int32([[0], [0], [5000]]))
+    table = build_device_table(np.int32([0, 10]), *np.int32([[0], [0], [5000]]).repeat(10, axis=1))
     telemetry = TelemetryStore(table, {})
     telemetry.load_w[:], telemetry.has_load_reading[:], telemetry.reading_age_ms[:] = 500, True, 0
     sampler = ReadingSampler(Tiers(grid, Planning()), get_register(grid), telemetry, Timing())

@@ -96,7 +96,8 @@ class ReadingSampler:
             error_w=np.empty(charges_w.shape, np.float32),
             is_stale=is_stale,
             is_repeated=self._find_repeated_readings() if is_stale.any() else is_stale,
-            unread_load_w=(largest_w - load_w).clip(0),
+            unread_load_w=np.tile((largest_w - load_w).clip(0), (2, 1)),
+            unread_step_w=np.zeros_like(load_w),
         )
         meters = _Meters(
             is_online,
@@ -109,7 +110,27 @@ class ReadingSampler:
         )
         devices = _Devices(preferred_w, self._register.installed_w, limits_w, charges_w)
         _divide_power(meters, devices, np.float32(-planning.reactive_ratio), readings)
+        self._bound_offline_loads(~is_online, preferred_w, readings)
+        readings.error_w[EXPORT] += readings.unread_load_w[EXPORT]
         return readings
+
+    def _bound_offline_loads(
+        self, is_offline: BoolArray, preferred_w: Float32Array, readings: Readings
+    ) -> None:
+        """Divide an offline home's `load_step_kw` between `unread_load_w` and `unread_step_w`.
+
+        Load that its battery or curtailed solar supplies changes no voltage reading. A cell with no
+        online home is skipped, because a step on all its branches would stop its feeder's growth.
+        """
+        telemetry, homes = self._telemetry, np.flatnonzero(is_offline)
+        has_online_home = telemetry.count_homes(is_offline) < telemetry.home_counts
+        homes = homes[has_online_home[telemetry.find_cells(homes)]]
+        step_w = 1000 * self._tiers.planning.direct_change.load_step_kw
+        available_w = self._register.battery_w[homes] + preferred_w[homes].clip(0)
+        supplied_w = np.minimum(available_w - readings.device_va[homes].real, step_w)
+        unread_w = np.maximum(readings.unread_load_w[IMPORT, homes], supplied_w)
+        readings.unread_load_w[IMPORT, homes] = unread_w
+        readings.unread_step_w[homes] = (step_w - unread_w).clip(0)
 
     def _update_loads(self, has_load: BoolArray) -> Float32Array:
         load_w = self._telemetry.load_w.astype(np.float32)
@@ -162,10 +183,11 @@ def _divide_power(
         measured_w = np.float32(net_w) + read_w if has_power else _ZERO
         export_w, import_w = _get_reach_w(devices, devices.charges_w, home, read_w)
         device_w = max(min(measured_w, export_w), -import_w)
-        uncontrolled_w = max(measured_w - device_w, _ZERO) - load_w
-        # Import beyond an envelope may end at any time, so it makes no room for export.
+        excess_export_w = max(measured_w - device_w, _ZERO)
+        uncontrolled_w = excess_export_w - load_w
+        # Power beyond an envelope may end at any time, so it makes no room in any row.
         excess_import_w = _ZERO if is_stale else max(device_w - measured_w, _ZERO)
-        readings.unknown_load_w[home] += excess_import_w
+        readings.unknown_load_w[home] += excess_import_w + excess_export_w
         device_w, error_w = device_w - excess_import_w, (_ZERO, _ZERO)
         if is_stale or not has_power:
             export_w, import_w = _get_reach_w(devices, devices.limits_w, home, load_w)

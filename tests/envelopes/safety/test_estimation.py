@@ -1,0 +1,125 @@
+"""The room that growth may use, against an AC power flow, when telemetry is incomplete."""
+
+import numpy as np
+import pytest
+
+from cellvpp.arrays import IMPORT, UNKNOWN
+from cellvpp.control.cell.leasing.readings import ReadingSampler
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
+from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, Gains
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.market.devices import build_device_table
+from cellvpp.model.register import get_register
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+from checks.promises.physics import locate_connections, solve_voltages
+from tests.grid.support import build_whole_grid
+
+HOME_COUNT = 60
+
+
+class Shard:
+    def __init__(self, home_count=HOME_COUNT):
+        self.grid = grid = build_whole_grid(seed=1, homes=home_count, cells=2, feeders=1, phases=3)
+        self.tiers, homes = Tiers(grid, Planning()), grid.homes
+        ratings_w = homes.battery_w, homes.ev_charger_w, homes.solar_w
+        self.telemetry = TelemetryStore(
+            build_device_table(grid.lv.connection_start, *ratings_w), {}
+        )
+        self.no_power_w = NO_POWER_W.repeat(home_count, axis=1)
+
+    def measure_homes(self, home=0, added_load_w=0, device_w=0):
+        """Store exact readings of every home, and return the true room above 0.94 pu."""
+        grid, telemetry = self.grid, self.telemetry
+        is_selected = np.arange(grid.home_count) == home
+        load_w = 500 + added_load_w * is_selected
+        load_va = load_w * (1 + 1j * Planning().reactive_ratio)
+        idle_pu, actual_pu = (
+            solve_voltages(grid, locate_connections(grid.mv), power_w - load_va, 0)[
+                len(grid.mv.parent) :
+            ]
+            for power_w in (0, device_w * is_selected)
+        )
+        telemetry.status[:], telemetry.reading_age_ms[:] = LEASED, 0
+        telemetry.load_w[:], telemetry.has_load_reading[:] = load_w, True
+        telemetry.net_export_w[:] = device_w * is_selected - load_w
+        telemetry.voltage_mpu[:] = np.rint(1000 * self.gather_homes(actual_pu))
+        return self.gather_homes(idle_pu - 0.94).clip(0)
+
+    def estimate_state(self):
+        sampler = ReadingSampler(self.tiers, get_register(self.grid), self.telemetry, Timing())
+        preferred_w, limits_w = np.zeros(self.grid.home_count, np.float32), self.no_power_w
+        readings = sampler.sample_readings(preferred_w, limits_w, limits_w, is_starting=False)
+        return estimate_state(self.tiers, readings)
+
+    def estimate_growth_room_pu(self):
+        state = self.estimate_state()
+        return self.gather_homes((state.cells.voltage_room_pu - state.doubt_pu)[..., IMPORT])
+
+    def gather_homes(self, bus_values):
+        lv = self.grid.lv
+        return (
+            bus_values[get_connection_buses(lv)] * PHASE_SHARE[lv.connection_phases - 1, :3]
+        ).sum(1)
+
+    def create_rows(self, state):
+        capacity_w = np.full(self.no_power_w.shape, 5000, np.float32)
+        return CellRows(self.tiers, state, capacity_w, Gains(self.tiers))
+
+
+@pytest.mark.parametrize("is_discharging", [False, True])
+def test_growth_leaves_room_for_the_load_step_of_any_offline_home(is_discharging):
+    shard = Shard()
+    for home, battery_w in enumerate(shard.grid.homes.battery_w):
+        true_room_pu = shard.measure_homes(home, 9000, min(battery_w, 9000) * is_discharging)
+        shard.telemetry.status[home] = OFFLINE
+
+        assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+
+
+def test_export_beyond_an_envelope_makes_no_room_for_import():
+    shard = Shard()
+    true_room_pu = shard.measure_homes(HOME_COUNT - 1, added_load_w=3000, device_w=3000)
+
+    assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+
+
+def test_only_reading_on_a_phase_adds_no_room():
+    shard = Shard(home_count=8)
+    for home in range(8):
+        true_room_pu = shard.measure_homes()
+        cell = shard.telemetry.find_cells(np.array([home]))[0]
+        homes = np.arange(*shard.grid.lv.connection_start[cell : cell + 2])
+        phases = shard.grid.lv.connection_phases
+        shard.telemetry.voltage_mpu[homes[(phases[homes] & phases[home] > 0) & (homes != home)]] = (
+            UNKNOWN
+        )
+        shard.telemetry.voltage_mpu[home] += 12
+
+        assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+
+
+def test_limit_does_not_return_to_its_charge_while_another_cell_has_no_room():
+    shard = Shard()
+    shard.measure_homes()
+    state, previous_w = shard.estimate_state(), shard.no_power_w
+    charges_w = previous_w.copy()
+    charges_w[IMPORT] = 1000
+    arguments = Grant.create_unlimited(2, 3), charges_w, previous_w, charges_w
+    assert (shard.create_rows(state).limit_growth(*arguments)[IMPORT] == 1000).all()
+
+    state.cells.voltage_room_pu[: shard.grid.lv.bus_start[1], :, IMPORT] = 0
+
+    assert (shard.create_rows(state).limit_growth(*arguments)[IMPORT] == 0).all()
+
+
+@pytest.mark.parametrize(
+    "seed", [7013213, 7115288, 7113207], ids=["excess-export", "single-reading", "polled-load-step"]
+)
+def test_seed_passes_with_readings_that_overstate_the_room(seed):
+    assert run_seed(seed).failures == []
