@@ -62,7 +62,9 @@ def build_report(
     doubt_w += estimate.bias_w + combine_spans_w(estimate.saturation_w2)
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     unanswered_w = int(execution.share_w @ ~execution.has_answered)
-    assumed_w = plan.offset_w + unanswered_w if unanswered_w else final.offset_w
+    # The first setpoints follow the plan's offset, and only a material correction replaces them.
+    offset_w = max(plan.offset_w, final.offset_w * bool(pending_w), key=abs)
+    assumed_w = plan.offset_w + unanswered_w if unanswered_w else offset_w
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
