@@ -23,9 +23,8 @@ def test_trace_has_the_true_state_of_every_home_and_step_and_changes_no_result(t
     assert (steps["net_export_kw"][2:] - unsettled_kw).max() == 0
     assert np.allclose(rows["net_export_kvar"], -0.3287 * rows["load_kw"], atol=1e-3)
     dispatches = (tmp_path / "traced/dispatches.jsonl").read_text()
-    last, step = json.loads(dispatches.splitlines()[-1]), steps[-1]
-    change_kw = step["net_export_kw"].sum() - steps[7]["net_export_kw"].sum()
-    assert change_kw / 1000 == pytest.approx(last["true_mw"], rel=0.05)
+    true_mw = [json.loads(line)["true_net_export_mw"] for line in dispatches.splitlines()]
+    assert steps["net_export_kw"][[7, 15]].sum(axis=1) / 1000 == pytest.approx(true_mw, abs=1e-3)
     summary = json.loads((tmp_path / "traced/summary.json").read_text())
     assert rows["voltage_pu"].max() == pytest.approx(summary["voltage_pu"]["max"], abs=1e-4)
     assert dispatches == (tmp_path / "plain/dispatches.jsonl").read_text()
