@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Final
 
 import xxhash
-from numba.core import caching
+from numba.core import caching, types
 
 _PACKAGE_DIRECTORY: Final = Path(__file__).parent
 _IMPORT: Final = re.compile(r"^from cellvpp([\w.]*) import (\([^)]*|.*)", re.MULTILINE)
@@ -35,6 +35,15 @@ def compute_dependency_digest(path: Path) -> str:
     for visited in paths:
         paths += [imported for imported in _read_module(visited)[1] if imported not in paths]
     return xxhash.xxh3_64_hexdigest(b"".join(_read_module(path)[0] for path in paths))
+
+
+def _get_mangling_arguments(record: types.Record) -> tuple[str, tuple[int]]:
+    return "Record", (xxhash.xxh3_64_intdigest(record.name.encode()),)
+
+
+# Numba names a record type in a symbol by a counter of the process. Kernels that two processes
+# cached for different layouts could share a symbol, and a third would run one on the other's rows.
+types.Record.mangling_args = property(_get_mangling_arguments)  # type: ignore[method-assign, assignment]
 
 
 class _DependencyKey:
