@@ -25,7 +25,7 @@ from cellvpp.protocol.timing import Timing
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
-_OVERVOLTAGE_FROM_S: Final = 4.5  # after both targets; a reduction has its own kernels
+_FAULTS_FROM_S: Final = 4.5  # after both targets; overvoltage and offline homes have own kernels
 _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
 
 
@@ -82,17 +82,20 @@ def _answer_frame(
         return protocol.Acknowledgement(*header, frame.lease_id, True, zeros)
     if isinstance(frame, protocol.Envelopes):
         return None
+    status = np.full(home_count, protocol.LEASED, np.uint8)
+    if now_s >= _FAULTS_FROM_S:
+        status[::2] = protocol.OFFLINE
     return protocol.Telemetry(
         *header,
         token=Token(1, now_s),
         lease_id=LeaseId(0, 0),
-        status=np.full(home_count, protocol.LEASED, np.uint8),
+        status=status,
         settled_epoch=zeros,
         settled_sequence=zeros,
         default_export_w=zeros,
         default_import_w=zeros,
         load_w=zeros,
-        voltage_mpu=np.full(home_count, 1000 if now_s < _OVERVOLTAGE_FROM_S else 1100, np.int32),
+        voltage_mpu=np.full(home_count, 1000 if now_s < _FAULTS_FROM_S else 1100, np.int32),
         preferred_w=np.full(shard.device_count, 5000, np.int32),
         minimum_w=np.zeros(shard.device_count, np.int32),
         maximum_w=np.full(shard.device_count, 5000, np.int32),
