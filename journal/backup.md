@@ -21,3 +21,8 @@ second guard for the cells' epochs.
 its ratings until it acknowledges a new default, so an offline home costs its cell that much.
 
 **Not covered.** Leases that a later model lengthened, and model version numbers, which repeat.
+
+**Rehearsal.** At Ruvela's size on four separate machines, the backup took 10.6 s and cost no interval. The restore took
+6.1 s, and the cluster then waited 88 s for old leases. The sequence went from 25 to 1,046,991, and the operator limit, the
+operator log and the history were kept. About 80 s later the baseline was 8,458 MW against 8,633 MW before. During the wait
+the status only says that heads are being elected.

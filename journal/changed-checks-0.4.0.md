@@ -129,3 +129,9 @@ I found no change of the realistic field's values, the generated grid, the toler
 My own changes that let something pass: a branch that load alone overloads is compared [at equal
 power](load-alone-audit.md#one-looser-rule), which a second reader accepted; and the live check's voltage rules, which follow the
 new contract and have had no second reader.
+
+## After that review
+
+A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline rule. Later changes of tests had none.
+`test_trace.py` compared the change in net export with `true_mw` within 5%, and failed at 5.1% once limits grew for longer.
+It now compares the trace with `true_net_export_mw` within 1 kW.
