@@ -22,7 +22,6 @@ from cellvpp.grid.model import (
 )
 
 _NO_REQUIREMENT: Final = -4.0  # a headroom of squared voltage that admits any band
-_MIN_GROWTH_MARGIN: Final = 0.25  # of a deviation beyond the limits that were solved in AC
 
 
 class Tree(NamedTuple):
