@@ -108,3 +108,15 @@ import that takes a nearly full branch beyond its rating by lowering its voltage
 Seeds 7015272 and 7015294 reported that the stored defaults do not converge, in a corner with no device power at about
 0.5 pu. That solution started from another case's voltages, and load alone then converged from a flat start. A case that
 diverges is now solved once more from a flat start. Both findings are gone, and the test of a true collapse still fails its run.
+
+## Acceptance
+
+At 684b3b3, which has this audit and precedes the new contract, `self-supply-stop` exits with 1 in virtual time. On 798ac10,
+a live minute with `--baselines` exits with 0 on both networks:
+
+| solar curtailed, and highest voltage | cellvpp | no control | fixed 1.5 kW |
+| --- | --- | --- | --- |
+| Melbourne | 31.4%, 1.065 pu | 0%, 1.128 pu | 64.5%, 1.085 pu |
+| three-phase `town` | 36.3%, 1.081 pu | 0%, 1.245 pu | 59.9%, 1.105 pu |
+
+Melbourne missed its target of zero in 11 of 15 intervals.
