@@ -21,7 +21,7 @@ from pathlib import Path
 import numba
 import numpy as np
 
-from cellvpp.arrays import Int16Array
+from cellvpp.numerics.arrays import Int16Array
 from cellvpp.runtime.process.affinity import divide_cores, pin_process
 
 MESSAGE = struct.Struct("<BBi")  # kind, log, sequence

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, Float64Array
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import BATTERY, Float64Array
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings

@@ -18,11 +18,11 @@ import numpy as np
 import uvloop
 
 from benchmarks.timing.percentiles import print_percentiles
-from cellvpp.arrays import Int16Array
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.files import write_file_atomically
+from cellvpp.numerics.arrays import Int16Array
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.transport.endpoint import Endpoint

@@ -10,11 +10,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import EXPORT, SOLAR
 from cellvpp.audit.power_flow import MAXIMUM, Injections, PowerFlow
 from cellvpp.audit.records import CellSummary
 from cellvpp.audit.run import audit_run
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.requests import ListAnomalies
 from cellvpp.simulator.field_events import SourceVoltage

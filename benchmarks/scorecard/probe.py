@@ -12,9 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.scorecard.excursions import ExcursionCounter, remove_device_power
-from cellvpp.arrays import EV_CHARGER, SOLAR
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import EV_CHARGER, SOLAR
 from cellvpp.simulator.run_output import write_run_output
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.summary import Execution

@@ -13,13 +13,13 @@ from typing import Any, Final, NamedTuple
 from aiohttp import web
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale, Limits, Schedule
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.gateways.csip_aus.resources import Resources
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.runtime.clock import read_monotonic_s
 from checks.harness.csip_aus import create_register
 

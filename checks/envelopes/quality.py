@@ -12,10 +12,10 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.assembly import build_models
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.simulator.virtual.run import run_virtual
 from checks.reference.central_lp import solve_central_lp
 from checks.reference.released_capacity import compute_true_demand, find_equal_limits

@@ -10,9 +10,9 @@ from scipy import sparse
 from scipy.optimize import linprog
 from scipy.sparse.linalg import spsolve_triangular
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.model.build.assembly import build_models
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 
 ROUND_COUNT = 5
 POWER_UNIT_W = 1e3

@@ -4,11 +4,11 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.grid.source import GridSource
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from checks.reference.central_lp import solve_central_lp
 
 

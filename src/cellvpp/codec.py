@@ -27,7 +27,9 @@ def _encode_array(array: NDArray[Any]) -> object:
 
 
 def _encode_narrow_array(array: NDArray[Any]) -> object:
-    from cellvpp.narrowing import encode_narrow  # Numba loads slowly, and few commands need it
+    from cellvpp.numerics.narrowing import (
+        encode_narrow,  # Numba loads slowly, and few commands need it
+    )
 
     if array.dtype == np.int32 and array.ndim == 1 and (payload := encode_narrow(array)):
         return msgspec.msgpack.Ext(_NARROW_CODE, payload)
@@ -36,7 +38,7 @@ def _encode_narrow_array(array: NDArray[Any]) -> object:
 
 def _decode_extension(code: int, payload: memoryview) -> NDArray[Any]:
     if code == _NARROW_CODE and not len(payload) % 2:
-        from cellvpp.narrowing import decode_narrow
+        from cellvpp.numerics.narrowing import decode_narrow
 
         return decode_narrow(payload)
     dtype = _DTYPE_BY_CODE.get(code)

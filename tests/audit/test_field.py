@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import (
     CellSummary,
     FeederRatings,
@@ -15,6 +14,7 @@ from cellvpp.audit.records import (
 )
 from cellvpp.envelopes.planning import Planning
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.simulator.field_events import CloudEdge, CutCells, DerateFeeders, SourceVoltage
 from cellvpp.simulator.fleet import home_leases
 from tests.simulator.fleet.scripted_head import ScriptedHead

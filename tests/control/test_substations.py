@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import EXPORT
 from cellvpp.audit.headroom import find_headroom_violations
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import HeldEnvelopes, Violation
@@ -24,6 +23,7 @@ from cellvpp.model.compiler import compile_in_memory, compile_next_version, expo
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
 from cellvpp.model.tables.tabulation import tabulate_grid
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.requests import GetFeeder
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import FeederView

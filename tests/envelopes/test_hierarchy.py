@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.planning import Planning
 from cellvpp.model.build.assembly import build_models
+from cellvpp.numerics.arrays import EXPORT
 from checks.reference.central_lp import solve_central_lp
 from checks.workloads.envelope_demand import draw_demand
 from tests.envelopes.model_support import (

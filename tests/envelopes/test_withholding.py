@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from cellvpp.envelopes.study import study_network
 from cellvpp.model.build.assembly import assemble_arrays, build_models
+from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from tests.envelopes.model_support import (
     build_single_cell,
     create_planning,

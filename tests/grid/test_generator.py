@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, MAX_HOME_POWER_W
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import Demand
@@ -10,6 +9,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import compute_layout
 from cellvpp.model.build.assembly import build_models
+from cellvpp.numerics.arrays import EXPORT, MAX_HOME_POWER_W
 from tests.envelopes.model_support import plan_limits
 from tests.grid.support import assert_parts_equal_whole, build_whole_grid
 

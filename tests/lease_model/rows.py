@@ -4,11 +4,11 @@ from functools import cache
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety import box
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.trees import build_cell_tier
+from cellvpp.numerics.arrays import EXPORT
 from tests.envelopes.model_support import build_single_cell
 
 UNIT_W = 1000  # far above the production code's rounding

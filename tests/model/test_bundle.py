@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from cellvpp.arrays import EXPORT, NO_GENERATION_W
 from cellvpp.model.bundle import load_bundle
 from cellvpp.model.store import MemoryStore
+from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W
 from tests.envelopes.model_support import list_indices
 
 # One regulated feeder. The cell with the only solar system is above 1.10 pu with no load.

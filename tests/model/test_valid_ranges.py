@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.model.valid_ranges import MAX_LOAD_W, RatedRange
+from cellvpp.numerics.arrays import UNKNOWN
 
 
 @pytest.mark.parametrize("load_w", [0, MAX_LOAD_W])

@@ -2,10 +2,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from cellvpp.arrays import SOLAR
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import SOLAR
 from cellvpp.simulator.field_events import (
     CloudEdge,
     CutCells,

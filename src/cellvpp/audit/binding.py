@@ -5,11 +5,11 @@ from itertools import pairwise
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
 from cellvpp.audit.power_flow import MINIMUM, Solution
 from cellvpp.audit.sweeps import Flow
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import Float32Array
 
 
 def find_binding_elements(

@@ -6,10 +6,10 @@ phase's current, so the cells' negative and zero sequences are added here.
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, BoolArray, ComplexArray, Int64Array
 from cellvpp.audit.imbalance import NegativeSequence
 from cellvpp.audit.sweeps import Flow
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import PHASORS, BoolArray, ComplexArray, Int64Array
 
 
 class Compensators:

@@ -4,11 +4,19 @@ from itertools import pairwise
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR, Float32Array, Int32Array, Int64Array
 from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CURTAILMENT_CAUSES
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.compiler import kernel
-from cellvpp.vectorisation import narrow_int32
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    EXPORT,
+    SOLAR,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 
 class CurtailmentMeter:

@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import Confirmation
 from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import BoolArray
 from cellvpp.protocol.gateway_frames import Setpoints
 
 

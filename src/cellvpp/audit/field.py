@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array, Selection
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
@@ -22,13 +21,21 @@ from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import NetworkLimits
-from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
 from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+    Selection,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.timing import Timing
-from cellvpp.vectorisation import get_span, narrow_int32
 
 
 class FieldAudit:

@@ -10,11 +10,11 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.audit.model_versions import ShardVersions
 from cellvpp.audit.records import FeederRatings
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
 from cellvpp.audit.substations import find_substation_violations
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 

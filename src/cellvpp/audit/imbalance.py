@@ -12,10 +12,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray
 from cellvpp.audit.sweeps import ComplexArray, Flow, Phasors, square_magnitude
-from cellvpp.compiler import inline_kernel
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import BoolArray
+from cellvpp.numerics.compiler import inline_kernel
 
 NO_IMBALANCE: Final = (np.complex64(0),) * 3
 

@@ -9,7 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import (
+from cellvpp.audit.lowered_limits import LoweredLimits, raise_to_lowered_limits
+from cellvpp.audit.true_state import (
+    APPLIED,
+    ControllerState,
+    HomePowers,
+    clamp_total,
+    sum_devices,
+)
+from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     MAX_HOME_POWER_W,
@@ -19,18 +27,10 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.lowered_limits import LoweredLimits, raise_to_lowered_limits
-from cellvpp.audit.true_state import (
-    APPLIED,
-    ControllerState,
-    HomePowers,
-    clamp_total,
-    sum_devices,
-)
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
-from cellvpp.vectorisation import get_span, narrow_int32
 
 
 class _Permissions(NamedTuple):

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array, Int64Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.compiler import kernel
 
 
 class LoweredLimits(NamedTuple):

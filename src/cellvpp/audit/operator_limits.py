@@ -11,11 +11,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import LimitSample
 from cellvpp.audit.run_records import Finding, LimitPeriod, RunRecords
 from cellvpp.audit.true_state import HomePowers
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.timing import Timing
 
 # Rows of `LimitSample.power_w`, and then its columns.

@@ -11,7 +11,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.audit.imbalance import (
     NO_IMBALANCE,
     NegativeSequence,
@@ -33,12 +32,13 @@ from cellvpp.audit.sweeps import (
     sweep_forward,
 )
 from cellvpp.audit.taps import TappedGrid
-from cellvpp.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.grid.model import (
     Forest,
     Grid,
 )
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
+from cellvpp.numerics.vectorisation import get_span
 
 MINIMUM: Final = 0
 MAXIMUM: Final = 1

@@ -4,11 +4,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
 from cellvpp.audit.power_flow import Solution
 from cellvpp.audit.sweeps import ComplexArray, Flow, square_magnitude
-from cellvpp.compiler import kernel
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import Float32Array
+from cellvpp.numerics.compiler import kernel
 
 TOLERANCE: Final = 2e-3  # of a rating; currents lag the voltages by one sweep, or up to 1e-3
 PHASES: Final = 0

@@ -9,7 +9,7 @@ from typing import Final, Literal, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
 
 CURTAILMENT_BIN_COUNT: Final = 10
 CURTAILMENT_CAUSES: Final = ("network", "dispatch", "lapse")

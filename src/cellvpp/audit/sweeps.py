@@ -11,8 +11,6 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array
-from cellvpp.compiler import inline_kernel
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -20,7 +18,9 @@ from cellvpp.grid.model import (
     FIXED_LOAD_W,
     Forest,
 )
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import Float32Array
+from cellvpp.numerics.compiler import inline_kernel
+from cellvpp.numerics.vectorisation import get_span
 
 ComplexArray = NDArray[np.complex64]
 # One unit phasor per phase. Numba specialises on a tuple's length, which unrolls the phase loops.

@@ -8,11 +8,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, BoolArray, Float64Array
 from cellvpp.audit.compensation import Compensators
 from cellvpp.audit.imbalance import NegativeSequence
 from cellvpp.audit.sweeps import ComplexArray, Flow
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import PHASORS, BoolArray, Float64Array
 
 _RATIO_TOLERANCE: Final = 2e-5
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.audit.records import Tracking
 from cellvpp.audit.true_state import (
     ControllerState,
@@ -11,7 +10,8 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.numerics.arrays import BoolArray, Int64Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 
 
 class TrackingMeter:

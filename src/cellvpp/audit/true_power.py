@@ -8,10 +8,10 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import Float64Array
 from cellvpp.audit.records import DeviceTotals, IntervalSample, StepSample, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import Float64Array
 
 RELATIVE_TOLERANCE: Final = 0.02
 TOLERANCE_PER_HOME_W: Final = 2.0

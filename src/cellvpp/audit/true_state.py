@@ -5,9 +5,9 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
-from cellvpp.compiler import inline_kernel
-from cellvpp.vectorisation import narrow_int32
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int32Array
+from cellvpp.numerics.compiler import inline_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 # How long the baseline keeps a lapsed envelope, so that the lapse counts against the target. It is
 # part of the score, and independent of the controller's `Timing.baseline_memory_s`.

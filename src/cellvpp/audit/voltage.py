@@ -6,8 +6,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Float32Array, Float64Array
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM
+from cellvpp.numerics.arrays import Float32Array, Float64Array
 
 TOLERANCE_PU: Final = 1e-4
 # By which devices may worsen the voltage of load alone, where that takes it beyond each band.

@@ -3,8 +3,8 @@
 import math
 from typing import SupportsFloat
 
-from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.envelopes.safety.grants import get_voltage_band_pu
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.protocol.views import GrantView
 
 

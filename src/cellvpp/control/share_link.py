@@ -2,10 +2,10 @@
 
 from typing import NamedTuple
 
-from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.numerics.arrays import BoolArray, Int64Array
 from cellvpp.protocol.messages import Shares, Summary
 
 

@@ -18,7 +18,7 @@ from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
-from cellvpp.narrowing import compile_narrowing_kernels
+from cellvpp.numerics.narrowing import compile_narrowing_kernels
 from cellvpp.protocol import gateway_frames as protocol
 from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
 from cellvpp.protocol.timing import Timing

@@ -6,7 +6,6 @@ thread at a time.
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.envelopes.safety.defaults import (
     CellArrays,
     FeederArrays,
@@ -16,6 +15,7 @@ from cellvpp.envelopes.safety.defaults import (
 )
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
+from cellvpp.numerics.arrays import EXPORT, GRANT_ROW_COUNT, BoolArray, Int32Array, Int64Array
 
 
 class CellModel:

@@ -7,8 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import MAX_HOUSEHOLD_POWER_W, Float64Array
 from cellvpp.errors import InputError
+from cellvpp.numerics.arrays import MAX_HOUSEHOLD_POWER_W, Float64Array
 
 Policy = Literal["proportional", "equal", "max-total"]
 

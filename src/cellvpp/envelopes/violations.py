@@ -6,13 +6,13 @@ from typing import Final, Literal, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
 from cellvpp.envelopes.safety.extremes import Extremes, compute_extremes
 from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import Network, RecordArray, get_branches
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
 
 Level = Literal["mv", "lv"]
 Kind = Literal["undervoltage", "overvoltage", "overload"]

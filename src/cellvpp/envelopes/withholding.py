@@ -11,10 +11,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, get_branches
 from cellvpp.envelopes.safety.paths import mark_ancestors, mark_descendants
 from cellvpp.envelopes.violations import THERMAL, VOLTAGE, TreeCheck, Violation
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 
 _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 rounding
 _MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this

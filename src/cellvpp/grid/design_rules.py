@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
+from cellvpp.numerics.arrays import Float64Array
 
 LV_VOLTAGE_V: Final = 230.0 * math.sqrt(3)
 MV_VOLTAGE_V: Final = 22_000.0

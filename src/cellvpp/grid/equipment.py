@@ -4,7 +4,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray, Float32Array, Float64Array
+from cellvpp.numerics.arrays import ComplexArray, Float32Array, Float64Array
 
 _EMPTY: Final = np.zeros(0, np.float32)
 

@@ -14,11 +14,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int32Array
-from cellvpp.compiler import kernel
 from cellvpp.grid.design_rules import LV_DESIGN, MV_DESIGN, SOURCE_VOLTAGE_PU, TreeDesign
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Forest, Grid, Homes, Layout, accumulate_starts
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 RandomState = NDArray[np.uint64]  # shape (1,)
 

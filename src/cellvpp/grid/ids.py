@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Int32Array
+from cellvpp.numerics.arrays import Int32Array
 
 Axis = Literal["feeders", "cells", "homes"]
 AXES: Final[tuple[Axis, ...]] = get_args(Axis)

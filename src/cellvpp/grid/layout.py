@@ -6,7 +6,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import (
+from cellvpp.grid.model import Layout, accumulate_starts
+from cellvpp.grid.spec import MAX_CELLS_PER_FEEDER, MAX_HOMES_PER_CELL, GridSpec
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     KIND_COUNT,
@@ -15,8 +17,6 @@ from cellvpp.arrays import (
     Float64Array,
     Int32Array,
 )
-from cellvpp.grid.model import Layout, accumulate_starts
-from cellvpp.grid.spec import MAX_CELLS_PER_FEEDER, MAX_HOMES_PER_CELL, GridSpec
 
 FEEDER_PITCH_KM: Final = 3.0
 

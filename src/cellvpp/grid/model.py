@@ -9,7 +9,6 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
 from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.ids import Axis, GridIds
 from cellvpp.grid.names import (
@@ -20,6 +19,7 @@ from cellvpp.grid.names import (
     get_default_prefix,
     get_stored_name,
 )
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
 
 # Rows of `Forest.fixed_power`.
 FIXED_LOAD_W: Final = 0

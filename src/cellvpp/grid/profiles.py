@@ -8,13 +8,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.cells import MAX_CELL_COUNT
 from cellvpp.grid.series.readings import DAY_S, Series, SeriesFile, infer_interval_s
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int64Array
 
 _MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
 # In order of precedence. E and B are the NMI suffixes of import and export.

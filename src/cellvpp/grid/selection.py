@@ -6,10 +6,10 @@ from typing import Any, Final, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.ids import GridIds, IdList
 from cellvpp.grid.model import Forest, Grid, accumulate_starts
+from cellvpp.numerics.arrays import Int32Array
 
 _Record = TypeVar("_Record", bound=NamedTuple)
 

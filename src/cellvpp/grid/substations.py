@@ -9,12 +9,12 @@ Such a grid has two forms, with the same positions of MV buses, cells and homes:
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import Substations
 from cellvpp.grid.ids import IdList, create_ids
 from cellvpp.grid.model import Forest, Grid, accumulate_starts
 from cellvpp.grid.selection import select_elements
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Int64Array
 
 
 def find_suppliers(grid: Grid) -> Int64Array:

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray, UInt8Array
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     NEGATIVE_SEQUENCE,
@@ -16,6 +15,7 @@ from cellvpp.grid.importers.network import (
     ZERO_SEQUENCE,
 )
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import ComplexArray, UInt8Array
 
 # These give the sensitivities of public networks; see journal/three-phase-presets.md.
 _LINE_LENGTH_FACTOR: Final = 2.0

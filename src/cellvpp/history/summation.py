@@ -7,9 +7,9 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import polars as pl
 
-from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.grid.ids import ABSENT, AXES, Axis
 from cellvpp.history.rows import CAUSE_TYPE, add_rows, convert_to_start, round_rows
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 from cellvpp.protocol.history import (
     MAX_SAMPLE_INTERVAL_S,
     MIN_SAMPLE_INTERVAL_S,

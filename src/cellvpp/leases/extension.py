@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 
 # Of the longest extension. Setpoints expire first, and their fall must not coincide with a lapse.
 _LEAST_EXTENSION_FRACTION: Final = 1 / 6

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int64Array
-from cellvpp.compiler import borrowing_kernel, kernel
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.numerics.compiler import borrowing_kernel, kernel
 
 
 class Holders(NamedTuple):

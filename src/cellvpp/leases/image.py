@@ -12,8 +12,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import zstandard
 
-from cellvpp.arrays import Int32Array, Int64Array, UInt8Array
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.numerics.arrays import Int32Array, Int64Array, UInt8Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 
 # Below every default, including a grant's negated voltage in 1e-6 pu.
 _NO_LIMIT: Final = -(2**24)

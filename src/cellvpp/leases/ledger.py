@@ -14,13 +14,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.live_leases import LiveLeases
 from cellvpp.leases.scaling import BoundCheck, LimitScaler
 from cellvpp.leases.selection import select_limits
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Int64Array
 
 
 class Lifetimes(NamedTuple):

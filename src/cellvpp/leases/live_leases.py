@@ -11,9 +11,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.sparse_arrays import create_sparse_zeros
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 
 SLOT_COUNT: Final = 4
 _BLOCK_LENGTH: Final = 2048  # holders whose charges stay in the L1 cache through all slots

@@ -5,10 +5,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array
-from cellvpp.compiler import kernel
 from cellvpp.leases.selection import select_limits
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 
 # Says, for each of the given parents, whether the limits fit. It must be monotone in the limits.
 BoundCheck = Callable[[Int32Array, Int32Array], BoolArray]

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 
 @kernel

@@ -4,8 +4,8 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from cellvpp.arrays import Float64Array
 from cellvpp.errors import InputError
+from cellvpp.numerics.arrays import Float64Array
 
 _Time = TypeVar("_Time", float, Float64Array)
 

@@ -12,10 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import Arrivals, LedgerImage, compute_total_charges
 from cellvpp.leases.scaling import BoundCheck, LimitScaler
+from cellvpp.numerics.arrays import BoolArray, Int32Array
 
 
 class Caps(NamedTuple):

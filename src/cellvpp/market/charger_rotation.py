@@ -4,8 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, KIND_COUNT, Int32Array
 from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, Int32Array
 
 MINIMUM_CHARGING_W: Final = 6 * 230
 ROTATION_PERIOD_S: Final = 300.0

@@ -5,9 +5,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.compiler import kernel
 
 CORRECTION_PERIOD_S: Final = 1.0  # at which meters are read and a target is cleared again
 # The tolerance of a target. Every comparison of two powers is a multiple of it.

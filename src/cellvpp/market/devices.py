@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import KIND_COUNT, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 
 class DeviceTable(NamedTuple):

@@ -4,9 +4,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, Float32Array, Float64Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
+from cellvpp.numerics.arrays import BATTERY, Float32Array, Float64Array, Int64Array
+from cellvpp.numerics.compiler import kernel
 
 MAX_HORIZON_S: Final = HORIZONS_S[-1]
 BATTERY_EFFICIENCY: Final = 0.95  # assumed, in each direction

@@ -4,7 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.home import clip_change, clip_to_envelope
+from cellvpp.market.offers import DOWN, UP, Offers
+from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     KIND_COUNT,
@@ -12,11 +15,8 @@ from cellvpp.arrays import (
     BoolArray,
     Int32Array,
 )
-from cellvpp.compiler import kernel
-from cellvpp.market.devices import DeviceRanges, DeviceTable
-from cellvpp.market.home import clip_change, clip_to_envelope
-from cellvpp.market.offers import DOWN, UP, Offers
-from cellvpp.vectorisation import get_span, narrow_int32
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
 
 class HomeLimits(NamedTuple):

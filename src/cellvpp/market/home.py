@@ -1,7 +1,7 @@
 """How one home's devices share a change of power. All values are watts, export positive."""
 
-from cellvpp.compiler import inline_kernel
-from cellvpp.vectorisation import narrow_int32
+from cellvpp.numerics.compiler import inline_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 DevicePowers = tuple[int, int, int]  # in merit order: battery, EV charger, solar
 

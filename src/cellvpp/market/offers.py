@@ -6,7 +6,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
 
 UP: Final = 0  # more export
 DOWN: Final = 1

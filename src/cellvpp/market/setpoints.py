@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import KIND_COUNT, Int32Array, Int64Array
+from cellvpp.numerics.compiler import kernel
 
 
 @kernel

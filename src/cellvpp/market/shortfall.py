@@ -6,8 +6,8 @@ from typing import Final, NamedTuple, SupportsFloat
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Float64Array
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import Float64Array
 
 # By Hoeffding's inequality, a sum of independent terms is further than this times the root of
 # their squared spans from its mean with a probability of at most 0.1%.

@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
@@ -15,6 +14,7 @@ from cellvpp.model.build.defaults import compute_signed_defaults
 from cellvpp.model.container import decode_container
 from cellvpp.model.index import COMPILER_VERSION
 from cellvpp.model.store import ModelStore, load_record
+from cellvpp.numerics.arrays import Int32Array
 
 
 class BundleSource(NamedTuple):

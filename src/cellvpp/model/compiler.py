@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import ABSENT, AXES, create_ids
 from cellvpp.grid.model import Grid, Layout, accumulate_starts
@@ -22,6 +21,7 @@ from cellvpp.model.matching import assign_feeders, match_ids
 from cellvpp.model.shard_compiler import CompiledShard, ShardJob, compile_shard
 from cellvpp.model.sharding import split_into_shards
 from cellvpp.model.store import MemoryStore, ModelStore, save_record
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.timing import Timing
 
 # The built-in `map`, or that of a process pool.

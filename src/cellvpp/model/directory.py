@@ -8,11 +8,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import ABSENT, Axis, IdList
 from cellvpp.grid.names import NameArray, encode_names, get_default_prefix
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore, load_record
+from cellvpp.numerics.arrays import Int32Array
 
 _SCAN_BLOCK_LENGTH: Final = 16_384
 

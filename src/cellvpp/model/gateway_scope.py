@@ -5,8 +5,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array, Selection
 from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import KIND_COUNT, Int32Array, Int64Array, Selection
 
 
 @dataclass(eq=False)

@@ -10,13 +10,13 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Float64Array, Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Layout
 from cellvpp.leases.extension import compute_extensions_s
 from cellvpp.model.container import encode_container
 from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
+from cellvpp.numerics.arrays import SOLAR, Float64Array, Int32Array
 from cellvpp.protocol.timing import Timing
 
 # Raise this when a change makes the same grid compile to other coefficients.

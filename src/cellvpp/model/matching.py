@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Forest, Grid
 from cellvpp.grid.substations import find_suppliers
 from cellvpp.model.index import ModelIndex, NextIds
+from cellvpp.numerics.arrays import Int32Array
 
 
 def match_ids(grid: Grid, previous: Grid, next_ids: NextIds) -> tuple[GridIds, NextIds]:

@@ -7,13 +7,13 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import BoolArray
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.model import Grid
 from cellvpp.grid.selection import select_feeders
 from cellvpp.grid.substations import find_source_start
 from cellvpp.model.index import Shard
+from cellvpp.numerics.arrays import BoolArray
 
 _DIGEST_LENGTH: Final = 32
 

@@ -4,8 +4,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, UInt8Array
 from cellvpp.grid.model import POLLED_CLASS, Grid
+from cellvpp.numerics.arrays import BoolArray, Int32Array, UInt8Array
 
 MINIMUM_CHARGING_A: Final = 6
 _CHARGER_VOLTAGE_V: Final = 230

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
@@ -17,6 +16,7 @@ from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
 from cellvpp.model.physics_digest import compute_physics_digests
 from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
+from cellvpp.numerics.arrays import Int32Array
 
 
 class ShardJob(NamedTuple):

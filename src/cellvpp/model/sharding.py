@@ -6,10 +6,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import IdList
 from cellvpp.grid.model import Layout
 from cellvpp.model.index import Shard
+from cellvpp.numerics.arrays import Int32Array
 
 DEFAULT_CELLS_PER_GROUP: Final = 1250
 MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit

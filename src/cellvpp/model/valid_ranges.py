@@ -6,7 +6,10 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import (
+from cellvpp.grid.model import Homes
+from cellvpp.market.devices import DeviceTable
+from cellvpp.market.offers import sum_spans
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     KIND_COUNT,
@@ -17,9 +20,6 @@ from cellvpp.arrays import (
     Selection,
     UInt8Array,
 )
-from cellvpp.grid.model import Homes
-from cellvpp.market.devices import DeviceTable
-from cellvpp.market.offers import sum_spans
 
 # Measurement error explains this much beyond a rating: a fraction, plus watts or watt-hours a home.
 RELATIVE_TOLERANCE: Final = 0.1

@@ -4,7 +4,9 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import (
+from cellvpp.grid.ids import GridIds
+from cellvpp.market.shortfall import PlanTerms
+from cellvpp.numerics.arrays import (
     GRANT_ROW_COUNT,
     BoolArray,
     Float32Array,
@@ -13,8 +15,6 @@ from cellvpp.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.grid.ids import GridIds
-from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import (
     FIRST_MODEL,

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int64Array
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int64Array
 from cellvpp.protocol.timing import Timing
 
 FORECAST_STEP_COUNT: Final = 12  # one per second in the default timing

@@ -23,9 +23,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.numerics.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
 
 # Values of `Telemetry.status`.
 OFFLINE: Final = 0  # did not answer; its other values are ignored

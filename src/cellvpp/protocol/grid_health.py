@@ -4,8 +4,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.market.offers import sum_by_parent
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.protocol.timing import Timing
 
 MAX_LISTED_ALARM_COUNT: Final = 20

@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 import zstandard
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import GridIds
+from cellvpp.numerics.arrays import Int32Array
 
 PERIOD_S: Final = 300
 RETENTION_S: Final = 31 * 86_400

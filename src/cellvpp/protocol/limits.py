@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import Int64Array
+from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.views import View
 
 MAX_LIMIT_COUNT: Final = 256

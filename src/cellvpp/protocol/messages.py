@@ -16,12 +16,12 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
 from cellvpp.envelopes.safety.grants import CellDemand
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import Delivery, Estimate, Forecast
 from cellvpp.protocol.grid_health import GridHealth

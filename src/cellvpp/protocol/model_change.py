@@ -5,7 +5,7 @@ from typing import Final, Literal, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import Int32Array
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.views import View
 
 Stage = Literal["distributing", "preparing", "prepared", "activating", "active", "aborted"]

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from cellvpp.arrays import Float32Array, Int64Array
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import Float32Array, Int64Array
 
 
 class HeadroomRecord(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -11,13 +11,13 @@ from typing import Final
 
 import msgspec
 
-from cellvpp.arrays import Int32Array
 from cellvpp.audit.records import CellSummary, FieldRecord, IntervalSample, VoltageExcursion
 from cellvpp.audit.run import AuditResult
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.grid.source import open_grid
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.simulator.field_plan import create_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings

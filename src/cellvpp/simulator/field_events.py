@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 import xxhash
 
-from cellvpp.arrays import EV_CHARGER, SOLAR, Float32Array, Int32Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
+from cellvpp.numerics.arrays import EV_CHARGER, SOLAR, Float32Array, Int32Array, Int64Array
 
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]

@@ -9,7 +9,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.feeder.head import FeederHead
@@ -22,6 +21,7 @@ from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.leases.ledger import Ledger
+from cellvpp.numerics.arrays import Float32Array, Int32Array
 from cellvpp.protocol.gateway_frames import ChangeNotice, FieldFrame
 from cellvpp.protocol.messages import RoleMessage
 

@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 
 from cellvpp.api.schemas import ElementIds, LimitMw, LimitParameters, LimitTerms
-from cellvpp.arrays import Int64Array
 from cellvpp.audit.run_records import LimitPeriod
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid, Layout
+from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, Event, FieldEvent

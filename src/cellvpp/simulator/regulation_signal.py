@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
+from cellvpp.numerics.arrays import Float64Array
 
 SAMPLE_INTERVAL_S: Final = 4.0
 

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.grid.ids import ABSENT
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import Int32Array
 
 
 class StoredDefaults:

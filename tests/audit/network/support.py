@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR
 from cellvpp.audit.network.shard import ShardNetwork, TrueWorld
 from cellvpp.audit.network.steps import StepChecker
 from cellvpp.audit.network.worst_case import WorstCaseChecker
@@ -12,6 +11,7 @@ from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import POLLED_CLASS, Regulators
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import SOLAR
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.envelopes.model_support import build_single_cell

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import CellSummary, Violation
 from cellvpp.envelopes.planning import Planning
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.simulator.field_events import EvSurge, SourceVoltage
 from tests.simulator.fleet.scripted_head import ScriptedHead
 

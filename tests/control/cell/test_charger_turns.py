@@ -3,9 +3,9 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import EV_CHARGER
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import EV_CHARGER
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import create_cluster

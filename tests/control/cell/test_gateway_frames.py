@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import KIND_COUNT, UNKNOWN
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.numerics.arrays import KIND_COUNT, UNKNOWN
 from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     HomeRegister,

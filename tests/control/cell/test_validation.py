@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.build.network_import import import_cluster_grid
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     ChangeNotice,

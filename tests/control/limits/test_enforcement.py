@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.audit.run import audit_run
 from cellvpp.control.cell import limit_enforcement
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.gateway_frames import Telemetry
 from cellvpp.protocol.limits import MAX_ID_COUNT, LimitList, LimitView, OperatorLimit

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.physics_digest import mark_unchanged_feeders
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
 from cellvpp.simulator.field_settings import FieldSettings

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.model.build.assembly import build_models
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from checks.reference.balanced_ac import BalancedAcModel
 from checks.reference.central_lp import JoinedTree
 from tests.envelopes.model_support import (

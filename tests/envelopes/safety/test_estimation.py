@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import IMPORT, UNKNOWN
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.planning import Planning
@@ -14,6 +13,7 @@ from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
+from cellvpp.numerics.arrays import IMPORT, UNKNOWN
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.seeds.runner import run_seed

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.box import Reach, limit_growth
@@ -12,6 +11,7 @@ from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.rows import NO_POWER_W
 from cellvpp.envelopes.safety.sweeps import FLOW
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN
 from checks.promises.physics import locate_connections, solve_voltages
 from tests.grid.support import build_whole_grid
 

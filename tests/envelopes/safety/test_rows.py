@@ -5,10 +5,10 @@ from functools import cache
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.safety.box import limit_growth, reduce_to_fit
 from cellvpp.envelopes.safety.rows import NO_POWER_W
 from cellvpp.envelopes.safety.sweeps import compute_usage
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 
 TOLERANCES = np.array([1e-5, 2]).reshape(2, 1, 1, 1)  # in pu and W

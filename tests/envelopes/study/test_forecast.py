@@ -4,11 +4,11 @@ import numpy as np
 import polars as pl
 import pytest
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.study import DEFAULT_PLANNING, forecast_network, study_network
 from cellvpp.envelopes.study.forecast import LoadForecast
 from cellvpp.grid.profiles import read_csv_profiles
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES
 from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY

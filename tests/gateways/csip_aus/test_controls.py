@@ -3,8 +3,8 @@ import random
 import numpy as np
 import pytest
 
-from cellvpp.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.numerics.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
 from cellvpp.protocol.timing import Timing
 from checks.harness.csip_aus import CLIENT, TERMS, UNIX_OFFSET_S, Gateway, encode_settings

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.importers.agreement import import_grid
 from checks.importers.trial import STATED_BOUND, study_file

@@ -5,7 +5,6 @@ import pandapower
 import pytest
 from pandapower.control import DiscreteTapControl
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import scale_reverse_currents
 from cellvpp.envelopes.planning import ChangeBound, Planning
@@ -21,6 +20,7 @@ from cellvpp.model.compiler import compile_in_memory, load_whole_grid
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
 from cellvpp.model.tables.tabulation import tabulate_grid
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.importers.agreement import CASES, compare_case, import_grid

@@ -1,12 +1,12 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.violations import UnsafeNetworkError
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_ROW_COUNT
 from cellvpp.model.build.assembly import assemble_arrays, build_models
 from cellvpp.model.register import get_register
+from cellvpp.numerics.arrays import EXPORT
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,

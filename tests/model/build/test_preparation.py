@@ -2,12 +2,12 @@ import shutil
 
 import pytest
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from tests.grid.support import copy_example
 
 

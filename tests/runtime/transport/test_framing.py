@@ -7,10 +7,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import Acknowledgement, FieldFrame, MeterReading
 from cellvpp.runtime.transport.framing import (
     HEADER,

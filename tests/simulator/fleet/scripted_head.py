@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT
 from cellvpp.audit.records import FieldRecord
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.envelopes.planning import Planning
@@ -10,6 +9,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.compiler import compile_in_memory
+from cellvpp.numerics.arrays import KIND_COUNT
 from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     Envelopes,

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, SOLAR
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.grid.model import Homes
+from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.simulator.fleet.absorption import Absorption
 
 

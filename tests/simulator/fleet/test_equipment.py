@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import SOLAR
 from cellvpp.audit.records import IntervalSample, Violation
+from cellvpp.numerics.arrays import SOLAR
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
 from cellvpp.simulator.fleet.batteries import EFFICIENCY
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S

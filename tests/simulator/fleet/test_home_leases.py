@@ -1,9 +1,9 @@
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.audit.records import IntervalSample, Violation
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, NO_LEASE, MeterReading
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from tests.simulator.fleet.scripted_head import ScriptedHead

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import EV_CHARGER, SOLAR
 from cellvpp.audit.records import Violation
 from cellvpp.grid.source import open_grid
+from cellvpp.numerics.arrays import EV_CHARGER, SOLAR
 from cellvpp.protocol.gateway_frames import LEASED, MeterReading
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_settings import FieldSettings

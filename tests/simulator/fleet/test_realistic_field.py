@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import CellSummary, Lapses, Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import (
     LEASED,
     NO_ANSWER,

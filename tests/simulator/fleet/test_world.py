@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import BATTERY, EXPORT, IMPORT, SOLAR
 from cellvpp.audit.records import CellSummary, TraceStep, Violation
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import BATTERY, EXPORT, IMPORT, SOLAR
 from cellvpp.simulator.field_events import CloudEdge, HeatWave, SourceVoltage
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.true_network import build_true_grid

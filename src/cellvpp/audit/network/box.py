@@ -10,11 +10,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, PHASORS, Float32Array, Int32Array, UInt8Array
 from cellvpp.audit.network.conditions import Conditions
 from cellvpp.audit.power_flow import Injections
-from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import EXPORT, IMPORT, PHASORS, Float32Array, Int32Array, UInt8Array
+from cellvpp.numerics.compiler import kernel
 
 # A corner is the sum of the bits of the homes at the upper end. The phases have the bits 1, 2, 4.
 SINGLE_PHASE_BITS: Final = 7

@@ -6,9 +6,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int64Array
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.power_flow import Injections
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int64Array
 
 HISTORY_S: Final = 48.0  # over which the change bound applies
 _MAX_OLD_STATE_COUNT: Final = 48  # that are replayed from before `HISTORY_S`

@@ -15,7 +15,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit.network.box import ALL_BITS, Box
 from cellvpp.audit.network.conditions import Conditions
 from cellvpp.audit.network.feeder import FEEDER_RATING, UPPER_VOLTAGE, Failure, Feeder
@@ -23,6 +22,7 @@ from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 
 _UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's bound
 

@@ -9,13 +9,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array
 from cellvpp.audit import ratings
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.voltage import TOLERANCE_PU, Band
 from cellvpp.grid.model import Grid
 from cellvpp.grid.selection import select_feeders
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array
 
 # The kinds of constraint.
 UPPER_VOLTAGE: Final = 0

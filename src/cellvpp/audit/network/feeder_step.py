@@ -6,7 +6,6 @@ from itertools import chain
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray
 from cellvpp.audit.network.conditions import HISTORY_S, Conditions
 from cellvpp.audit.network.feeder import Feeder, intersect_masks
 from cellvpp.audit.network.load_bounds import (
@@ -17,6 +16,7 @@ from cellvpp.audit.network.load_bounds import (
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import Injections
 from cellvpp.audit.voltage import Band
+from cellvpp.numerics.arrays import BoolArray
 
 
 class FeederStep:

@@ -10,12 +10,12 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
 from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.feeder import LOWER_VOLTAGE, Failure, Feeder, intersect_masks
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import PowerFlow, split_into_slices
 from cellvpp.audit.voltage import VoltageRange
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
 
 _SCREEN_MARGIN_PU: Final = 3e-4  # covers the error of the screen's power flow
 _MIN_WORSENING: Final = 2e-5  # of a constraint's value; the error of two precise solutions

@@ -8,13 +8,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
 from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory, Conditions, LoadChanges
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.sweeps import get_phase_share
 from cellvpp.audit.voltage import ChangeBound, NetworkLimits
-from cellvpp.compiler import allocating_kernel, inline_kernel, kernel
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.numerics.compiler import allocating_kernel, inline_kernel, kernel
 
 _EXIT_CHECK_PERIOD_S: Final = 4.0  # each check covers every physics step of `HISTORY_S`
 _ROUNDING_FACTOR: Final = 1.001  # covers the error of float32 sums in another order

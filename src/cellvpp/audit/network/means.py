@@ -4,10 +4,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
 from cellvpp.audit.sweeps import ComplexArray, square_magnitude
-from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import Float32Array
+from cellvpp.numerics.compiler import kernel
 
 WINDOW_S: Final = 600.0
 

@@ -9,12 +9,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import MAX_HOME_POWER_W, SOLAR, BoolArray, Float32Array
 from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.audit.voltage import NORMAL_ALLOWANCE_PU, TOLERANCE_PU
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, SOLAR, BoolArray, Float32Array
 
 MIN_RELIEF_PU: Final = 0.005
 

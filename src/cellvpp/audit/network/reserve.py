@@ -4,12 +4,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
 from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.conditions import Conditions
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import Float32Array
 
 
 def iterate_disturbed_extremes_pu(

@@ -6,13 +6,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit import ratings
 from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.power_flow import Solution
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import POLLED_CLASS, Grid
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.protocol.timing import Timing
 
 

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Float64Array
 from cellvpp.audit.network import means
 from cellvpp.audit.network.conditions import HISTORY_S, Conditions
 from cellvpp.audit.network.excursions import (
@@ -26,6 +25,7 @@ from cellvpp.audit.power_flow import Injections, Solution
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageRange
+from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Float64Array
 
 MAX_RELIEVABLE_S: Final = 30.0
 _PROBE_PERIOD_S: Final = 2.0  # a probe for relief costs a power flow for each corner

@@ -7,7 +7,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, Int32Array, Selection
 from cellvpp.audit.network.default_box import check_default_box
 from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.live_box import (
@@ -20,6 +19,7 @@ from cellvpp.audit.network.reserve import iterate_disturbed_extremes_pu
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import VoltageRange
+from cellvpp.numerics.arrays import UNKNOWN, Int32Array, Selection
 
 _MAX_QUEUE_LENGTH: Final = 4
 _RESERVE_PERIOD_S: Final = 60.0

@@ -6,10 +6,10 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Selection
 from cellvpp.control.cell.telemetry_store import Gateway
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.numerics.arrays import BoolArray, Selection
 
 
 class _GatewayAlarm(NamedTuple):

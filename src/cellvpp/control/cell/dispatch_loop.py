@@ -10,7 +10,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, Selection
 from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
@@ -25,6 +24,7 @@ from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_mate
 from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
 from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares
 from cellvpp.protocol.forecast import create_delivery
 from cellvpp.protocol.gateway_frames import (

@@ -15,7 +15,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.evidence.record import SentLeases
@@ -43,6 +42,7 @@ from cellvpp.envelopes.safety.rows import CellRows, Gains
 from cellvpp.leases.image import is_empty
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.leases.transition import Caps
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary

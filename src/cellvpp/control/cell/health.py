@@ -6,14 +6,21 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float32Array, Int32Array, Int64Array, UInt8Array
-from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.load_bound import find_excess_load
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.rows import sum_limits
+from cellvpp.numerics.arrays import (
+    UNKNOWN,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
+from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.grid_health import MAX_LISTED_ALARM_COUNT, GridHealth
 

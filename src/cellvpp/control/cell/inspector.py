@@ -5,14 +5,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
-    KIND_COUNT,
-    UNKNOWN,
-    Float64Array,
-    Int32Array,
-)
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
@@ -28,6 +20,14 @@ from cellvpp.grid.model import Forest
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    UNKNOWN,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView

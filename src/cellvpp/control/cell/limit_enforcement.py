@@ -7,7 +7,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -23,6 +22,15 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.limits import LimitUsage, OperatorLimit, UnacknowledgedHome
 from cellvpp.protocol.messages import LimitCommand, LimitProgress

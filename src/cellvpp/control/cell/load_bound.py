@@ -4,11 +4,11 @@ import math
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, UInt8Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.safety.network import Network
+from cellvpp.numerics.arrays import BoolArray, Int32Array, UInt8Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import OFFLINE
-from cellvpp.vectorisation import get_span
 
 
 @kernel

@@ -11,7 +11,6 @@ from collections.abc import Generator
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import UInt8Array
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.limits.scope import mark_entering_homes
@@ -21,6 +20,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import compute_total_charges, is_empty
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import UInt8Array
 from cellvpp.protocol.entries import AbortModel, PrepareModel
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress

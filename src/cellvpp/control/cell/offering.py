@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, BoolArray, Int32Array
 from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.digest import has_changed
@@ -18,6 +17,7 @@ from cellvpp.market.charger_rotation import rotate_setpoints
 from cellvpp.market.flexibility import compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
+from cellvpp.numerics.arrays import EV_CHARGER, BoolArray, Int32Array
 from cellvpp.protocol.forecast import create_forecast
 
 

@@ -6,11 +6,11 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.rankings import SORT_KEYS, RankedElement, Ranking, merge_rankings
 from cellvpp.protocol.requests import RankElements, Refusal

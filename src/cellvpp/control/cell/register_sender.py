@@ -4,11 +4,11 @@ import math
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import HomeRegister
 
 

@@ -6,10 +6,18 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Telemetry
 
 _ABSENT_VALUES: Final = {

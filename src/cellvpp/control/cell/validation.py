@@ -22,15 +22,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cellvpp.arrays import (
-    KIND_COUNT,
-    MAX_HOME_POWER_W,
-    NO_GENERATION_W,
-    UNKNOWN,
-    BoolArray,
-    Int32Array,
-)
-from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.shard_model import ShardModel
@@ -47,6 +38,16 @@ from cellvpp.model.valid_ranges import (
     ValidRanges,
     is_inside,
 )
+from cellvpp.numerics.arrays import (
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    NO_GENERATION_W,
+    UNKNOWN,
+    BoolArray,
+    Int32Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
@@ -60,7 +61,6 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
     check_lengths,
 )
-from cellvpp.vectorisation import narrow_int32
 
 
 def _create_fixed_range(minimum: int, maximum: int, low_tolerance: int = 0) -> ValidRange:

@@ -5,8 +5,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, SOLAR
 from cellvpp.market.offers import DOWN, UP, Offers
+from cellvpp.numerics.arrays import EV_CHARGER, SOLAR
 from cellvpp.protocol.timing import Timing
 
 _MAX_OFFSET_FRACTION: Final = 0.5  # of the direct homes' offers against the target

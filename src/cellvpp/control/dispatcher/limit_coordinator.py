@@ -11,12 +11,12 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.scope import Division, divide_limit
 from cellvpp.grid.ids import ABSENT, AXES
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.limits import (
     MAX_ID_COUNT,

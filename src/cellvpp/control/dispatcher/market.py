@@ -4,7 +4,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.control.dispatcher.cap_planner import CapPlanner
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.formatting import convert_to_mega
@@ -23,6 +22,7 @@ from cellvpp.market.offers import (
 from cellvpp.market.ramp import Ramp
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import MeteredBaseline, Summary

@@ -5,7 +5,6 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from cellvpp.arrays import Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.dispatcher.client_sequences import ClientSequences
 from cellvpp.control.dispatcher.operator_log import OperatorLog
@@ -17,6 +16,7 @@ from cellvpp.control.model_change.state import (
     remap_fields,
     remap_unreachable,
 )
+from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.entries import (
     ActivateModel,
     DispatcherEntry,

@@ -7,7 +7,6 @@ shard renew together, and each one's leases end its own extension after the chil
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.market.clearing import RELATIVE_TOLERANCE
 from cellvpp.market.offers import (
@@ -21,6 +20,7 @@ from cellvpp.market.offers import (
     sum_by_parent,
 )
 from cellvpp.model.index import ModelIndex
+from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary

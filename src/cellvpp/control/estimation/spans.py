@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int64Array
-from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel
 from cellvpp.protocol.forecast import Estimate, Forecast, create_estimate, create_forecast
 from cellvpp.protocol.timing import Timing
 

@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
@@ -13,6 +12,7 @@ from cellvpp.market.clearing import clear_offers
 from cellvpp.market.offers import map_fields, sum_children
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import BoolArray, Int64Array
 from cellvpp.protocol.messages import Outcome, Shares
 
 

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.control.feeder.state import FeederState, widen_image
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
@@ -28,6 +27,7 @@ from cellvpp.envelopes.safety.rows import FeederRows
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Round
 from cellvpp.market.offers import sum_by_parent
+from cellvpp.numerics.arrays import GRANT_ROW_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 from cellvpp.protocol.records import HeadroomRecord

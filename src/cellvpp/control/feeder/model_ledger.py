@@ -7,7 +7,6 @@ The budgets and allowances that those need arrive with the cells' first request,
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, Int32Array
 from cellvpp.control.feeder.state import widen_image
 from cellvpp.control.model_change.next_bounds import PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions
@@ -16,6 +15,7 @@ from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.leases.image import LedgerImage, compute_total_charges, create_empty_image, is_empty
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
+from cellvpp.numerics.arrays import GRANT_ROW_COUNT, Int32Array
 
 
 def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImage:

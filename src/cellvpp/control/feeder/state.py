@@ -4,7 +4,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -21,6 +20,7 @@ from cellvpp.leases.image import (
     encode_image,
 )
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.protocol.entries import (
     ActivateModel,
     Derate,

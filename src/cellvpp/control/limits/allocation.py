@@ -9,8 +9,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.transition import Caps
+from cellvpp.numerics.arrays import BoolArray, Int32Array
 
 # A default is charged whether or not its home uses it, so defaults get only this part of a budget.
 DEFAULT_BUDGET_FRACTION: Final = 0.25

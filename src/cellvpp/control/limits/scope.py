@@ -8,7 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.grid.ids import ABSENT, Axis
+from cellvpp.model.index import ModelIndex, Shard
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
@@ -18,8 +20,6 @@ from cellvpp.arrays import (
     Float64Array,
     Int64Array,
 )
-from cellvpp.grid.ids import ABSENT, Axis
-from cellvpp.model.index import ModelIndex, Shard
 from cellvpp.protocol.limits import OperatorLimit
 
 

@@ -9,13 +9,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows, Gains
 from cellvpp.leases.image import NO_CEILING
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
 
 # Above any grant that a feeder can honour. Limits that no grant makes safe need this one.
 _IMPOSSIBLE_GRANT: Final = NO_CEILING // 2

@@ -14,7 +14,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation, PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions, remap_array, scatter_limits
 from cellvpp.control.shard_model import ShardModel
@@ -39,6 +38,7 @@ from cellvpp.leases.transition import (
 )
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT, BlockingHome, MovedHomes
 
 _UNREPORTED: Final = -NO_CEILING

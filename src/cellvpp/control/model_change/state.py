@@ -6,9 +6,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.leases.image import Arrivals
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.entries import (
     AbortModel,
     AcceptedShares,

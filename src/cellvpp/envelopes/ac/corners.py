@@ -5,8 +5,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, PHASORS, ComplexArray, Float64Array, Int32Array
-from cellvpp.compiler import allocating_kernel, kernel
 from cellvpp.envelopes.ac.power_flow import AcTree, compute_gradient, solve_power_flow
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import PHASE_SHARE
@@ -18,6 +16,8 @@ from cellvpp.grid.model import (
     FIXED_ROW_COUNT,
     Forest,
 )
+from cellvpp.numerics.arrays import EXPORT, IMPORT, PHASORS, ComplexArray, Float64Array, Int32Array
+from cellvpp.numerics.compiler import allocating_kernel, kernel
 
 # Fractions of the way to the next corner. A rise is concave, so its maximum may be inside the box.
 _STEPS: Final = (1.0, 1.0, 1.0, 1 / 2, 1 / 3, 0.0)

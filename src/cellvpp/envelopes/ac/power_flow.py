@@ -7,8 +7,8 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray, Int32Array
-from cellvpp.compiler import borrowing_kernel, inner_kernel
+from cellvpp.numerics.arrays import ComplexArray, Int32Array
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 
 _MAX_SWEEP_COUNT: Final = 100
 _TOLERANCE_PU: Final = 2e-6

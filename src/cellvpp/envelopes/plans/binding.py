@@ -6,7 +6,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.envelopes.plans.solver import STEP
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
@@ -14,6 +13,7 @@ from cellvpp.envelopes.safety.rows import CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import FLOW, compute_usage
 from cellvpp.envelopes.safety.trees import EITHER, Trees
 from cellvpp.grid.names import append_name, get_stored_name
+from cellvpp.numerics.arrays import IMPORT, Float32Array, Int32Array
 
 _DIRECTION_NAMES: Final = ("export", "import")
 _VOLTAGE_NAMES: Final = ("maximum voltage", "minimum voltage")

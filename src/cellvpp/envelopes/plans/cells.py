@@ -5,8 +5,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, Float32Array, Int32Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.plans.planner import Problem, Requests, TreePlanner
 from cellvpp.envelopes.safety.grants import CellDemand, Grant
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows
@@ -21,6 +19,8 @@ from cellvpp.envelopes.safety.sweeps import (
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED
 from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.numerics.arrays import IMPORT, Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 # A polled home is charged its largest limit for minutes, so its plan must ride out more noise.
 _POLLED_NOISE_PU: Final = 0.002

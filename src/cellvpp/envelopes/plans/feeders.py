@@ -6,13 +6,13 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.envelopes.plans.planner import Problem, Requests, TreePlanner, sum_expected_pu
 from cellvpp.envelopes.safety.grants import CellDemand, Grant
 from cellvpp.envelopes.safety.rows import FeederRows
 from cellvpp.envelopes.safety.sweeps import compute_effects
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import COLUMN_COUNT
+from cellvpp.numerics.arrays import IMPORT, BoolArray, Float32Array, Int32Array
 
 # A budget includes this much for requests yet to come, if it is free: a large EV charger per cell,
 # and a fraction of the request. An allowance includes some room for budgets to grow.

@@ -5,7 +5,6 @@ from typing import Final, NamedTuple, TypeVar, cast
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.plans.cells import CellPlanner
 from cellvpp.envelopes.plans.feeders import FeederPlanner
 from cellvpp.envelopes.plans.planner import Requests
@@ -13,6 +12,7 @@ from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, FeederRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.numerics.arrays import Int32Array
 
 _ROUND_COUNT: Final = 6
 _Result = TypeVar("_Result")

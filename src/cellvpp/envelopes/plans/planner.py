@@ -10,8 +10,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.solver import POLICIES, STEP, Claims, allocate_claims
 from cellvpp.envelopes.safety.box import find_exceeded_trees
@@ -27,8 +25,10 @@ from cellvpp.envelopes.safety.sweeps import (
     merge_effects,
 )
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
-from cellvpp.sparse_arrays import create_sparse_zeros
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
+from cellvpp.numerics.vectorisation import get_span
 
 # A plan leaves this much of each box row unused, so that noise does not make the check lower it.
 _MARGIN_PU: Final = 0.001

@@ -12,8 +12,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.network import Record, RecordArray
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
@@ -33,7 +31,9 @@ from cellvpp.envelopes.safety.trees import (
     THROUGH,
     Trees,
 )
-from cellvpp.simd import (
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
     create_vector,
@@ -46,7 +46,7 @@ from cellvpp.simd import (
     store_vector,
     swap_pairs,
 )
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.vectorisation import get_span
 
 STEP: Final = 2  # a third kind of row, after those of `sweeps`
 

@@ -2,8 +2,8 @@
 
 import math
 
-from cellvpp.compiler import inner_kernel
 from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
+from cellvpp.numerics.compiler import inner_kernel
 
 
 @inner_kernel

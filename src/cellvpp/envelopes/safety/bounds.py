@@ -10,8 +10,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int32Array
-from cellvpp.compiler import inline_kernel, inner_kernel
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, Record, RecordArray
 from cellvpp.envelopes.safety.zones import regulate_bus
 from cellvpp.grid.model import (
@@ -20,6 +18,8 @@ from cellvpp.grid.model import (
     FIXED_LOAD_VAR,
     FIXED_LOAD_W,
 )
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel
 
 _NO_REQUIREMENT: Final = -4.0  # a headroom of squared voltage that admits any band
 

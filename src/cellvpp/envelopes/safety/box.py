@@ -8,8 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.safety.sweeps import (
     VOLTAGE,
     Reach,
@@ -18,6 +16,8 @@ from cellvpp.envelopes.safety.sweeps import (
     minimise_over_rows,
 )
 from cellvpp.envelopes.safety.trees import Trees
+from cellvpp.numerics.arrays import Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 # A round uses this fraction of a voltage row's free slack, so that the next readings can show a
 # wrong impedance in time. It may always use `_MIN_GROWTH_PU`.

@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-from cellvpp.arrays import IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
-from cellvpp.compiler import borrowing_kernel, inner_kernel
 from cellvpp.envelopes.safety.bands import round_band_down
 from cellvpp.envelopes.safety.bounds import (
     Tree,
@@ -14,6 +12,8 @@ from cellvpp.envelopes.safety.bounds import (
 )
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.safety.network import UNLIMITED, Network
+from cellvpp.numerics.arrays import IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 
 
 class CellArrays(NamedTuple):

@@ -11,7 +11,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.residuals import (
     find_outliers,
@@ -22,6 +21,7 @@ from cellvpp.envelopes.safety.residuals import (
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
+from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 
 # Of the relief from volt-var absorption, this much does not count, because a reboot removes it.
 _ABSORPTION_MARGIN_PU: Final = 0.01

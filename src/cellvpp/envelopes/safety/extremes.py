@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.compiler import borrowing_kernel
 from cellvpp.envelopes.safety.bounds import compute_bounds, get_loading_va, load_tree
 from cellvpp.envelopes.safety.network import Network, get_branches
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array, Int32Array
+from cellvpp.numerics.compiler import borrowing_kernel
 
 
 class Extremes(NamedTuple):

@@ -5,13 +5,20 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.sweeps import add_vector, create_bus_zeros
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, ABSORBING, Trees
-from cellvpp.simd import Vector, blend_pairs, load_vector, select_larger, store_vector, swap_pairs
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.simd import (
+    Vector,
+    blend_pairs,
+    load_vector,
+    select_larger,
+    store_vector,
+    swap_pairs,
+)
+from cellvpp.numerics.vectorisation import get_span
 
 Phasors = NDArray[np.complex64]  # (buses, P) unless stated
 

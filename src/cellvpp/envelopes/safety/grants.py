@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float32Array, Int32Array
+from cellvpp.numerics.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float32Array, Int32Array
 
 # A ledger holds grants as rows of shape (cells,), in which a larger value is better for the cell.
 # Rows EXPORT and IMPORT are the totals of its homes' limits. Row BAND + EXPORT is minus the highest

@@ -10,16 +10,6 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
-    PHASORS,
-    Float32Array,
-    Float64Array,
-    Int32Array,
-    UInt8Array,
-)
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.zones import ZONE
 from cellvpp.grid.model import (
@@ -29,6 +19,16 @@ from cellvpp.grid.model import (
     FIXED_ROW_COUNT,
     Forest,
 )
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    UInt8Array,
+)
+from cellvpp.numerics.compiler import kernel
 
 Record = Any  # one element of a structured array
 RecordArray = NDArray[Any]

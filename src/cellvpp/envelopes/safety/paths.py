@@ -3,8 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.compiler import kernel
 
 
 def trace_path(parent: Int32Array, bus: int) -> tuple[NDArray[np.intp], Int32Array]:

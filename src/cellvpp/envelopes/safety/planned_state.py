@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.envelopes.safety.network import Network, get_connection_buses
@@ -11,6 +10,7 @@ from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import COLUMN_COUNT, SIDE_SIGNS, Tier
 from cellvpp.envelopes.safety.zones import compute_swing_per_w
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array
 
 
 def bound_state(tiers: Tiers, mv: Network, lv: Network, source_squares: Float64Array) -> State:

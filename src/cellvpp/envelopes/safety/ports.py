@@ -4,8 +4,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, BoolArray, ComplexArray, Float64Array, Int64Array
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import PHASORS, BoolArray, ComplexArray, Float64Array, Int64Array
 
 _ANGLE_TOLERANCE: Final = 0.01  # radians
 

@@ -4,11 +4,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.trees import Trees
+from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.compiler import kernel
 
 _OUTLIER_GAP_PU: Final = 0.02
 _MIN_OUTLIER_READING_COUNT: Final = 3

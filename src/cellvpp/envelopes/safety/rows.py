@@ -5,15 +5,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
-    MAX_HOME_POWER_W,
-    BoolArray,
-    Float32Array,
-    Int32Array,
-)
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.safety.box import find_exceeded_trees, limit_growth, reduce_to_fit
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import calibrate_gains
@@ -29,7 +20,16 @@ from cellvpp.envelopes.safety.sweeps import (
 )
 from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018

@@ -10,8 +10,6 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.trees import (
     ABSORBING,
     ALIGNED,
@@ -21,7 +19,9 @@ from cellvpp.envelopes.safety.trees import (
     THROUGH,
     Trees,
 )
-from cellvpp.simd import (
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
     create_vector,
@@ -30,7 +30,7 @@ from cellvpp.simd import (
     repeat_lanes,
     store_vector,
 )
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.vectorisation import get_span
 
 VOLTAGE: Final = 0
 FLOW: Final = 1

@@ -4,8 +4,6 @@ from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
@@ -31,8 +29,10 @@ from cellvpp.envelopes.safety.trees import (
 )
 from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
-from cellvpp.simd import load_vector
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.simd import load_vector
+from cellvpp.numerics.vectorisation import get_span
 
 # The flow per watt of export that absorbs: 1.12 by itself, and more beside the load's own var.
 _ABSORBING_VA_PER_W: Final = 1.2

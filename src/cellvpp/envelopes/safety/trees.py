@@ -13,17 +13,6 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
-    PHASORS,
-    ComplexArray,
-    Float32Array,
-    Float64Array,
-    Int32Array,
-    Int64Array,
-    UInt8Array,
-)
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
@@ -34,6 +23,17 @@ from cellvpp.envelopes.safety.network import (
 )
 from cellvpp.envelopes.safety.ports import Coupling, assign_port_phases
 from cellvpp.grid.model import FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    ComplexArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
 
 # Kinds of effect: on a side's voltage from the direction that has its index, from the other
 # direction, and on a branch's flow.

@@ -11,8 +11,8 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.compiler import borrowing_kernel, inner_kernel
+from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 
 # One for each MV bus. Deviations are of squared voltage, from the source's planned band.
 ZONE: Final = np.dtype(

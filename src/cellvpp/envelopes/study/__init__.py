@@ -9,7 +9,6 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.binding import describe_binding_constraints, describe_full_branches
@@ -30,6 +29,7 @@ from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
 from cellvpp.model.build.network_import import ImportedGrid, import_network
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Int32Array
 
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0

@@ -6,7 +6,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, UNKNOWN, Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import Allocation, converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
@@ -18,6 +17,7 @@ from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid
 from cellvpp.grid.profile_matching import match_profiles
 from cellvpp.grid.profiles import Profiles
+from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array
 
 _METER_NUMBER: Final = re.compile(r"\d{6}")
 

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.plans.offline import Allocation, converge_limits
 from cellvpp.envelopes.safety.flows import solve_flows
@@ -17,6 +16,7 @@ from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.verification import CellVerifier
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 
 _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6

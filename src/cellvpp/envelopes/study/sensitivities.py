@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, Float64Array
 from cellvpp.grid.model import Forest
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.numerics.arrays import PHASORS, Float64Array
 
 
 class Sensitivities(NamedTuple):

@@ -5,12 +5,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array
 from cellvpp.envelopes.ac.corners import Corner, CornerSearch, Target
 from cellvpp.envelopes.safety.estimation import State
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array
 
 # Left unused, for the difference between an imported network and its file.
 _RESERVE_PU: Final = 1.5e-4

@@ -8,10 +8,10 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.gateways.csip_aus.homes import HomeTable, compute_least_rise_w, get_followed_limits_w
 from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 
 _STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
 _MAX_RAMP_RATE: Final = 2**16 - 1

@@ -15,9 +15,9 @@ from pydantic import ValidationError
 from pydantic_xml import element
 from pydantic_xml.errors import ParsingError
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.gateways.csip_aus.controls import Control, DeviceScale, Limits
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.numerics.arrays import UNKNOWN
 
 _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
 

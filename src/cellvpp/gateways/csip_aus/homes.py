@@ -6,8 +6,8 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, HomeRegister
 
 READING_COLUMNS: Final = ("site_export_w", "site_export_var", "device_export_w", "voltage_v")

@@ -5,7 +5,6 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, UNKNOWN, Float64Array, Int32Array
 from cellvpp.gateways.csip_aus.homes import (
     READING_COLUMNS,
     HomeTable,
@@ -14,6 +13,7 @@ from cellvpp.gateways.csip_aus.homes import (
 )
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseClass, LeaseId, Token
+from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, SOLAR, UNKNOWN, Float64Array, Int32Array
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,

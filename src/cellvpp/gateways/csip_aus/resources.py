@@ -13,7 +13,6 @@ from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS
 from envoy_schema.server.schema.sep2.device_capability import DeviceCapabilityResponse
 from envoy_schema.server.schema.sep2.identification import Link, ListLink
 
-from cellvpp.arrays import MAX_HOME_POWER_W
 from cellvpp.gateways.csip_aus import discovery
 from cellvpp.gateways.csip_aus.access import compute_sfdi
 from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale
@@ -35,6 +34,7 @@ from cellvpp.gateways.csip_aus.readings import (
 )
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W
 
 _Item = TypeVar("_Item")
 _logger = logging.getLogger(__name__)

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, ComplexArray, Float64Array, Int32Array
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
@@ -44,6 +43,7 @@ from cellvpp.grid.model import (
 )
 from cellvpp.grid.names import Names, encode_names
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.numerics.arrays import BoolArray, ComplexArray, Float64Array, Int32Array
 
 IndexArray = NDArray[np.intp]
 

@@ -9,7 +9,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.importers.grounding import compute_loop_gains
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
@@ -21,6 +20,7 @@ from cellvpp.grid.importers.network import (
     Network,
 )
 from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float64Array
 
 _INJECTION_COUNT: Final = 3
 _PEAK_DEVIATION_PU: Final = 0.03  # injections are scaled to this voltage change on each feeder

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     MAX_VOLTAGE_PU,
@@ -27,6 +26,14 @@ from cellvpp.grid.model import (
     FIXED_LOAD_W,
     FIXED_ROW_COUNT,
     Homes,
+)
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    SOLAR,
+    ComplexArray,
 )
 
 MAX_HOME_LOAD_W: Final = 20_000

@@ -10,7 +10,6 @@ from typing import Final, TypeVar
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
@@ -26,6 +25,7 @@ from cellvpp.grid.importers.network import (
 )
 from cellvpp.grid.model import DIRECT_CLASS, LEASE_CLASS_NAMES, NO_CAP, NO_GATEWAY
 from cellvpp.grid.tables import read_table
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 
 _PHASE_BY_LABEL: Final = {"a": 0, "b": 1, "c": 2, "1": 0, "2": 1, "3": 2}
 # An unknown column is refused if it may hold the values of an optional column that is absent.

@@ -5,10 +5,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, Float64Array
 from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.importers.network import ALL_PHASES
 from cellvpp.grid.importers.radial import TracedBus
+from cellvpp.numerics.arrays import PHASORS, Float64Array
 
 # A cell whose no-load voltage is further than this from nominal has another nominal voltage.
 MAX_NOMINAL_DEVIATION_PU: Final = 0.15

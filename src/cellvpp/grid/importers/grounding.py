@@ -8,9 +8,9 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
 from cellvpp.grid.importers.network import ALL_PHASES, Network
 from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.numerics.arrays import Float64Array
 
 # Above this, a bank is near resonance or is its network's only ground. It is then modelled as
 # ungrounded, and the comparison with the file's engine refuses the cells for which that matters.

@@ -7,8 +7,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.model import DIRECT_CLASS, NO_CAP, NO_GATEWAY
+from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float64Array
 
 ALL_PHASES: Final = 0b111
 MAX_VOLTAGE_PU: Final = 1.2  # at which voltage-dependent power is reserved: the highest valid limit

@@ -4,12 +4,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR
 from cellvpp.grid.generator import draw_devices
 from cellvpp.grid.importers.network import Network
 from cellvpp.grid.layout import apportion_total
 from cellvpp.grid.model import Grid, Homes
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR
 
 _KEY_AND_DEFAULT: Final = {
     SOLAR: ("solar_penetration", 0.8),

@@ -14,7 +14,6 @@ from typing import TypeVar
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, PHASORS, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
@@ -29,6 +28,7 @@ from cellvpp.grid.importers.network import (
     list_phases,
 )
 from cellvpp.grid.importers.radial import RadialNetwork, TracedBus
+from cellvpp.numerics.arrays import EV_CHARGER, PHASORS, SOLAR, ComplexArray
 
 _Element = TypeVar("_Element", Load, Device, Shunt)
 _Injection = TypeVar("_Injection", Load, Device)

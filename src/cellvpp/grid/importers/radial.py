@@ -6,7 +6,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     SEQUENCE_PROJECTORS,
@@ -19,6 +18,7 @@ from cellvpp.grid.importers.network import (
     join_names,
     list_phases,
 )
+from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float64Array
 
 MAX_LOW_VOLTAGE_V: Final = 1100.0  # line to neutral
 _MAX_LOOP_NAME_COUNT: Final = 12

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, ComplexArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BoolArray, ComplexArray, Float64Array, Int32Array, Int64Array
 
 
 def reduce_buses(

@@ -13,7 +13,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.series.columns import Column, Role, find_column, interpret_title
 from cellvpp.grid.series.readings import WATTS_BY_UNIT
@@ -26,6 +25,7 @@ from cellvpp.grid.tables import (
     normalise_name,
     parse_numbers,
 )
+from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array
 
 TIME_ROLES: Final = Role.ELAPSED, Role.START, Role.END, Role.DATE
 MAX_CELL_COUNT: Final = 50_000_000

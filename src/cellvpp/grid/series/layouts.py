@@ -11,7 +11,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.series.cells import TIME_ROLES, Cells
@@ -27,6 +26,7 @@ from cellvpp.grid.series.readings import (
 )
 from cellvpp.grid.series.times import CLOCK, parse_clock_times
 from cellvpp.grid.tables import normalise_name
+from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 _QUANTITY: Final = re.compile(
     "value|reading|power|energy|load|demand|usage|consumption|import|export|solar|generation|pv"

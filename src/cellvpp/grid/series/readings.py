@@ -5,9 +5,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
+from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 HOUR_S: Final = 3600
 DAY_S: Final = 86_400

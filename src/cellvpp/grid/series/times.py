@@ -9,10 +9,10 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.series.cells import Cells
 from cellvpp.grid.series.columns import Column, Role, find_column
+from cellvpp.numerics.arrays import Float64Array
 
 CLOCK: Final = re.compile(
     r"(?<![\d:])(\d\d?):([0-5]\d)(?::([0-5]\d(?:[.,]\d+)?))? ?([ap]m)? ?"

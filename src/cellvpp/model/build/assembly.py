@@ -4,14 +4,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    GRANT_ROW_COUNT,
-    IMPORT,
-    Float32Array,
-    Float64Array,
-    Int32Array,
-)
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
@@ -41,6 +33,14 @@ from cellvpp.model.build.defaults import compute_defaults, compute_signed_defaul
 from cellvpp.model.build.equipment import add_zones, apply_reverse_ratings
 from cellvpp.model.build.imbalance import add_cell_imbalance
 from cellvpp.model.register import get_register
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    GRANT_ROW_COUNT,
+    IMPORT,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
 
 ModelArrays = tuple[FeederArrays, CellArrays]
 

@@ -8,12 +8,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, Float64Array, Int32Array
 from cellvpp.envelopes.ac.corners import CornerSearch, Target
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.extremes import Extremes, compute_extremes
 from cellvpp.envelopes.safety.network import Network, get_branches
 from cellvpp.grid.model import Forest
+from cellvpp.numerics.arrays import IMPORT, Float64Array, Int32Array
 
 _SAFETY_FACTOR: Final = 2.0  # over the highest factor found; see journal/ac-margins.md
 _DIVERGENCE_FACTOR: Final = 0.125  # for a corner that has no AC solution

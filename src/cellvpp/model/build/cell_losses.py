@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.compiler import borrowing_kernel, inner_kernel
 from cellvpp.envelopes.safety.bounds import compute_bounds, load_tree
 from cellvpp.envelopes.safety.network import CELL_LOSSES, Network, RecordArray
 from cellvpp.grid.model import FIXED_LOAD_W
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array, Int32Array
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 
 
 def bound_cell_losses(network: Network, headroom: Float64Array) -> tuple[Float64Array, RecordArray]:

@@ -7,10 +7,10 @@ drop that this offsets, because the power can reverse before the tap moves.
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray, Float32Array, Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses, sum_subtrees
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid
+from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float32Array, Float64Array
 
 
 def bound_compensation(grid: Grid, planning: Planning) -> tuple[Float64Array, Float64Array]:

@@ -5,13 +5,20 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, NO_GENERATION_W, BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.withholding import Withholding, mark_withheld_generation
 from cellvpp.grid.model import Homes
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    NO_GENERATION_W,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
 
 _BISECTION_STEP_COUNT: Final = 8
 _MAX_REFILL: Final = 1.25

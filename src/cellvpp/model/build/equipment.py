@@ -5,13 +5,13 @@ from typing import Final
 import numpy as np
 from msgspec.structs import astuple
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import Network, sum_paths
 from cellvpp.envelopes.safety.zones import ZONE
 from cellvpp.grid.model import FIXED_GENERATION_W, Grid
 from cellvpp.model.build.compensation import bound_compensation
 from cellvpp.model.build.imbalance import sum_cells_below
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Float64Array
 
 # The most that a negative sequence at the input moves a cell's phase, relative to a sensed phase.
 # One tap for all phases doubles it. Three taps equalise the magnitudes, but not the angles.

@@ -10,7 +10,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, Float32Array, Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
@@ -23,6 +22,7 @@ from cellvpp.grid.importers.network import (
     compute_sequence_impedances,
 )
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid
+from cellvpp.numerics.arrays import PHASORS, Float32Array, Float64Array
 
 _DIRECTION_COUNT: Final = 36
 

@@ -7,7 +7,6 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int32Array
 from cellvpp.errors import InputError
 from cellvpp.grid import model
 from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
@@ -16,6 +15,7 @@ from cellvpp.grid.model import Contracts, Forest, Grid, Homes, accumulate_starts
 from cellvpp.grid.names import NO_NAMES, NameArray, Names
 from cellvpp.model.tables import schema
 from cellvpp.model.tables.schema import ModelTables
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int32Array
 
 _PHASE_MASKS: Final = {name.lower(): mask for mask, name in enumerate(schema.PHASE_NAMES, start=1)}
 _BOOLEANS: Final = {"no": 0, "yes": 1, "false": 0, "true": 1, "0": 0, "1": 1}

@@ -5,8 +5,8 @@ from typing import Final, NamedTuple
 
 import polars as pl
 
-from cellvpp.arrays import MAX_HOME_POWER_W
 from cellvpp.grid.equipment import Charging, Compensation
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W
 
 PHASE_NAMES: Final = ("A", "B", "AB", "C", "AC", "BC", "ABC")  # by bit mask, from 1
 DEFAULT_BUS_PREFIX: Final = "bus-"

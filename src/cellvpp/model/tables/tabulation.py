@@ -6,12 +6,12 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import LEASE_CLASS_NAMES, NO_CAP, NO_GATEWAY, UNRATED_VA, Forest, Grid
 from cellvpp.grid.names import NameArray
 from cellvpp.model.tables import schema
 from cellvpp.model.tables.schema import ModelTables
+from cellvpp.numerics.arrays import Int32Array
 
 _FLOAT32_DIGIT_COUNT: Final = 9  # identifies every float32
 

@@ -2,7 +2,9 @@
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.grid.model import Homes
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
@@ -14,12 +16,10 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.compiler import inline_kernel, kernel, noalias_kernel
-from cellvpp.grid.model import Homes
+from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.fleet.link import select_answers
-from cellvpp.vectorisation import narrow_int32
 
 
 class Absorption:

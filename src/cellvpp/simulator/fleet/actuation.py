@@ -4,7 +4,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.market.devices import DeviceTable
+from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
+from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     KIND_COUNT,
@@ -12,11 +15,8 @@ from cellvpp.arrays import (
     Float32Array,
     Int32Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.market.devices import DeviceTable
-from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
-from cellvpp.vectorisation import get_span, narrow_int32
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
 _DOWN: Final = 0
 _UP: Final = 1

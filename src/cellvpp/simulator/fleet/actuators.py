@@ -2,16 +2,18 @@
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
+from cellvpp.market.home import DevicePowers
+from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import (
     EV_CHARGER,
     SOLAR,
     Float32Array,
     Int32Array,
 )
-from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
-from cellvpp.compiler import borrowing_kernel, inline_kernel, kernel, noalias_kernel
-from cellvpp.market.home import DevicePowers
-from cellvpp.model.register import Register
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, kernel, noalias_kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
@@ -25,8 +27,6 @@ from cellvpp.simulator.fleet.actuation import (
 )
 from cellvpp.simulator.fleet.response import DeviceResponse, compute_decay_s
 from cellvpp.simulator.fleet.vehicles import round_down_charging
-from cellvpp.sparse_arrays import create_sparse_zeros
-from cellvpp.vectorisation import narrow_int32
 
 
 class Actuators:

@@ -6,12 +6,12 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceTable
-from cellvpp.narrowing import encode_narrow
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.narrowing import encode_narrow
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
-from cellvpp.vectorisation import get_span
 
 READ_TIME: Final = "read_s"  # becomes `reading_age_ms`
 AXES: Final = {**ARRAY_AXES[Telemetry], READ_TIME: "homes"}

@@ -4,9 +4,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span
 
 ATTEMPT_OFFSETS_S: Final = (0.0, 0.004, 0.008, 0.012, 0.016, 0.032, 0.048, 0.064)
 NEVER: Final = 255

@@ -4,10 +4,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Float64Array, Int32Array
 from cellvpp.audit.true_state import HomePowers
-from cellvpp.compiler import kernel
 from cellvpp.grid.model import Homes
+from cellvpp.numerics.arrays import BATTERY, SOLAR, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.compiler import kernel
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S, interpolate_daily
 
 EFFICIENCY: Final = 0.95  # in each direction

@@ -11,11 +11,11 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import KIND_COUNT, Int64Array
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import KIND_COUNT, Int64Array
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
 
 _STATEFUL_PACKAGES: Final = ("cellvpp.simulator.fleet", "cellvpp.audit", "cellvpp.leases")

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Int64Array
 from cellvpp.simulator.field_settings import FieldModel
 
 

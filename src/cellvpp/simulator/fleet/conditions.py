@@ -5,10 +5,10 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.grid.model import Layout
 from cellvpp.market.devices import DeviceTable
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.simulator import field_events
 from cellvpp.simulator.field_events import (
     CloudEdge,

@@ -4,7 +4,13 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.power_flow import PowerFlow
+from cellvpp.audit.records import DeviceTotals
+from cellvpp.audit.true_state import HomePowers, create_compact_zeros
+from cellvpp.grid.model import Grid, Homes
+from cellvpp.market.devices import build_device_table
+from cellvpp.model.register import get_register
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     KIND_COUNT,
@@ -12,13 +18,8 @@ from cellvpp.arrays import (
     Float32Array,
     Int32Array,
 )
-from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.audit.records import DeviceTotals
-from cellvpp.audit.true_state import HomePowers, create_compact_zeros
-from cellvpp.compiler import kernel
-from cellvpp.grid.model import Grid, Homes
-from cellvpp.market.devices import build_device_table
-from cellvpp.model.register import get_register
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.simulator.field_settings import FieldModel, FieldSettings
 from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
@@ -27,7 +28,6 @@ from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
 from cellvpp.simulator.fleet.solar import SolarSystems
 from cellvpp.simulator.fleet.true_network import remove_reserved_load, separate_metered_power
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
-from cellvpp.sparse_arrays import create_sparse_zeros
 
 _DAWN_S: Final = 6 * HOUR_S
 

@@ -9,10 +9,10 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import BoolArray, Int32Array
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
     NO_ANSWER,

@@ -7,11 +7,11 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float32Array
 from cellvpp.errors import ProtocolError
 from cellvpp.model.gateway_scope import GatewayScope, locate_gateways
 from cellvpp.model.register import Register
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float32Array
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
     FieldFrame,

@@ -8,7 +8,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.true_state import BASELINE_MEMORY_S, ControllerState
+from cellvpp.leases.holder import Holders, accept_lease, create_holders
+from cellvpp.leases.terms import LeaseId
+from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     KIND_COUNT,
@@ -20,11 +24,8 @@ from cellvpp.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.audit.true_state import BASELINE_MEMORY_S, ControllerState
-from cellvpp.compiler import kernel, noalias_kernel
-from cellvpp.leases.holder import Holders, accept_lease, create_holders
-from cellvpp.leases.terms import LeaseId
-from cellvpp.market.devices import DeviceTable
+from cellvpp.numerics.compiler import kernel, noalias_kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
@@ -36,7 +37,6 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.absorption import Absorption
 from cellvpp.simulator.fleet.settling import Settling, settle_homes
-from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
 _DRIFT_SHARE: Final = 0.99

@@ -6,9 +6,9 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array, Selection
 from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.fleet.actuation import (
     compute_change_range,

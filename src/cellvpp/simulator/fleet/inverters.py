@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import SOLAR, Int32Array
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.voltage_response import VoltageResponse
-from cellvpp.sparse_arrays import create_sparse_zeros
 
 
 class Inverters:

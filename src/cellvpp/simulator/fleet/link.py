@@ -13,8 +13,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, UInt8Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import BoolArray, UInt8Array
+from cellvpp.numerics.compiler import kernel
 from cellvpp.simulator.fleet.arrivals import (
     ANSWER,
     ATTEMPT_OFFSETS_S,

@@ -10,8 +10,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import interpolate_daily
 from cellvpp.simulator.fleet.profiles import ProfilePlayer
 from cellvpp.simulator.fleet.true_network import FixedPower

@@ -5,13 +5,13 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.profiles import Profiles, tabulate_profiles
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.readings import DAY_S, HOUR_S, MIN_UNIX_TIME_S, SeriesFile
+from cellvpp.numerics.arrays import Float32Array, Float64Array
 
 _MAX_INTERPOLATED_S: Final = 2 * HOUR_S
 _SUBSTITUTE_DAYS: Final = sorted(range(-7, 8), key=abs)[1:]

@@ -4,14 +4,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
-    KIND_COUNT,
-    BoolArray,
-    Float32Array,
-    Int32Array,
-    Int64Array,
-    UInt8Array,
-)
 from cellvpp.audit.true_state import (
     REMEMBERED,
     ControllerState,
@@ -19,11 +11,19 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.numerics.arrays import (
+    KIND_COUNT,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.uplink import Uplink, compute_buckets
-from cellvpp.vectorisation import get_span, narrow_int32
 
 CHANGE_THRESHOLD_W: Final = 100
 

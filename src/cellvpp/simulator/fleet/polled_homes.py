@@ -4,7 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.numerics.arrays import (
     EV_CHARGER,
     EXPORT,
     SOLAR,
@@ -13,8 +14,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.compiler import kernel
+from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.fleet.actuation import compute_baseline, sum_powers
 

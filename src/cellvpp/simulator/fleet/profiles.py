@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Float32Array, Int32Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import import_reader, is_opendss_file
 from cellvpp.grid.model import Grid
@@ -18,6 +17,7 @@ from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.directory import NameDirectory
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore, load_record
+from cellvpp.numerics.arrays import Float32Array, Int32Array, Int64Array
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.metered_days import read_metered_days
 

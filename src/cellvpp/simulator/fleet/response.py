@@ -10,11 +10,11 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.simulator.field_settings import Span
-from cellvpp.sparse_arrays import create_sparse_zeros
-from cellvpp.vectorisation import get_span
 
 _SPEED_COUNT: Final = 256  # distinct response times of one device kind
 # After this many time constants, the lag has reduced any power to less than 0.5 W.

@@ -2,7 +2,10 @@
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.audit.power_flow import Injections
+from cellvpp.audit.true_state import APPLIED, REMEMBERED, HomePowers
+from cellvpp.market.home import DevicePowers
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     SOLAR,
@@ -11,15 +14,12 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.power_flow import Injections
-from cellvpp.audit.true_state import APPLIED, REMEMBERED, HomePowers
-from cellvpp.compiler import inline_kernel, noalias_kernel
-from cellvpp.market.home import DevicePowers
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.actuation import get_devices, narrow_devices
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
 from cellvpp.simulator.fleet.equipment import Equipment
-from cellvpp.vectorisation import narrow_int32
 
 
 class Sensors:

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import IDEAL_FIELD, FieldSettings

@@ -5,10 +5,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int64Array
 from cellvpp.audit.true_state import ControllerState
-from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.leases.holder import Holders
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int64Array
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel
 
 _BLOCK_LENGTH: Final = 2048  # homes whose state stays in the cache between two loops
 

@@ -8,7 +8,6 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.network.shard import TrueWorld
 from cellvpp.audit.operator_limits import LimitMeter
@@ -29,6 +28,7 @@ from cellvpp.grid.substations import find_source_start, join_feeders
 from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, HeatWave, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections

@@ -5,11 +5,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.numerics.arrays import Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.simulator.fleet.daily import DAY_S
 from cellvpp.simulator.fleet.profiles import ProfilePlayer
-from cellvpp.vectorisation import get_span
 
 _LATITUDE: Final = math.radians(35)
 _DECLINATION: Final = math.radians(12)  # late spring

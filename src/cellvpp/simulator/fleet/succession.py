@@ -7,9 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.grid.ids import ABSENT, Axis
 from cellvpp.model.index import ModelIndex
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, iterate_arrays
 from cellvpp.simulator.field_events import DerateFeeders, FieldEvent, RebootDevices, SourceVoltage
 from cellvpp.simulator.fleet.carry_over import Match, StateCopier, match_devices

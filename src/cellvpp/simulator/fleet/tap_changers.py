@@ -8,8 +8,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.numerics.arrays import Float64Array
 
 _MAX_SETTLING_STEP_COUNT: Final = 100
 

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Selection
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.numerics.arrays import BoolArray, Selection
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     OFFLINE,

@@ -4,8 +4,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array, UInt8Array
-from cellvpp.compiler import kernel
 from cellvpp.grid.importers.network import MAX_VOLTAGE_PU
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
@@ -16,6 +14,8 @@ from cellvpp.grid.model import (
     Forest,
     Grid,
 )
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.numerics.compiler import kernel
 from cellvpp.simulator.field_settings import FieldSettings
 
 FIXED_SHARES: Final = (0.5, 0.5)  # of the load and the generation in `Forest.fixed_power`

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array, UInt8Array
 
 _BUCKET_S: Final = 0.1  # link delays are rounded up to multiples of this
 _MAX_BUCKET_COUNT: Final = 100  # the gateway discards a sample that takes longer

@@ -9,13 +9,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.audit.true_state import HomePowers
-from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.model.register import MINIMUM_CHARGING_A
+from cellvpp.numerics.arrays import EV_CHARGER, BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.simulator.fleet.batteries import TAPER_S
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
-from cellvpp.vectorisation import narrow_int32
 
 _OVERNIGHT_SHARE: Final = 0.8
 _OPTIONAL_WH: Final = 8_000.0

@@ -9,10 +9,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import BATTERY, SOLAR, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
     compute_baseline,

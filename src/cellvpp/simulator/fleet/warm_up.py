@@ -11,7 +11,7 @@ from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.grid.model import Grid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.compiler import compile_in_memory
-from cellvpp.narrowing import compile_narrowing_kernels
+from cellvpp.numerics.narrowing import compile_narrowing_kernels
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink

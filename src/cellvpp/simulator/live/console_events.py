@@ -7,8 +7,8 @@ from typing import Final
 
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
-from cellvpp.arrays import SOLAR
 from cellvpp.grid.model import Layout
+from cellvpp.numerics.arrays import SOLAR
 from cellvpp.simulator.field_events import CloudEdge, CutCells
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import ScenarioEvent

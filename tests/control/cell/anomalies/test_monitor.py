@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.control.cell.anomalies.comparison import Observation, compare_with_envelopes
 from cellvpp.control.cell.anomalies.monitor import RETENTION_S, EvidenceTable
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.requests import ListAnomalies
 from cellvpp.simulator.field_events import VoltageReadingFault

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import EXPORT, SOLAR
 from cellvpp.audit.run import audit_run
 from cellvpp.control.cell.caps.estimator import CapEstimator
 from cellvpp.control.cell.evidence.record import SentLeases
@@ -12,6 +11,7 @@ from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import LAPSED
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings

@@ -1,9 +1,9 @@
 import polars as pl
 import pytest
 
-from cellvpp.arrays import SOLAR
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import SOLAR
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import CutCells

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import UNKNOWN
 from cellvpp.control.cell.history.sampling import HomeLimits, sample_cells
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.devices import build_device_table
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.history import Column
 

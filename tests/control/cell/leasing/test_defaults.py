@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import ConfirmDisconnection, GetFeeder, GetHome
 from cellvpp.protocol.views import FeederView, HomeView

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import DerateFeeder, GetCell
 from cellvpp.protocol.timing import Timing

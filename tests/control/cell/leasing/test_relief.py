@@ -4,10 +4,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.records import CellSummary, IntervalSample
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.field_events import SourceVoltage
 from cellvpp.simulator.field_settings import FieldSettings

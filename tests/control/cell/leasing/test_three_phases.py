@@ -1,7 +1,7 @@
 """Capacity on a generated three-phase grid, where a load step alone can reach a limit."""
 
-from cellvpp.arrays import EV_CHARGER, SOLAR
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EV_CHARGER, SOLAR
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_events import EvSurge

@@ -1,8 +1,8 @@
 import numpy as np
 
-from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster

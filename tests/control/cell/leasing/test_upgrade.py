@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import GRANT_ROW_COUNT
 from cellvpp.control.cell.leasing import issuer
 from cellvpp.control.feeder import grant_loop
 from cellvpp.leases.image import LedgerImage, encode_change
+from cellvpp.numerics.arrays import GRANT_ROW_COUNT
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.simulator.field_events import CutCells, FieldLink
 from cellvpp.simulator.scenario import Scenario

@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.plans.solver import allocate_claims
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EXPORT
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.envelopes.cable import prepare_cable
 

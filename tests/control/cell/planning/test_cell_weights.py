@@ -1,4 +1,4 @@
-from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.control.support import start_cluster
 
 

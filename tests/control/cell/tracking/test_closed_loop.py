@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import BATTERY, SOLAR
 from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import BATTERY, SOLAR
 from cellvpp.protocol import entries
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.requests import ListUnresponsive

@@ -4,13 +4,21 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.anomalies.prediction import CellRange
 from cellvpp.envelopes.assumed_errors import (
     IMPEDANCE_ERROR,
     MAX_GAIN_ERROR,
     READING_ERROR_PU,
     READING_ERROR_W,
+)
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
 )
 
 _MIN_READING_COUNT: Final = 3

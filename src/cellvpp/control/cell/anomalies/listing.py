@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from cellvpp.arrays import Int64Array
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor, EvidenceTable
 from cellvpp.grid.ids import IdList
 from cellvpp.grid.model import Grid
+from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.anomalies import AnomalyList, CellAnomaly, HomeAnomaly
 from cellvpp.protocol.requests import ListAnomalies
 

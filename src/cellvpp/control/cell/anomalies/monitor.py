@@ -6,7 +6,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, Int64Array, Selection
 from cellvpp.control.cell.anomalies.comparison import (
     Observation,
     compare_with_envelopes,
@@ -18,8 +17,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.ledger import Ledger
+from cellvpp.numerics.arrays import UNKNOWN, Int64Array, Selection
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.protocol.gateway_frames import OFFLINE
-from cellvpp.sparse_arrays import create_sparse_zeros
 
 ASSESSMENT_PERIOD_S: Final = 60.0
 CONFIRMATION_COUNT: Final = 3  # of consecutive assessments

@@ -5,10 +5,10 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT, ComplexArray, Float64Array, Int64Array
-from cellvpp.compiler import kernel
 from cellvpp.envelopes.ac.power_flow import AcTree, solve_power_flow
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, sum_paths, sum_subtrees
+from cellvpp.numerics.arrays import EXPORT, IMPORT, ComplexArray, Float64Array, Int64Array
+from cellvpp.numerics.compiler import kernel
 
 _Scalar = TypeVar("_Scalar", bound=np.generic)
 

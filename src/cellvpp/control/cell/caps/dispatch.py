@@ -9,7 +9,6 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.caps.estimator import CapEstimator, CapForecast
 from cellvpp.control.cell.caps.powers import (
     CAPPED_KINDS,
@@ -26,6 +25,7 @@ from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import AcceptedShares
 from cellvpp.protocol.forecast import FORECAST_STEP_COUNT, Estimate, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, Envelopes

@@ -10,8 +10,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int64Array
-from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.cell.caps.powers import (
     CAPPED_KINDS,
     NO_DEVICE,
@@ -22,6 +20,8 @@ from cellvpp.control.cell.caps.powers import (
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array, Int64Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.protocol.forecast import FORECAST_STEP_COUNT, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing

@@ -4,7 +4,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.flexibility import HomeLimits
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
@@ -17,11 +21,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.market.devices import DeviceRanges, DeviceTable
-from cellvpp.market.flexibility import HomeLimits
-from cellvpp.market.offers import DOWN, UP
-from cellvpp.model.register import Register
+from cellvpp.numerics.compiler import inline_kernel, kernel
 
 # Caps and offers have the rows `UP` (the load cap) and `DOWN` (the generation cap).
 CAPPED_KINDS: Final = [EV_CHARGER, SOLAR]

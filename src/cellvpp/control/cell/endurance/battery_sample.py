@@ -8,13 +8,21 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.endurance.daily_profile import ADMITTED_FRACTION, GRID_BATTERY, LOAD
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.endurance import BATTERY_EFFICIENCY, TAPER_H
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    KIND_COUNT,
+    SOLAR,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
 
 MAX_SAMPLE_COUNT: Final = 512
 _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2

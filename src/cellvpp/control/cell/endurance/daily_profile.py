@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array
+from cellvpp.numerics.arrays import Float32Array, Float64Array
 
 # Columns:
 IRRADIANCE: Final = 0  # the available fraction of the solar rating

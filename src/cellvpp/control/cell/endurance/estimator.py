@@ -4,7 +4,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.endurance.battery_sample import MAX_SAMPLE_COUNT, BatterySample
 from cellvpp.control.cell.endurance.daily_profile import (
     EV_OFFERS,
@@ -18,6 +17,14 @@ from cellvpp.market.endurance import LEADS_S, OfferForecast, compute_sustained_f
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import (
+    EV_CHARGER,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.protocol.entries import EnergyDigest
 
 _UPDATE_PERIOD_S: Final = 15.0

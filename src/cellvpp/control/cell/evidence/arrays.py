@@ -4,7 +4,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.flexibility import HomeLimits
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
@@ -18,12 +21,9 @@ from cellvpp.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.compiler import borrowing_kernel, inline_kernel, noalias_kernel
-from cellvpp.market.devices import DeviceRanges, DeviceTable
-from cellvpp.market.flexibility import HomeLimits
-from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, noalias_kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE
-from cellvpp.vectorisation import get_span
 
 # Values of `Commands.state`, for the newest setpoints that were sent to the home's cell.
 UNREACHABLE: Final = 0  # its gateway has not acknowledged them, or has given up on the home

@@ -7,9 +7,9 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.clearing import RELATIVE_TOLERANCE
+from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import HomeDigest
 
 MAX_COHORT_COUNT: Final = 64  # about one for each round of `baseline_memory_s`

@@ -4,8 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
-from cellvpp.compiler import borrowing_kernel
 from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, UNACKNOWLEDGED, UNREACHABLE, Commands
 from cellvpp.control.cell.evidence.digest import create_digest
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
@@ -13,11 +11,13 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.compiler import borrowing_kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing
-from cellvpp.vectorisation import get_span
 
 
 class Answers(NamedTuple):

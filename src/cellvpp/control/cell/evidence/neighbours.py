@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int64Array
+from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 
 class NeighbourMean:

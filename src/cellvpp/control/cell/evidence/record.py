@@ -4,16 +4,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
-    SOLAR,
-    UNKNOWN,
-    BoolArray,
-    Float64Array,
-    Int32Array,
-    UInt8Array,
-)
 from cellvpp.control.cell.evidence import arrays
 from cellvpp.control.cell.evidence.digest import expand_digest
 from cellvpp.control.cell.evidence.weather import Weather
@@ -23,6 +13,16 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    SOLAR,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    UInt8Array,
+)
 from cellvpp.protocol.entries import AcceptedShares, HomeDigest
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
 

@@ -4,7 +4,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.control.cell.evidence.arrays import Evidence, Readings
+from cellvpp.control.cell.evidence.neighbours import NeighbourMean
+from cellvpp.market.home import clip_to_envelope
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
@@ -15,14 +20,9 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.cell.evidence.arrays import Evidence, Readings
-from cellvpp.control.cell.evidence.neighbours import NeighbourMean
-from cellvpp.market.home import clip_to_envelope
-from cellvpp.market.offers import DOWN, UP
-from cellvpp.model.register import Register
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import OFFLINE
-from cellvpp.vectorisation import get_span
 
 # Rows of the weather.
 IRRADIANCE: Final = 0  # the available fraction of the solar rating

@@ -4,11 +4,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.history.sampling import HomeLimits
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.protocol.history import Cause
 
 _FETCH_TIME_TOLERANCE_S: Final = 2.0  # `fetched_s` varies with the delay of each telemetry frame

@@ -8,13 +8,13 @@ import math
 from collections.abc import Callable
 from typing import Final
 
-from cellvpp.arrays import UNKNOWN, Int32Array
 from cellvpp.control.cell.history.limits import HeldLimits
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.numerics.arrays import UNKNOWN, Int32Array
 from cellvpp.protocol.history import MIN_SAMPLE_INTERVAL_S, HistorySample, compress_values
 
 _CELLS_PER_SLICE: Final = 64

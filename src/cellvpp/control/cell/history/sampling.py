@@ -4,7 +4,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
+from cellvpp.numerics.arrays import (
     EV_CHARGER,
     EXPORT,
     IMPORT,
@@ -15,14 +19,10 @@ from cellvpp.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
-from cellvpp.market.devices import DeviceRanges, DeviceTable
-from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
+from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.history import Cause, Column
-from cellvpp.vectorisation import get_span
 
 _NO_DEVICE: Final = -1
 

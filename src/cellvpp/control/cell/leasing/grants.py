@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.safety.grants import BAND, Grant, add_leased_rows
 from cellvpp.leases.holder import accept_leases, create_holders
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.protocol.messages import Grants
 
 

@@ -6,16 +6,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
-    EXPORT,
-    GRANT_ROW_COUNT,
-    IMPORT,
-    UNKNOWN,
-    BoolArray,
-    Float64Array,
-    Int32Array,
-    Int64Array,
-)
 from cellvpp.control.cell.caps.dispatch import CapDispatch
 from cellvpp.control.cell.leasing.grants import HeldGrants
 from cellvpp.control.cell.state import CellState
@@ -32,6 +22,16 @@ from cellvpp.leases.ledger import Ledger, Lifetimes, Proposal, Round
 from cellvpp.leases.selection import select_limits
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.leases.transition import Caps
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    GRANT_ROW_COUNT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,

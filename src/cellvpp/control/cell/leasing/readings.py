@@ -4,13 +4,13 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, noalias_kernel
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.assumed_errors import READING_ERROR_VAR
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.model.register import Register
+from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
 from cellvpp.protocol.gateway_frames import OFFLINE, REACTIVE_CONTROL
 from cellvpp.protocol.timing import Timing
 

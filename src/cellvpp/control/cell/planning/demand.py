@@ -13,7 +13,12 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import (
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.numerics.arrays import (
     BATTERY,
     EXPORT,
     IMPORT,
@@ -25,14 +30,9 @@ from cellvpp.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.compiler import kernel
-from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.safety.grants import Demand
-from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
-from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import OFFLINE
-from cellvpp.vectorisation import get_span
 
 # The time constant with which a peak of solar power is forgotten. Limits stay put through a cloud.
 _PEAK_MEMORY_S: Final = 1200.0

@@ -5,8 +5,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, KIND_COUNT, SOLAR, Float32Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.numerics.arrays import EXPORT, KIND_COUNT, SOLAR, Float32Array, Int32Array
 from cellvpp.protocol.entries import CurtailmentDigest
 
 # A home that has lost the share s of its energy has the weight exp(gain * s). By phase count:

@@ -8,7 +8,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.planning.fairness import CurtailmentMemory
 from cellvpp.control.cell.state import CellState
@@ -22,6 +21,7 @@ from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows
 from cellvpp.leases.selection import select_limits
 from cellvpp.market.charger_rotation import ROTATION_PERIOD_S
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 
 # Chargers that cannot all have their least current take turns. A charger's weight is the number of
 # periods for which it has been paused, plus one, up to this.

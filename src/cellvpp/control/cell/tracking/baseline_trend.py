@@ -5,10 +5,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.ramp import Ramp
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
 
 # A slope is limited to the larger of these; `journal/dispatcher-reports.md` compares other values.
 _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread

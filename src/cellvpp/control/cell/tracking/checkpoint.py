@@ -4,12 +4,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Int64Array
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
+from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.entries import OpenLoop, TrackingState, UnresponsiveDevices
 
 # `UnresponsiveDevices` has a byte per home, so a small change waits for this period.

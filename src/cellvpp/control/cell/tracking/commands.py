@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.tracking.response import KNOTS_S
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
 
 
 class CommandHistory:

@@ -9,12 +9,19 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, UNKNOWN, BoolArray, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, UP, Offers
-from cellvpp.vectorisation import get_span
+from cellvpp.numerics.arrays import (
+    KIND_COUNT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    UInt8Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 
 TEST_PERIOD_S: Final = 600.0
 _TEST_GROUP_COUNT: Final = 20  # tested in turn, so a test lasts 30 s

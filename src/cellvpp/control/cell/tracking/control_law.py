@@ -9,9 +9,9 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
 
 # By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
 _HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])

@@ -4,8 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Float64Array, Int32Array, Int64Array
 from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
+from cellvpp.numerics.arrays import SOLAR, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
 
 _SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval

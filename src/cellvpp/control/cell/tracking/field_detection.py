@@ -4,11 +4,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import compute_tolerance_w
 from cellvpp.market.offers import sum_spans
 from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.protocol.gateway_frames import NO_ANSWER, MeterReading
 
 _MIN_STEP_TOLERANCE_COUNT: Final = 3  # a smaller step could match in spite of a lag

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int64Array
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import BAND_NAMES
+from cellvpp.numerics.arrays import KIND_COUNT, Int64Array
 from cellvpp.protocol.requests import ListUnresponsive
 from cellvpp.protocol.unresponsive import CURSOR_SHARD_STRIDE, UnresponsiveDevice, UnresponsivePage
 

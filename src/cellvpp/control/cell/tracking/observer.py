@@ -12,11 +12,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array
 from cellvpp.control.cell.tracking.commands import CommandHistory
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.control.cell.tracking.response import ResponseModel, compute_knot_weights
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, HOME_TOLERANCE_W
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.0  # about one reading, because large sums have little noise
 _SAMPLE_COUNT: Final = 12  # after as many seconds without a usable reading, the residual is halved

@@ -5,8 +5,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, UNKNOWN, BoolArray, Float64Array, Int64Array
 from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.numerics.arrays import KIND_COUNT, UNKNOWN, BoolArray, Float64Array, Int64Array
 from cellvpp.protocol.gateway_frames import MeterReading
 
 _HOME_COUNT_TOLERANCE: Final = 0.015  # relative

@@ -13,7 +13,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Float64Array
+from cellvpp.numerics.arrays import KIND_COUNT, Float64Array
 
 KNOTS_S: Final = np.array([0, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 11, 15, 20, 28, 40, 60])
 MIN_GAIN: Final = 0.6  # bounds the effect of a wrong meter on the commands

@@ -14,16 +14,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import (
-    BATTERY,
-    KIND_COUNT,
-    SOLAR,
-    BoolArray,
-    Float64Array,
-    Int32Array,
-    Int64Array,
-    Selection,
-)
 from cellvpp.control.cell.evidence.estimator import Answers
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
@@ -47,6 +37,16 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.offers import DOWN, UP, split_by_side, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    Selection,
+)
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
 from cellvpp.protocol.messages import MeteredBaseline

@@ -6,7 +6,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray
+from cellvpp.numerics.arrays import ComplexArray
 
 # Node numbers on a bus. A higher one is an explicit neutral.
 GROUND: Final = 0

@@ -9,7 +9,6 @@ from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray
 from cellvpp.grid.importers.network import Branch, Network, Shunt, build_phase_mask
 from cellvpp.grid.importers.opendss.elements import (
     GROUND,
@@ -18,6 +17,7 @@ from cellvpp.grid.importers.opendss.elements import (
     ReturnPaths,
     invert_admittance,
 )
+from cellvpp.numerics.arrays import PHASORS, ComplexArray
 
 _DEFAULT_LINE_RATING_A: Final = 400
 _DEFAULT_REACTOR_RATING_A: Final = 100 / 12.47 / math.sqrt(3)  # of the default kvar and kV

@@ -5,10 +5,10 @@ from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import Device, Load, Network, VoltageResponse, build_phase_mask
 from cellvpp.grid.importers.opendss.elements import PHASE_NODES, Element, ReturnPaths
 from cellvpp.grid.importers.opendss.shapes import ShapeTable
+from cellvpp.numerics.arrays import BATTERY, SOLAR, ComplexArray
 
 _MAX_RATING_MISMATCH: Final = 1.05  # admits a 230 V load with the default VMaxpu on a 250 V supply
 _MAX_EXPONENT: Final = 10

@@ -10,9 +10,9 @@ from typing import Any, Final
 import numpy as np
 import opendssdirect
 
-from cellvpp.arrays import ComplexArray, Float64Array
 from cellvpp.grid.importers.network import DivergenceError, Load
 from cellvpp.grid.importers.opendss.elements import GROUND, PHASE_NODES, ReturnPaths
+from cellvpp.numerics.arrays import ComplexArray, Float64Array
 
 _NETWORK_CLASSES: Final = ("Vsource", "Line", "Transformer", "Reactor", "Capacitor")
 _ITERATION_COUNT: Final = 8  # each shrinks the error by about the voltage deviation in pu

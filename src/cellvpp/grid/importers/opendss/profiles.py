@@ -6,12 +6,12 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import MAX_HOME_POWER_W, ComplexArray, Float64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.opendss import open_script
 from cellvpp.grid.importers.opendss.elements import Element
 from cellvpp.grid.importers.opendss.shapes import MODES, apply_shape, read_shape
 from cellvpp.grid.profiles import Profiles
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, ComplexArray, Float64Array
 
 _HOUR_S: Final = 3600
 

@@ -5,8 +5,8 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray, Float64Array
 from cellvpp.grid.importers.opendss.elements import Element
+from cellvpp.numerics.arrays import ComplexArray, Float64Array
 
 MODES: Final = ("daily", "yearly", "duty")
 _PERIOD_COUNT: Final = 288  # per mode; a longer shape keeps the extremes of each period

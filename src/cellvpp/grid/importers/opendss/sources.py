@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray
 from cellvpp.grid.importers.network import Network, Source
 from cellvpp.grid.importers.opendss.elements import Element, invert_admittance
+from cellvpp.numerics.arrays import PHASORS, ComplexArray
 
 
 class _SourcePart(NamedTuple):

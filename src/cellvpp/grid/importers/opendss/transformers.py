@@ -5,7 +5,6 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS
 from cellvpp.grid.importers.network import (
     Branch,
     Defect,
@@ -22,6 +21,7 @@ from cellvpp.grid.importers.opendss.elements import (
     invert_admittance,
 )
 from cellvpp.grid.importers.radial import MAX_LOW_VOLTAGE_V
+from cellvpp.numerics.arrays import PHASORS
 
 # A delta's line current over its balanced value, at power angles that differ by 24 degrees.
 DELTA_CURRENT_RATIO: Final = 1.1

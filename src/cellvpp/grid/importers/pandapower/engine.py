@@ -9,10 +9,10 @@ import numpy as np
 import pandapower
 import pandas
 
-from cellvpp.arrays import ComplexArray, Float64Array
 from cellvpp.grid.importers.network import DivergenceError, Load
 from cellvpp.grid.importers.pandapower.decoding import create_empty_net
 from cellvpp.grid.importers.pandapower.row import Row
+from cellvpp.numerics.arrays import ComplexArray, Float64Array
 
 _MAX_ITERATION_COUNT: Final = 100
 

@@ -6,7 +6,6 @@ from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Device,
@@ -17,6 +16,7 @@ from cellvpp.grid.importers.network import (
 )
 from cellvpp.grid.importers.pandapower.decoding import decode_table, get_class_name, unwrap_value
 from cellvpp.grid.importers.pandapower.row import Row
+from cellvpp.numerics.arrays import BATTERY, SOLAR
 
 _MAX_VOLTAGE_PU: Final = 1.2  # at which a voltage-dependent load is sized
 _LIMIT_OPTION_BY_COLUMN: Final = {"p_mw": "enforce_p_lims", "q_mvar": "enforce_q_lims"}

@@ -11,8 +11,15 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array, Selection
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import (
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    Selection,
+)
 from cellvpp.protocol.gateway_frames import NO_LEASE, OFFLINE, Envelopes, Telemetry
 from cellvpp.simulator.fleet.carry_over import Match
 from cellvpp.simulator.virtual.cluster import VirtualCluster

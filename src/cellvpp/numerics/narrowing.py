@@ -5,9 +5,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN, Int32Array
-from cellvpp.compiler import kernel
-from cellvpp.vectorisation import narrow_int32
+from cellvpp.numerics.arrays import UNKNOWN, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 _NARROW_UNKNOWN: Final = -(2**15)
 

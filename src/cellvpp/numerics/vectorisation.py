@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
-from cellvpp.compiler import inline_kernel
+from cellvpp.numerics.arrays import Int32Array
+from cellvpp.numerics.compiler import inline_kernel
 
 
 @inline_kernel

@@ -6,7 +6,7 @@ from pathlib import Path
 import cellvpp
 
 CALLER = """
-from cellvpp.compiler import kernel
+from cellvpp.numerics.compiler import kernel
 from cellvpp.middle import VALUE
 
 @kernel
@@ -18,9 +18,9 @@ SCRIPT = "from cellvpp.caller import read_value as f; print(f(), len(f.stats.cac
 
 def test_change_in_an_imported_module_invalidates_the_cache(tmp_path):
     package = tmp_path / "cellvpp"
-    package.mkdir()
-    for name in ("__init__.py", "compiler.py", "kernel_cache.py"):
-        shutil.copy(Path(cellvpp.__file__).with_name(name), package)
+    (package / "numerics").mkdir(parents=True)
+    for name in ("__init__.py", "numerics/compiler.py", "numerics/kernel_cache.py"):
+        shutil.copy(Path(cellvpp.__file__).parent / name, package / name)
     (package / "caller.py").write_text(CALLER)
     (package / "middle.py").write_text("from cellvpp.constants import VALUE")
     outputs = []

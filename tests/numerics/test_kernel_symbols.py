@@ -4,7 +4,7 @@ import sys
 SCRIPT = """
 import sys
 import numpy as np
-from cellvpp.compiler import inner_kernel, kernel
+from cellvpp.numerics.compiler import inner_kernel, kernel
 
 @inner_kernel
 def get_value(rows):

@@ -12,7 +12,7 @@ from typing import Final
 import xxhash
 from numba.core import caching, types
 
-_PACKAGE_DIRECTORY: Final = Path(__file__).parent
+_PACKAGE_DIRECTORY: Final = Path(__file__).parents[1]
 _IMPORT: Final = re.compile(r"^from cellvpp([\w.]*) import (\([^)]*|.*)", re.MULTILINE)
 
 

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.sparse_arrays import create_sparse_zeros
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 
 
 @pytest.mark.parametrize("column_count", [0, 3, 100_000])

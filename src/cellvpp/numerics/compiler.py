@@ -6,7 +6,7 @@ from typing import Any, TypeVar, cast
 import numba
 from numba.core.compiler import Compiler
 
-from cellvpp.kernel_cache import LOCATOR_CLASSES
+from cellvpp.numerics.kernel_cache import LOCATOR_CLASSES
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 

@@ -2,7 +2,7 @@ import numba
 import numpy as np
 import pytest
 
-from cellvpp import simd
+from cellvpp.numerics import simd
 
 
 @numba.njit

@@ -1,0 +1,1 @@
+"""Array types, and the helpers that compile and cache kernels."""
