@@ -153,14 +153,15 @@ def test_rule_9_new_head_keeps_to_the_inherited_round_while_charges_exceed_the_g
     assert get_limits(issue_round(ledger, [10, 50], 0.0, budget=60)) == [10, 10]
 
 
-def test_rule_7_residual_is_charged_in_place_of_the_released_leases():
+def test_rule_7_residual_is_charged_until_the_released_lease_expires():
     ledger = create_ledger()
     issue_round(ledger, [90, 10], 0.0)
-    release(ledger, issue_round(ledger, [20, 10], 4.0), [True, True])
-    proposal = start_round(ledger, [20, 10], 8.0)
-    image = ledger.finish_round(proposal, np.zeros(2, bool), 8.0, np.int32([[60, 0]])).image
+    held_ids = np.full(2, issue_round(ledger, [20, 10], 4.0).lease_id.pack())
+    ledger.release(held_ids, residuals=np.int32([[60, 0]]))
+    image = issue_round(ledger, [20, 10], 8.0).image
     assert image.limits.tolist() == [[20, 10]] and image.charges.tolist() == [[60, 10]]
-    assert ledger.compute_charges(8.0 + EXPIRY_S - 0.01).tolist() == [[60, 10]]
+    assert ledger.compute_charges(EXPIRY_S - 0.01).tolist() == [[60, 10]]
+    assert ledger.compute_charges(EXPIRY_S).tolist() == [[20, 10]]
 
 
 def test_limit_below_the_default_lowers_it_but_is_charged_the_old_one_until_released():

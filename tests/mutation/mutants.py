@@ -136,13 +136,13 @@ MUTANTS = {
     "rule-7-cell-releases-before-commit": Mutant(
         "control.cell.leasing.issuer",
         "context.commit(",
-        "self._held_id = held_id; context.commit(",
+        "self._held_ids = held_ids; context.commit(",
         CLUSTER_TESTS + "test_rule_7_cell_releases_a_grant_only_after_the_commit",
     ),
     "rule-7-cell-releases-for-a-grant-that-arrived-in-mid-round": Mutant(
         "control.cell.leasing.issuer",
-        "            self._held_id,\n",
-        "            self.grants.get_oldest_id(),\n",
+        "            self._held_ids,\n",
+        "            self.grants.holders.lease_id.copy(),\n",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-takes-the-expiry-of-a-later-grant": Mutant(

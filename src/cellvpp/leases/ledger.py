@@ -80,13 +80,21 @@ class Ledger:
             if charges is not None:
                 self._charge_leases(horizon, charges, everyone, now_s)
 
-    def release(self, held_ids: Int64Array, first_holder: int = 0) -> None:
-        """Stop charging each holder for the rounds before its packed id in `held_ids`."""
+    def release(
+        self, held_ids: Int64Array, first_holder: int = 0, residuals: Int32Array | None = None
+    ) -> None:
+        """Stop charging each holder for the rounds before its packed id in `held_ids`.
+
+        `residuals` is what all holders still use of those rounds, and is charged until they expire.
+        """
         sequences = held_ids - LeaseId(self.lease_id.epoch, 0).pack()
         is_issued = (sequences > 0) & (sequences <= self.lease_id.sequence)
         held_sequences = sequences.astype(np.int32) * is_issued
-        for live in self._live.values():
-            live.release(held_sequences, first_holder)
+        for horizon, live in self._live.items():
+            if residuals is None or horizon == Horizon.DEFAULT:
+                live.release(held_sequences, first_holder)
+            else:
+                live.cap_rounds(held_sequences, residuals)
         self._update_default_charges()
 
     def charge_reported_defaults(self, reported: Int32Array, first_holder: int = 0) -> None:
@@ -141,17 +149,10 @@ class Ledger:
         previous = select_limits(is_leased, self.limits, charges)
         return Proposal(limits, defaults, charges, previous, is_leased)
 
-    def finish_round(
-        self,
-        proposal: Proposal,
-        is_slow: BoolArray,
-        now_s: float,
-        residuals: Int32Array | None = None,
-    ) -> Round:
+    def finish_round(self, proposal: Proposal, is_slow: BoolArray, now_s: float) -> Round:
         """Charge a `proposal` whose limits have been lowered as far as rule 6 requires.
 
-        The round may only be sent with tokens that were received by `now_s` (rule 3). `residuals`
-        is what holders still use of leases that they have released, and is charged like the round.
+        The round may only be sent with tokens that were received by `now_s` (rule 3).
         """
         is_leased, previous_defaults = proposal.is_leased, self.defaults
         self.limits = select_limits(is_leased, proposal.limits, proposal.defaults)
@@ -161,10 +162,9 @@ class Ledger:
             self.defaults = defaults
             self._charge_defaults(previous_defaults, self.lease_id.sequence)
         self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
-        charged = self.limits if residuals is None else np.maximum(self.limits, residuals)
-        self._charge_leases(Horizon.FAST, charged, is_leased & ~is_slow, now_s)
+        self._charge_leases(Horizon.FAST, self.limits, is_leased & ~is_slow, now_s)
         if (is_leased & is_slow).any():
-            self._charge_leases(Horizon.SLOW, charged, is_leased & is_slow, now_s)
+            self._charge_leases(Horizon.SLOW, self.limits, is_leased & is_slow, now_s)
         return Round(self.lease_id, self._create_image(is_slow))
 
     def _charge_leases(

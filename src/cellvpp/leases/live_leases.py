@@ -55,6 +55,11 @@ class LiveLeases:
         held = self._slots.held_sequences[first_holder : first_holder + len(held_sequences)]
         np.maximum(held, held_sequences, out=held)
 
+    def cap_rounds(self, held_sequences: Int32Array, caps: Int32Array) -> None:
+        """Charge at most `caps` for the rounds before `held_sequences`. They keep their expiry."""
+        limits, sequences, _ = self._slots
+        np.minimum(limits, caps, out=limits, where=sequences <= held_sequences)
+
     def expire_rounds(self, now_s: float) -> bool:
         """Stop charging for the rounds that have expired, and return whether any round is left."""
         while self._expiries and self._expiries[0][1] <= now_s:

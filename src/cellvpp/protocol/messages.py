@@ -42,7 +42,7 @@ class GrantRequest(NamedTuple):
 
     demand: CellDemand
     feeder_state: Float32Array  # the fields of a `TierState`
-    held_id: LeaseId  # of the oldest grants that later rounds of envelopes can use
+    held_ids: Int64Array  # (cells,) packed; of the oldest grant that later envelopes can use
     residuals: Int32Array  # the least leased grants that cover the live envelopes
     default_grants: Int32Array  # the least that cover the defaults that the homes may have
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cellvpp.consensus.messages import Append
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import Grants, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetFeeder, GetReport, Refusal
@@ -89,6 +90,17 @@ def test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes():
     assert get_spare_export_mw(cluster) == 0
 
 
+def test_rule_7_cut_cell_does_not_delay_the_release_of_other_cells_grants():
+    cluster = start_cluster()
+    cluster.feeder_links.set_cuts([replace(CUT_FEEDER_LINK, cells=1)])
+    ledger = cluster.list_heads(FEEDER_GROUP)[-1].grants.ledger
+    previous_w = ledger.limits[EXPORT]
+    cluster.send_request(DerateFeeder(0, 0.01), FeederView)
+    cluster.run_for(13)
+    charges_w = ledger.compute_charges(cluster.list_heads(FEEDER_GROUP)[-1].context.now_s)[EXPORT]
+    assert np.count_nonzero(charges_w >= previous_w) == 1
+
+
 def test_rule_7_cell_releases_a_grant_only_after_the_commit():
     cluster = start_cluster()
     summaries = record_messages(cluster, Summary)
@@ -98,7 +110,7 @@ def test_rule_7_cell_releases_a_grant_only_after_the_commit():
     envelopes = cluster.list_heads(CELL_GROUP)[0].envelopes
     (before,) = (summary.grant_request for summary in summaries if summary.grant_request)
     after = envelopes.issuer.create_grant_request(envelopes.sample.rows, before.demand)
-    assert after.held_id == before.held_id
+    np.testing.assert_array_equal(after.held_ids, before.held_ids)
 
 
 def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():

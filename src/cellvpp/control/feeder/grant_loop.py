@@ -111,7 +111,7 @@ class GrantLoop:
     def _issue_round(self, present: BoolArray, request: GrantRequest, rows: FeederRows) -> Round:
         """A cell releases its older grants in exchange for a charge of what it still uses."""
         ledger, now_s, residuals = self.ledger, self._context.now_s, request.residuals
-        ledger.release(request.held_id.pack() * present.astype(np.int64))
+        ledger.release(request.held_ids * present, residuals=residuals)
         ledger.charge_reported_defaults(add_leased_rows(request.default_grants))
         bands = self.target_defaults[BAND:]
         desired = np.maximum(self.planner.create_grant(rows).to_rows(bands), ledger.default_charges)
@@ -123,7 +123,7 @@ class GrantLoop:
         )
         bands = np.maximum(self._describe_bands(rows, grant), bands)
         proposal = proposal._replace(limits=grant.to_rows(bands))
-        return ledger.finish_round(proposal, self._is_slow, now_s, residuals)
+        return ledger.finish_round(proposal, self._is_slow, now_s)
 
     def _evaluate_defaults(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
         """Default grants outlast any derate, which leaves a feeder the model's default totals."""

@@ -17,10 +17,8 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     cluster.run_for(12)
     head = cluster.list_heads(CELL_GROUP)[-1]
     issuer, [(gateway, request)] = head.envelopes.issuer, head.telemetry.list_requests()
-    grant_id, grant_expiry_s = (
-        issuer.grants.get_oldest_id(),
-        issuer.grants.expiry_s[Horizon.FAST].max(),
-    )
+    grant_ids = issuer.grants.holders.lease_id.copy()
+    grant_expiry_s = issuer.grants.expiry_s[Horizon.FAST].max()
     rows = head.envelopes.sample.rows
     frames.clear()
 
@@ -35,9 +33,8 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     cluster.wait_until(lambda: frames)
 
     assert frames[0].token == request.token
-    assert (
-        issuer.create_grant_request(rows, None).held_id == grant_id < issuer.grants.get_oldest_id()
-    )
+    assert (issuer.create_grant_request(rows, None).held_ids == grant_ids).all()
+    assert (grant_ids < issuer.grants.holders.lease_id).all()
     assert 0 < frames[0].duration_s.max() < grant_expiry_s - request.received_s
 
 

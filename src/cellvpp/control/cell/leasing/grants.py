@@ -5,7 +5,6 @@ import numpy as np
 from cellvpp.envelopes.safety.grants import BAND, Grant, add_leased_rows
 from cellvpp.leases.holder import accept_leases, create_holders
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.terms import LeaseId
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.protocol.messages import Grants
 
@@ -45,9 +44,6 @@ class HeldGrants:
         self.is_below_defaults = np.where(
             is_accepted, message.is_below_defaults, self.is_below_defaults
         )
-
-    def get_oldest_id(self) -> LeaseId:
-        return LeaseId.unpack(int(self.holders.lease_id.min()))
 
     def is_valid_at(
         self, now_s: float | Float64Array, horizon: Horizon = Horizon.FAST

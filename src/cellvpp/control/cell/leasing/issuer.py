@@ -20,7 +20,7 @@ from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Proposal, Round
 from cellvpp.leases.selection import select_limits
-from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
+from cellvpp.leases.terms import LeaseClass, LeaseRequest
 from cellvpp.leases.transition import Caps
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -90,7 +90,7 @@ class EnvelopeIssuer:
         # For the following rounds; replace the array to change it.
         self.target_defaults_w = model.cells.signed_defaults_w
         # As of the newest committed round:
-        self._held_id = LeaseId(0, 0)
+        self._held_ids = self.grants.holders.lease_id.copy()
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(telemetry.status), -np.inf)
         # Homes that still report no lease, half a renewal period after they were sent one.
@@ -155,7 +155,7 @@ class EnvelopeIssuer:
         return GrantRequest(
             demand,
             np.stack(rows.state.feeders),
-            self._held_id,
+            self._held_ids,
             residual.to_rows(default_grants[BAND:]),
             default_grants,
         )
@@ -181,7 +181,7 @@ class EnvelopeIssuer:
         context, telemetry, started_s = self._context, self._telemetry, self._context.now_s
         grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
-        held_id = self.grants.get_oldest_id()
+        held_ids = self.grants.holders.lease_id.copy()
         selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
         is_leased = np.logical_or.reduce(list(selected.values()))
         lapsed_homes = np.flatnonzero(selected[Horizon.FAST] & (telemetry.status == LAPSED))
@@ -214,7 +214,7 @@ class EnvelopeIssuer:
                 context.send_to_gateway(gateway.id, capped)
                 self._record_expiry(gateway, request, frame)
             self.is_leased, self._logged_image = is_leased, lease_round.image
-            self._held_id = held_id
+            self._held_ids = held_ids
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             for callback in callbacks:

@@ -91,7 +91,7 @@ class CoverageCounter:
 
     def _count_summary(self, packet: Packet) -> None:
         summary, request = packet.message, packet.message.grant_request
-        if not (request and request.held_id.sequence):
+        if not (request and request.held_ids.all()):
             return
         for head in self._cluster.list_heads(summary.group):
             if isinstance(head, FeederHead) and head.model.version == summary.model_version:
