@@ -4,6 +4,7 @@ import multiprocessing
 import time
 from collections import Counter
 from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import Annotated
 
@@ -17,7 +18,7 @@ from cellvpp.simulator.virtual.seeds.runner import SeedResult, run_seed
 
 
 def run_command(
-    count: Annotated[int, typer.Option(min=1, max=10**8, help="How many seeds to run.")] = 100,
+    count: Annotated[int, typer.Option(min=1, max=10**6, help="How many seeds to run.")] = 100,
     first: Annotated[int, typer.Option(min=0, max=2**62, help="The first seed.")] = 0,
     jobs: Annotated[
         int | None,
@@ -43,10 +44,10 @@ def run_command(
     if seeds := range(first + 1, first + count):
         worker_count = min(jobs or measure_machine().core_count, len(seeds))
         with (
-            multiprocessing.get_context("spawn").Pool(worker_count) as pool,
+            ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool,
             show_progress("Seeds", len(seeds)) as advance,
         ):
-            for result in pool.imap_unordered(run_trial, seeds):
+            for result in pool.map(run_trial, seeds):
                 advance()
                 results.append(result)
                 _print_failures(result)

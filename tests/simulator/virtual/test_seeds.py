@@ -1,5 +1,9 @@
+import multiprocessing
+import os
 import subprocess
 import sys
+from collections import Counter
+from concurrent.futures.process import BrokenProcessPool
 from itertools import islice
 
 import pytest
@@ -7,7 +11,7 @@ import pytest
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
-from cellvpp.simulator.virtual.seeds.runner import run_seed
+from cellvpp.simulator.virtual.seeds.runner import SeedResult, run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
@@ -128,6 +132,18 @@ def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
     monkeypatch.setattr("cellvpp.cli.seeds.run_seed", run_flawed_seed)
     assert run_cli("seeds", "--first", "5", "--count", "1", "--basic") == 1
     assert "Replay: cellvpp seeds --first 5 --count 1 --trace --basic" in capsys.readouterr().out
+
+
+def exit_in_worker(seed, **_):
+    if multiprocessing.parent_process():
+        os._exit(1)
+    return SeedResult(seed, [], Counter())
+
+
+def test_crash_of_a_worker_ends_the_command(monkeypatch):
+    monkeypatch.setattr("cellvpp.cli.seeds.run_seed", exit_in_worker)
+    with pytest.raises(BrokenProcessPool):
+        run_cli("seeds", "--count", "3", "--jobs", "1")
 
 
 def test_trace_of_several_seeds_is_refused(capsys):
