@@ -12,10 +12,10 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import EXPORT, SOLAR
-from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.gateway_frames import LAPSED, Envelopes
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
-from cellvpp.simulator.field_events import CloudEdge, EvSurge
+from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -140,6 +140,17 @@ def test_absolute_target_is_met_before_polled_homes_report_a_cloud():
     run = start_run({0: 1.0}, 60, cloud, is_absolute=True)
     scores = audit_run(run.play_to_end()).scores
     assert [score.true_net_export_mw for score in scores[12:]] == pytest.approx([1] * 3, abs=0.04)
+
+
+def test_poll_that_finds_no_lease_does_not_postpone_the_time_of_a_lapse():
+    cluster = start_run({0: 0}, 100, FieldLink(at_s=0, duration_s=80, offline=0.5)).cluster
+    cluster.run_for(100)
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    telemetry, returned_s = head.telemetry, head.context.now_s - 20
+    has_returned = (telemetry.status == LAPSED) & (telemetry.fetched_s > returned_s)
+    expiry_s = head.envelopes.offering.record.evidence.leases.expected_expiry_s
+    assert has_returned.sum() > 50
+    assert expiry_s[has_returned].max() < returned_s
 
 
 @pytest.mark.parametrize(
