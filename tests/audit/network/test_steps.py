@@ -113,6 +113,18 @@ def test_emergency_band_has_no_allowance_for_model_error(model_error):
     assert ["emergency band" in detail for detail in harness.run_for(1)] == [True]
 
 
+@pytest.mark.parametrize(("threshold_pu", "failure_count"), [(1.09, 0), (1.099, 1)])
+def test_volt_var_response_is_excused_only_if_load_alone_causes_it(threshold_pu, failure_count):
+    curve_var = np.float32([-4000, 0, 0])  # raises another phase by 0.006 pu
+    harness = NetworkHarness(build_three_phase_cell(source_pu=1.098), curve_var=curve_var)
+    harness.network.world = harness.network.world._replace(
+        compute_curve_var=lambda _, voltage_pu: curve_var * (voltage_pu > threshold_pu)
+    )
+
+    assert len(harness.run_for(60)) == failure_count
+    assert len(harness.list_excursions()) == 1
+
+
 def test_neutral_that_load_alone_overloads_fails_only_if_devices_add_to_it():
     grid = build_three_phase_cell()
     grid = grid._replace(lv=grid.lv._replace(neutral_rating_va=np.float32([5e3])))

@@ -92,6 +92,20 @@ class Feeder:
             values[:] = _DIVERGED_VALUE
         return Measurement(values, solution.extremes_pu, solution.is_tap_pending, has_diverged)
 
+    def measure_reference(
+        self, load_alone: Injections, responses_var: Iterable[Float32Array]
+    ) -> Measurement:
+        """Return the worst of `load_alone` by itself and with each of `responses_var`."""
+        reference = self.measure_constraints(load_alone)
+        for curve_var in responses_var:
+            case = load_alone._replace(reactive_var=load_alone.reactive_var + curve_var)
+            np.fmax(reference.values, self.measure_constraints(case).values, out=reference.values)
+        return reference
+
+    def measure_home_voltages_pu(self, injections: Injections) -> Float32Array:
+        self._flow.try_solve_feeders(injections, range(1))
+        return self._flow.measure_home_voltages_pu()
+
     def get_voltage_limits_pu(self, band: Band) -> Float64Array:
         return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import chain
+from typing import Final
 
 import numpy as np
 
@@ -16,7 +17,11 @@ from cellvpp.audit.network.load_bounds import (
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import Injections
 from cellvpp.audit.voltage import Band
-from cellvpp.numerics.arrays import BoolArray
+from cellvpp.numerics.arrays import BoolArray, Float32Array
+
+# An undamped iteration oscillates on weak buses. These leave at most 0.1% of the response.
+_CURVE_STEP_GAIN: Final = np.float32(0.25)
+_CURVE_STEP_COUNT: Final = 24
 
 
 class FeederStep:
@@ -62,7 +67,7 @@ class FeederStep:
     def _find_always_violated(
         self, is_violated: BoolArray, band: Band, cases: Iterable[Conditions], duration_s: float
     ) -> BoolArray:
-        cases = chain(self._iterate_initial_conditions(duration_s), cases)
+        cases = chain(self._iterate_initial_conditions(duration_s), cases, [self._present])
         return intersect_masks(is_violated, (self._replay_powers(case, band) for case in cases))
 
     def _iterate_initial_conditions(self, duration_s: float) -> Iterator[Conditions]:
@@ -77,4 +82,20 @@ class FeederStep:
             active_w=then.active_w + (actual.active_w - now.active_w),
             reactive_var=then.reactive_var + (actual.reactive_var - now.reactive_var),
         )
-        return self.feeder.check_case(case, then, band, conditions.is_on_records)
+        feeder = self.feeder
+        is_violated = feeder.check_case(case, then, band, conditions.is_on_records)
+        if is_violated.any() and (responses_var := list(self._iterate_idle_responses_var(then))):
+            reference = feeder.measure_reference(then, responses_var)
+            is_violated &= feeder.find_violated(feeder.measure_constraints(case), reference, band)
+        return is_violated
+
+    def _iterate_idle_responses_var(self, load_alone: Injections) -> Iterator[Float32Array]:
+        """Yield the volt-var response to `load_alone` as it settles. No envelope prevents it."""
+        if not (compute_curve_var := self._network.world.compute_curve_var):
+            return
+        feeder, curve_var = self.feeder, np.zeros_like(load_alone.reactive_var)
+        for _ in range(_CURVE_STEP_COUNT):
+            case = load_alone._replace(reactive_var=load_alone.reactive_var + curve_var)
+            settled_var = compute_curve_var(feeder.homes, feeder.measure_home_voltages_pu(case))
+            curve_var = curve_var + _CURVE_STEP_GAIN * (settled_var - curve_var)
+            yield curve_var

@@ -6,6 +6,7 @@ under every load and source that the readings can have seen.
 
 from collections import defaultdict
 from collections.abc import Generator, Iterator
+from itertools import chain
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -116,6 +117,11 @@ class LiveBoxChecker:
             since_s = lease_round.polled_s - network.get_max_reading_age_s(feeder)
             for past in network.history.iterate_past(feeder, since_s):
                 yield feeder.check_case(box.build_corner(corner, past), past.load_alone, band)
+            if box.curve_var is not None:  # it is in every corner, so no envelope can remove it
+                for past in chain([present], network.history.iterate_past(feeder, since_s)):
+                    reference = feeder.measure_reference(past.load_alone, [box.curve_var])
+                    measured = feeder.measure_constraints(box.build_corner(corner, past))
+                    yield feeder.find_violated(measured, reference, band)
 
         is_violated = intersect_masks(is_checked, iterate_failure_criteria())
         context = "in the worst case of the held envelopes"

@@ -28,6 +28,8 @@ class TrueWorld(NamedTuple):
     compute_clear_sky_w: Callable[[], Int32Array]
     curve_var: Float32Array | None = None  # exported by volt-var response
     absorbed_var_per_kw: Int32Array | None = None  # of net export, as the home's lease commands
+    # The settled `curve_var` of a range of homes at given voltages.
+    compute_curve_var: Callable[[slice, Float32Array], Float32Array] | None = None
 
 
 class ShardNetwork:

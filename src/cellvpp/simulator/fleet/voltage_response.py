@@ -72,6 +72,17 @@ class VoltageResponse:
             thresholds_pu, effects = self.state.thresholds_pu[ramp], self.state.effects[ramp]
             _follow_ramp(thresholds_pu, _FULL_EFFECTS[ramp], voltage_mpu, gain, effects)
 
+    def compute_settled_var(
+        self, powers: HomePowers, homes: slice, voltage_pu: Float32Array
+    ) -> Float32Array:
+        """Return the `reactive_var` that `homes` would settle on at a constant `voltage_pu`."""
+        state, ramps = self.state, slice(ABSORB_VAR + 1)
+        start_pu, end_pu = state.thresholds_pu[ramps, :, homes].swapaxes(0, 1)
+        supply, absorption = ((voltage_pu - start_pu) / (end_pu - start_pu)).clip(0, 1)
+        share = _FULL_EFFECTS[SUPPLY_VAR] * supply - _FULL_EFFECTS[ABSORB_VAR] * absorption
+        solar_va = state.solar_va[homes] * (powers.maximum_w[SOLAR, homes] > 0)
+        return np.asarray(share * (solar_va + state.battery_va[homes]), np.float32)
+
     def limit_powers(self, powers: HomePowers, state: ControllerState, has_ev_steps: bool) -> None:
         """Reduce `powers.actual_w`, and set the inverters' `solar_limit_w` and `reactive_var`."""
         _limit_powers(self.state, powers, state.applied_w, has_ev_steps)

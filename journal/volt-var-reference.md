@@ -1,0 +1,28 @@
+# Volt-var response in the audit's reference
+
+Seven of 13 failing seeds had standard curves on a three-phase cell of one to six homes. One load of 3 to 7 kW unbalanced the cell.
+Its inverters then supplied or absorbed reactive power, which moved another phase through the neutral. An envelope bounds active
+power, so no controller can prevent that. The audit compared the result with load alone, which had no response.
+
+| seed | check | finding | load alone | with the response, and no active power |
+| --- | --- | --- | --- | --- |
+| 7200442 | live box | 1.0712 | 1.0581 | 1.0729 |
+| 7200953 | live box | 1.0708 | 1.0564 | 1.0705 |
+| 7201277 | live box | 1.0663 | 1.0578 | 1.0663 |
+| 7013082 | live box | 1.1199 | 1.0753 | 1.1194 |
+| 7013139 | first physics step, with no device power at all | 0.9123 | 0.9152 | 0.9123 |
+| 7011209 | physics step | 1.0831 | 1.0734 | 1.0879 |
+
+7200354 also failed in its first step, before any lease had an effect. In each seed the envelopes added at most 0.0005 pu, where the
+contract allows 0.002 pu above the voltage with no device power. That voltage includes measured absorption. So the checker was wrong.
+
+- **Live box.** The measured response is in every corner, so it is now also in the reference.
+- **Physics steps.** The reference has only the response that load alone would cause, from rest until it settles. A response that
+  export provokes is still a violation. The excursion is still counted as one that devices deepened, and the 30 s rule is unchanged.
+
+All seven seeds failed before, and pass now. The voltages are as high as they were: this is a limit of the product.
+
+Rejected:
+- The present response as the reference for physics steps. It would excuse reactive power that our own export causes.
+- Only the settled response. In 7013139 the first quarter of the response is worse than both ends.
+- Stopping all growth that worsens such a bus. One weak cell would stop its feeder, and the first-step findings would remain.
