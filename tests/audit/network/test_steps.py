@@ -5,6 +5,7 @@ import pytest
 
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.virtual.seeds.runner import run_seed
 from tests.audit.network.support import (
     NetworkHarness,
     build_regulated_street,
@@ -143,6 +144,20 @@ def test_branch_that_load_alone_overloads_admits_import_only_beside_it():
 
     (detail,) = harness.run_for(1)
     assert "branch 1 of cell 0" in detail
+
+
+def test_feeder_that_load_alone_overloads_admits_no_import():
+    grid = build_three_phase_cell()
+    grid = grid._replace(mv=grid.mv._replace(rating_va=np.float32([1500])))
+    harness = start_steady(grid, load_w=[7000, 0, 0])
+    harness.device_w[0] = -100
+
+    (detail,) = harness.run_for(1)
+    assert "branch 0 of feeder 0" in detail
+
+
+def test_export_may_lower_the_voltage_of_load_that_overloads_a_feeder():
+    assert run_seed(7201245).failures == []
 
 
 def test_import_beside_a_full_branch_may_not_overload_it_by_lowering_its_voltage():

@@ -38,6 +38,7 @@ class Measurement(NamedTuple):
     extremes_pu: Float32Array  # (2, cells)
     is_tap_pending: BoolArray  # (cells,)
     has_diverged: bool
+    injections: Injections
 
 
 class Feeder:
@@ -90,7 +91,9 @@ class Feeder:
         values = np.concatenate(parts, axis=None)
         if has_diverged := bool(solution.has_diverged[0]):
             values[:] = _DIVERGED_VALUE
-        return Measurement(values, solution.extremes_pu, solution.is_tap_pending, has_diverged)
+        return Measurement(
+            values, solution.extremes_pu, solution.is_tap_pending, has_diverged, injections
+        )
 
     def measure_reference(
         self, load_alone: Injections, responses_var: Iterable[Float32Array]
@@ -112,18 +115,14 @@ class Feeder:
     def find_violated(self, case: Measurement, load_alone: Measurement, band: Band) -> BoolArray:
         """Mark the constraints where `case` is beyond both its limit and `load_alone`.
 
-        A cell's branch that load alone overloads may carry the same apparent power at a lower
-        voltage. Otherwise it would forbid all import on its feeder.
+        A branch that load alone overloads may carry the same load at a lower voltage. Otherwise it
+        would forbid all import on its feeder, and all export that lowers another phase.
         """
         limit_pu = self.get_voltage_limits_pu(band)
         allowed_pu = np.maximum(limit_pu, load_alone.values + band.allowance_pu) + TOLERANCE_PU
         has_model_error = case.is_tap_pending | bool(self._records_flow)
         allowed_pu += band.model_error_allowance_pu * has_model_error[self.constraint_cells]
-        allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
-        is_cell_rating = self.constraint_kinds == CELL_RATING
-        if (is_overloaded := load_alone.values[is_cell_rating] > 1).any():
-            ratios = np.resize(self._compute_voltage_ratios(load_alone, case), len(is_overloaded))
-            allowed_loading[is_cell_rating] *= np.where(is_overloaded, ratios.clip(min=1), 1)
+        allowed_loading = self._compute_allowed_loading(case, load_alone) * (1 + ratings.TOLERANCE)
         return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
 
     def check_case(
@@ -151,11 +150,22 @@ class Feeder:
                 detail = self._describe_constraint(worst, case, abs(load_alone.values[worst]))
                 yield Failure(kind, int(self.find_cells(mask).sum()), f"{detail} {context}")
 
-    def _compute_voltage_ratios(self, first: Measurement, second: Measurement) -> Float32Array:
-        """Return each LV bus's largest ratio of a phase's voltage in `first` to `second`."""
-        is_upper = self.constraint_kinds == UPPER_VOLTAGE
-        ratios = first.values[is_upper] / second.values[is_upper]
-        return np.asarray(ratios.reshape(len(self.grid.lv.parent), -1).max(axis=1))
+    def _compute_allowed_loading(self, case: Measurement, load_alone: Measurement) -> Float32Array:
+        """Return 1, or an overloaded branch's loading under load alone at the voltage of `case`."""
+        kinds, lv, loading = self.constraint_kinds, self.grid.lv, load_alone.values.clip(min=1)
+        if not (is_overloaded := (loading > 1) & ~self.is_voltage).any():
+            return loading
+        ratios = (load_alone.values / case.values.clip(min=0.1))[kinds == UPPER_VOLTAGE]
+        ratios = ratios.reshape(len(lv.parent), -1).max(axis=1).clip(min=1)  # by LV bus
+        scaled, is_cell_rating = loading.copy(), kinds == CELL_RATING
+        if is_overloaded[kinds == FEEDER_RATING].any():
+            buses = lv.bus_start[:-1].repeat(np.diff(lv.connection_start)) + lv.connection_bus
+            load = load_alone.injections
+            active_w, reactive_var = ratios[buses] * [load.active_w, load.reactive_var]
+            load = load._replace(active_w=active_w, reactive_var=reactive_var)
+            scaled = np.maximum(loading, self.measure_constraints(load).values)
+        scaled[is_cell_rating] = loading[is_cell_rating] * np.resize(ratios, is_cell_rating.sum())
+        return np.where(is_overloaded, scaled, loading)
 
     def _describe_constraint(self, index: int, case: Measurement, load_alone_value: float) -> str:
         grid, kind, value = self.grid, self.constraint_kinds[index], abs(case.values[index])

@@ -1,4 +1,6 @@
-# Volt-var response in the audit's reference
+# What no envelope can prevent
+
+## Volt-var response
 
 Seven of 13 failing seeds had standard curves on a three-phase cell of one to six homes. One load of 3 to 7 kW unbalanced the cell.
 Its inverters then supplied or absorbed reactive power, which moved another phase through the neutral. An envelope bounds active
@@ -26,3 +28,10 @@ Rejected:
 - The present response as the reference for physics steps. It would excuse reactive power that our own export causes.
 - Only the settled response. In 7013139 the first quarter of the response is worse than both ends.
 - Stopping all growth that worsens such a bus. One weak cell would stop its feeder, and the first-step findings would remain.
+
+## A feeder that load alone overloads
+
+In seed 7201245, load alone took a feeder to 133.8% of its rating. Homes on another phase covered their own load. That lowered the
+loaded phases through the neutral, so the same load drew more current: 134.6%. The audit already allowed that for a cell's branches.
+It now allows a feeder's branch the current of load alone at the case's voltages. 100 W of import beside 7 kW of load still fails.
+The alternative was to stop all solar below an overloaded feeder.
