@@ -20,9 +20,25 @@ second guard for the cells' epochs.
 **Defaults.** The backup's own defaults are not a bound, because a later model may have raised them. A home is charged
 its ratings until it acknowledges a new default, so an offline home costs its cell that much.
 
-**Not covered.** Leases that a later model lengthened, and model version numbers, which repeat.
+**Longer leases.** A later model may also have lengthened the leases, and the backup cannot say by how much.
+
+| option | verdict |
+| --- | --- |
+| wait for the longest lease that any model allows | over a day without control |
+| an option for the wait | wrong whenever the operator forgets it |
+| **the charge of the ratings** | chosen. Only an acknowledgement releases it, and that lease has replaced the old one |
+
+We had listed this as not covered, which was wrong. A test now restores a backup with 48 s leases while offline homes hold
+leases of 600 s. Four expiry times later, the cell and the feeder still charge those.
+
+**Model versions** repeated. Gateways cache a register by its version, and a home that has moved refuses a lower one for good.
+Skipping only at the next change would leave that home without a lease until then. So `restore` renumbers the model itself,
+by the bound on epochs, since each activation starts one. A day-old backup of version 2 becomes version 8,643.
+
+**Not covered.** Homes that were added after the backup are in no ledger until that model is applied again, and their ids repeat.
 
 **Rehearsal.** At Ruvela's size on four separate machines, the backup took 10.6 s and cost no interval. The restore took
 6.1 s, and the cluster then waited 88 s for old leases. The sequence went from 25 to 1,046,991, and the operator limit, the
 operator log and the history were kept. About 80 s later the baseline was 8,458 MW against 8,633 MW before. During the wait
-the status only says that heads are being elected.
+the status said `electing`. It now says `recovering`, with the remaining time. `waiting` would have been wrong, because
+`cellvpp recover` acts on groups in that state.

@@ -75,12 +75,15 @@ def test_restored_cluster_has_the_records_and_reuses_no_number(tmp_path):
         assert samples <= list_samples(cluster.operator.path) != set()
         started_s = time.monotonic()
         cluster.start_hosts(*NODE_HOSTS, "field")
+        block_until(lambda: {each.state for each in cluster.get_status().groups} == {"recovering"})
         cluster.call_api(lambda client: client.get_feeder(1))
         assert time.monotonic() - started_s > cluster.operator.load_index().timing.lease_expiry_s
         assert cluster.run_command("wait") == 0
 
         expected["operations"].append(("restore", "done"))
-        assert cluster.call_api(read_records) == expected
+        records = cluster.call_api(read_records)
+        assert records.pop("model_version") > expected.pop("model_version")
+        assert records == expected
         assert post_target(cluster).sequence > last_sequence
         block_until(lambda: is_every_cell_tracking(cluster), 0.25)
         for old_group, group in zip(old_groups, cluster.get_status().groups, strict=True):

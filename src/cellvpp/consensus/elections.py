@@ -136,6 +136,13 @@ class Elections:
         validity_ticks = self._timing.count_ticks(RECOVERY_VALIDITY_S)
         self._recovery_deadline_tick = self._peers.tick_count + validity_ticks
 
+    def compute_lease_wait_s(self, group: int, last_term: int, membership: Membership) -> float:
+        """Return the time until no lease from a lost term, after `last_term`, can be live."""
+        if last_term >= self._peers.high_water.marks.terms.get(group, 0):
+            return 0.0
+        ages_s = map(self._peers.get_state_age_s, membership.reformation_nodes)
+        return max(self.lease_expiry_s - min(ages_s), 0.0)
+
     def _outranks(self, sender: int, request: VoteRequest) -> bool:
         """On a slow link, two pre-votes can cross. If both were granted, the vote would split."""
         replica = self._replicas.get(request.group)
@@ -175,17 +182,14 @@ class Elections:
         campaign = replica.campaign
         served_term = self._peers.high_water.marks.terms.get(replica.group, 0)
         is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
-        lacks_entries = electorate.is_unanimous and replica.log.last.term < served_term
+        is_delayed = electorate.is_unanimous and self.compute_lease_wait_s(
+            replica.group, replica.log.last.term, electorate
+        )
         if campaign and campaign.is_pre_vote and campaign.membership == electorate:
             replica.request_votes()
-        elif is_forced or not lacks_entries or self._have_old_leases_expired(electorate):
+        elif is_forced or not is_delayed:
             timer.priority_until_tick = self._peers.tick_count + self._timeout_ticks
             replica.start_campaign(electorate, served_term=served_term, is_forced=is_forced)
-
-    def _have_old_leases_expired(self, electorate: Membership) -> bool:
-        """Return whether no lease of the earlier incarnations of these nodes can be live."""
-        ages_s = map(self._peers.get_state_age_s, electorate.reformation_nodes)
-        return min(ages_s) >= self.lease_expiry_s
 
     def _plan_reformation(self, replica: Replica) -> Membership | None:
         """Return the present incarnations of the required nodes, if all are reachable or lost."""

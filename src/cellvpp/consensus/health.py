@@ -1,15 +1,17 @@
 """The state of every group and node, from what one node has heard. It needs no quorum."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple
 
 from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.elections import Elections
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.replica import Replica
 
-GroupState = Literal["healthy", "degraded", "electing", "waiting"]
+GroupState = Literal["healthy", "degraded", "electing", "recovering", "waiting"]
 NodeState = Literal["up", "catching_up", "draining", "drained", "down"]
 
 
@@ -39,7 +41,7 @@ class ClusterHealth(NamedTuple):
 
 
 def describe_cluster(
-    replicas: Mapping[int, Replica], peers: Peers, directory: Directory
+    replicas: Mapping[int, Replica], peers: Peers, directory: Directory, elections: Elections
 ) -> ClusterHealth:
     groups = {}
     learner_nodes: set[int] = set()
@@ -51,6 +53,10 @@ def describe_cluster(
         non_voters = set(membership.nodes).difference(peers.list_live_voters(membership))
         learner_nodes |= non_voters
         state, detail = _describe_group(head, membership, non_voters, peers)
+        is_reforming = state == "electing" and not peers.has_quorum(membership)
+        if is_reforming and (wait_s := elections.compute_lease_wait_s(group, term, membership)):
+            state = "recovering"
+            detail = f"leases that its log lacks may be live for another {math.ceil(wait_s)} s"
         groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)
     head_counts = Counter(directory.serving_nodes.values())
     replica_counts = Counter(node for health in groups.values() for node in health.replicas)

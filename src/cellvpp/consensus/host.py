@@ -197,7 +197,7 @@ class ReplicaHost:
         return itertools.chain([DrainRecord(self.peers.drain_counts)], checkpoint)
 
     def describe_cluster(self) -> ClusterHealth:
-        return describe_cluster(self.replicas, self.peers, self._directory)
+        return describe_cluster(self.replicas, self.peers, self._directory, self._elections)
 
     def report_disconnect(self, node: int) -> None:
         """Suspect `node` at once, because its connection has closed."""

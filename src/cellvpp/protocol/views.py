@@ -245,7 +245,7 @@ class GroupStatus(View, frozen=True):
     head: int | None
     epoch: int
     replicas: list[int]
-    state: str  # healthy, degraded, electing or waiting
+    state: str  # healthy, degraded, electing, recovering or waiting
     detail: str  # what the group waits for, and what an operator can do
 
 

@@ -1,0 +1,97 @@
+"""A restore in virtual time, after the lost cluster applied a model that the backup lacks."""
+
+import copy
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from cellvpp.audit.records import Violation
+from cellvpp.backup.restore import restore_logs
+from cellvpp.consensus.storage import RecoveredState
+from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.runtime.wal.store import LogStore
+from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.virtual.model_player import upload_model
+from tests.control.model_change.support import apply_change, get_model, list_faults, start_cluster
+
+
+class Backup:
+    def __init__(self, cluster):
+        self._cluster, self._created_s, self._checkpoints = cluster, cluster.loop.now_s, []
+        for group in range(cluster.topology.group_count):
+            self._checkpoints.append(state := RecoveredState())
+            node = cluster.nodes[cluster.find_head_node(group)]
+            for record in node.process.machine.replicas.export_group(group):
+                state.replay_record(copy.deepcopy(record))
+
+    def replace_every_disk(self):
+        cluster, logs, created_at = self._cluster, {}, datetime(2030, 1, 1, tzinfo=UTC)
+        for node_id, node in enumerate(cluster.nodes):
+            cluster.kill_node(node_id)
+            node.damage_disk("empty")
+            logs[node_id] = LogStore(Path("log"), node.disk)
+        now = created_at + timedelta(seconds=cluster.loop.now_s - self._created_s)
+        store, digest = cluster.settings.store, cluster.settings.topology.index.digest
+        index = restore_logs(self._checkpoints.__getitem__, store, digest, logs, created_at, now)
+        upload_model(cluster, index)
+        for node in cluster.nodes:
+            node.start()
+
+
+def get_group_states(cluster):
+    statuses = [node.process.machine.cluster.get_status() for node in cluster.nodes]
+    return {(group.state, group.detail) for status in statuses for group in status.groups}
+
+
+def test_status_counts_down_the_wait_for_old_leases():
+    cluster = start_cluster(is_watched=False)
+    Backup(cluster).replace_every_disk()
+
+    for duration_s, remaining_s in ((9, 50), (45, 5)):
+        cluster.run_for(duration_s)
+        detail = f"leases that its log lacks may be live for another {remaining_s} s"
+        assert get_group_states(cluster) == {("recovering", detail)}
+    cluster.run_for(10)
+    assert get_group_states(cluster) == {("healthy", "")}
+
+
+def test_no_model_version_of_the_lost_cluster_is_reused():
+    cluster = start_cluster(is_watched=False)
+    backup, versions = Backup(cluster), []
+    for _ in range(2):
+        versions.append(apply_change(cluster, moved_cells=1).version)
+        cluster.run_for(20)
+        backup.replace_every_disk()
+        cluster.run_for(cluster.scenario.timing.lease_expiry_s)
+        cluster.wait_until_ready()
+        versions.append(get_model(cluster).version)
+
+    assert (np.diff(versions) > 0).all()
+    assert cluster.fleet.machine.index.version == versions[-1]
+
+
+@pytest.mark.parametrize("offline_fraction", [0.3, 1])
+def test_lease_that_was_lengthened_after_the_backup_stays_charged(offline_fraction):
+    cluster = start_cluster(FieldLink(at_s=60, cells=2, offline=offline_fraction), is_watched=False)
+    backup = Backup(cluster)
+    apply_change(cluster, timing={"envelope_lease_s": 600, "grant_lease_s": 700})
+    cluster.run_for(60)
+    backup.replace_every_disk()
+    cluster.run_for(4 * cluster.scenario.timing.lease_expiry_s)
+
+    old_lease_count = 0
+    for shard in cluster.topology.shards:
+        leases = cluster.fleet.machine.simulations[shard.id].homes.leases.state
+        [cell_head], [feeder_head] = map(cluster.list_heads, (shard.cell_group, shard.feeder_group))
+        charges_w = cell_head.envelopes.issuer.ledger.compute_charges(cell_head.context.now_s)
+        usable_w = leases.held_w.clip(0, cell_head.model.register.installed_w)
+        total_w = np.add.reduceat(usable_w, cell_head.model.grid.lv.connection_start[:-1], axis=1)
+        grants = feeder_head.grants.ledger.compute_charges(feeder_head.context.now_s)
+        assert (charges_w.clip(0) >= usable_w).all()
+        assert (grants[:BAND] >= total_w).all()
+        old_lease_count += np.count_nonzero(leases.is_leased[cell_head.telemetry.status == OFFLINE])
+    assert old_lease_count > 0
+    assert list_faults(cluster, Violation) == []
