@@ -41,8 +41,15 @@ def test_any_demand_gets_limits_between_default_and_request(policy):
         assert (limits_w <= np.maximum(defaults_w, demand.request_w)).all()
 
 
-@pytest.mark.parametrize("case", ["noon", "evening"])
-@pytest.mark.parametrize(("policy", "min_share"), [("max-total", 0.91), ("proportional", 0.88)])
+@pytest.mark.parametrize(
+    ("policy", "case", "min_share"),
+    [
+        ("max-total", "noon", 0.91),
+        ("proportional", "noon", 0.88),
+        ("max-total", "evening", 0.97),
+        ("proportional", "evening", 0.92),
+    ],
+)
 def test_hierarchy_is_near_the_highs_optimum(grid, policy, min_share, case):
     planning, demand = Planning(policy=policy), draw_demand(grid.homes, case, seed=1)
     limits_w = plan_limits(grid, planning, demand)

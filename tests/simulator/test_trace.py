@@ -31,6 +31,22 @@ def test_trace_has_the_true_state_of_every_home_and_step_and_changes_no_result(t
     assert not (tmp_path / "plain/trace.csv").exists()
 
 
+def test_true_change_is_the_difference_from_the_trace_of_an_undispatched_run(tmp_path):
+    net_export_kw = []
+    for target_mw in 0, -3:
+        desk = {"targets": [{"at_s": 4, "export_change_mw": target_mw}]}
+        scenario, output = (
+            write_scenario(tmp_path, duration_s=8, desk=desk),
+            tmp_path / f"{target_mw}",
+        )
+        assert run_cli("simulate", scenario, "--virtual-time", "--trace", "--output", output) == 0
+        rows = np.genfromtxt(output / "trace.csv", None, delimiter=",", names=True)
+        net_export_kw.append(rows["net_export_kw"][rows["time_s"] == 8].sum())
+
+    true_mw = json.loads((output / "dispatches.jsonl").read_text().splitlines()[-1])["true_mw"]
+    assert (net_export_kw[1] - net_export_kw[0]) / 1000 == pytest.approx(true_mw, rel=0.01)
+
+
 @pytest.mark.parametrize("options", [[], ["--virtual-time"]])
 def test_trace_beyond_the_row_limit_is_refused_before_the_run(tmp_path, capsys, options):
     scenario = write_scenario(tmp_path, duration_s=3600)

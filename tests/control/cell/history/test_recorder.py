@@ -172,4 +172,4 @@ def test_failovers_and_a_model_change_lose_none_of_the_period(tmp_path, field_mo
     true_wh = run.true_curtailed_wh[homes["id"]] @ homes["observed_s"].to_numpy() / 300
     assert homes.select(CURTAILED_WH.sum()).item() == pytest.approx(true_wh, rel=0.01)
     expected_wh = undisturbed["curtailed_operator_wh"]
-    assert feeder["curtailed_operator_wh"] == pytest.approx(expected_wh, rel=0.04)
+    assert feeder["curtailed_operator_wh"] == pytest.approx(expected_wh, rel=0.02)

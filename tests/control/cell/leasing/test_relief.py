@@ -137,7 +137,7 @@ def test_highest_reading_is_relieved_although_its_recorded_phase_is_wrong():
     assert plant.network.measure_home_voltages_mpu()[home] < 1100
 
 
-@pytest.mark.parametrize(("polled_fraction", "min_voltage_pu"), [(0, 1.08), (0.7, 1.07)])
+@pytest.mark.parametrize(("polled_fraction", "min_voltage_pu"), [(0, 1.08), (0.7, 1.075)])
 def test_relief_in_the_realistic_field_overshoots_little(polled_fraction, min_voltage_pu):
     field = FieldSettings(
         model="realistic",

@@ -27,4 +27,4 @@ def test_most_curtailed_homes_gain_and_keep_that_through_a_restart(monkeypatch):
     monkeypatch.setattr(fairness, "_SAMPLE_PERIOD_S", 1000)  # the next head can only inherit
     restart_every_node(cluster)
     cluster.run_for(20)
-    assert compute_worst_loss(cluster) < 0.93 * initial_loss
+    assert compute_worst_loss(cluster) < 0.9 * initial_loss
