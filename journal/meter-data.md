@@ -35,3 +35,18 @@ A table is a matrix of indices into its distinct texts, with no dictionary for e
 
 Respelled copies of four samples found three faults of the new reader. A column of remarks was refused. A long table whose
 readings had an unknown title was blamed for a repeated time. Once a unit could stand anywhere in a title, `k Wh` was read as Wh.
+
+## Generated variants
+
+We saved five small series and two network tables in 399 other forms, as people and spreadsheets do. The tables had no
+misreading. The series had five:
+
+| form | was | now |
+| --- | --- | --- |
+| a daily table with its columns in falling order | shifted by one interval, because midnight came last | midnight marks interval ends only after the latest time |
+| `KWH` in one row and `kWh` in the next | two series of one meter | one series; a meter's name may vary in case too |
+| an unknown unit, such as `kWhr` | its rows were dropped as "not active power" | refused with its line |
+| a unit in the title and again below it | the meter was named `x (kWh)` | read once; two different units are refused |
+| full-width brackets around a unit | part of the meter's name | brackets |
+
+Reading that code found a sixth: a last column of `12:00 AM` counted as the start of the same day.

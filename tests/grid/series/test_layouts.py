@@ -27,6 +27,9 @@ def build_wide_table(time_title, *times):
         "Date,1 July 2026\nConsumption in kWh per 30 minutes\ntime_h,x,y\n12,0.5,1\n12.5,1.5,2",
         "time,kWh x,y (kWh/30 min),Remarks\n12:00,0.5,1,checked\n12:30,1.5,2,",
         "time,x,y\n,Wh,kW\n12:00,500,2\n12:30,1500,4",
+        "time,x (Wh),y_kw\n,Wh,kW\n12:00,500,2\n12:30,1500,4",
+        "time,x \uff08Wh\uff09,y\n12:00,500,2\n12:30,1500,4",
+        "time,nmi,unit,value\n12:00,x,KWH,.5\n12:30,X,kWh,1.5\n12:00,y,kW,2\n12:30,y,\uff4bW,4",
         "timestamp,time_s,x,y\n2026-07-01 12:00,43200,1,2\n2026-07-01 12:30,45000,3,4",
         "time_min,x,Quality,y,Quality\n720,1,A,2,S14\n750,3,Actual,4,E",
         "time_s,NMI,Meter ID,kW,Street\n43200,x,7,1,a\n43200,y,8,2,b\n45000,x,7,3,a\n45000,y,8,4,b",
@@ -65,9 +68,12 @@ def test_daylight_saving(tmp_path, day, times, expected_h, expected_kw):
     [
         "time,x (kWh)\n8:00,8\n16:00,16\n24:00,24",
         "kWh\nnmi,date,8:00,16:00,0:00\nx,20260701,8,16,24",
+        "kWh\nnmi,date,8:00 AM,4:00 PM,12:00 AM\nx,20260701,8,16,24",
+        "kWh\nnmi,date,24:00,16:00,8:00\nx,20260701,24,16,8",
+        "kWh\nnmi,date,16:00,8:00,0:00\nx,20260701,24,16,8",  # reversed starts
     ],
 )
-def test_day_that_ends_at_midnight_is_labelled_by_interval_ends(tmp_path, text):
+def test_only_a_day_that_ends_at_midnight_is_labelled_by_interval_ends(tmp_path, text):
     profiles = read_text(tmp_path, text)
 
     assert profiles.times_s.tolist() == [0, 28_800, 57_600]
@@ -106,6 +112,8 @@ def test_meters_may_have_different_intervals(tmp_path):
     [
         ("time_s,x (kWh)\n64800,2.5", r"length of the intervals of x \(kWh\) is unknown"),
         ("time_s,x (kWh)\n0,1\n300,1\n700,1", "uneven steps"),
+        ("time_s,x (kW)\n,kWh\n0,1\n1800,1", "has the unit kWh below its title"),
+        ("time_s,nmi,unit,value\n0,x,kW,1\n60,x,kWhr,1", "line 3: unit 'kWhr' is unknown"),
         ("kW and kWh\ntime_s,x\n0,1", "its title names kw and kwh"),
         ("nmi,date,0:00,0:30\nx,2026-07-01,1,1", "unit of the readings is unknown"),
         (

@@ -5,7 +5,7 @@ import io
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from itertools import count, islice
 from pathlib import Path
@@ -48,14 +48,17 @@ class Cells:
     def get_location(self, row: int | np.integer) -> str:
         return f"{self.path}, line {self.line_numbers[row]}"
 
-    def factorise_column(self, column: Column | None) -> tuple[list[str], Int64Array]:
-        """Return a column's distinct texts, and each row's index into them. None is all blank."""
+    def factorise_column(
+        self, column: Column | None, normalise: Callable[[str], str] = str
+    ) -> tuple[list[str], Int64Array]:
+        """Return the first text of each `normalise` value, and each row's index. None is blank."""
         if column is None:
             return [""], np.zeros(len(self.codes), np.int64)
         codes, indices = np.unique(self.codes[:, column.position], return_inverse=True)
         index_by_text: dict[str, int] = defaultdict(count().__next__)
-        merged = np.array([index_by_text[self.texts[code]] for code in codes], np.int64)
-        return list(index_by_text), merged[indices]
+        merged = np.array([index_by_text[normalise(self.texts[code])] for code in codes], np.int64)
+        first_codes = codes[np.unique(merged, return_index=True)[1]]
+        return [self.texts[code] for code in first_codes], merged[indices]
 
     def is_label_column(self, column: Column) -> bool:
         """Return whether a column has remarks and no number, or counts the rows of a day."""
@@ -127,7 +130,7 @@ def split_cells(path: Path, text: str) -> Cells:
                 if len(codes) > MAX_CELL_COUNT:
                     raise InputError(f"{path} has more than the limit of {MAX_CELL_COUNT:,} cells")
             if not codes and _is_unit_row(row):
-                titles = list(map(_append_unit, titles, row))
+                titles = [_append_unit(path, *pair) for pair in zip(titles, row, strict=True)]
                 continue
             codes.extend(map(code_by_text.__getitem__, row))
             line_numbers.append(line_number)
@@ -185,6 +188,9 @@ def _is_unit_row(row: list[str]) -> bool:
     return has_unit and not any(map(str.isdigit, "".join(row)))
 
 
-def _append_unit(title: str, unit: str) -> str:
+def _append_unit(path: Path, title: str, unit: str) -> str:
     titled = f"{title} ({normalise_name(unit)})"
-    return titled if interpret_title(0, titled).unit else title
+    own, appended = interpret_title(0, title), interpret_title(0, titled)
+    if own.role == Role.VALUE and own.unit and appended.unit not in ("", own.unit):
+        raise InputError(f"{path}: column {title} has the unit {unit} below its title")
+    return titled if appended.unit and not own.unit else title

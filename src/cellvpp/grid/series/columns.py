@@ -43,14 +43,16 @@ _QUALITY: Final = re.compile(
     r"(.*?)_?(?:data_?)?(?:quality|status|(?<![a-z])flag)(?:_?flag|_?method)?"
 )
 _UNITS: Final = r"[km]?wh?|[km]?varh?|[km]vah?"
+KNOWN_UNIT: Final = re.compile(rf"{_UNITS}|k?v|k?a|hz|pu|pf|%")
 _TITLE: Final = re.compile(
-    rf"(.*?)(?:(?:^|[\s_,/]+)({_UNITS})|\s*[(\[]({_UNITS}|v|a|hz|pu|%)[)\]])", re.IGNORECASE
+    rf"(.*?)(?:(?:^|[\s_,/]+)({_UNITS})|\s*[(\[]({KNOWN_UNIT.pattern})[)\]])", re.IGNORECASE
 )
 _INNER_UNIT: Final = re.compile(
     r"[(\[_]?(?<![a-z\d])([km]?wh|[km]w|kvarh?)(?![a-z\d])(?:[^()\[\]]*[)\]]|_)?", re.IGNORECASE
 )
 _SPACED_PREFIX: Final = re.compile(r"(?i)(?<![a-z\d])([km])[ _](?=wh?\b)")  # as in k Wh
 _ZONE: Final = re.compile(r"(.*?)[\s_]*[(\[]?\b([A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt))[)\]]?")
+_ASCII_BRACKETS: Final = str.maketrans("\uff08\uff09\uff3b\uff3d", "()[]")  # from full width
 _QUALIFIER: Final = re.compile(r"[(\[].*")
 
 
@@ -64,7 +66,7 @@ class Column(NamedTuple):
 
 
 def interpret_title(position: int, title: str) -> Column:
-    title = _SPACED_PREFIX.sub(r"\1", title)
+    title = _SPACED_PREFIX.sub(r"\1", title.translate(_ASCII_BRACKETS))
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
         return Column(position, title, Role.ELAPSED, name)
     zoned = _ZONE.fullmatch(re.sub("(?i)_(?=utc$)", " ", title))

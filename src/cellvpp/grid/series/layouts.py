@@ -14,7 +14,7 @@ import numpy as np
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.series.cells import TIME_ROLES, Cells
-from cellvpp.grid.series.columns import SECONDS_BY_COLUMN, Column, Role, find_column
+from cellvpp.grid.series.columns import KNOWN_UNIT, SECONDS_BY_COLUMN, Column, Role, find_column
 from cellvpp.grid.series.readings import (
     DAY_S,
     HOUR_S,
@@ -24,7 +24,7 @@ from cellvpp.grid.series.readings import (
     infer_interval_s,
     sort_readings,
 )
-from cellvpp.grid.series.times import CLOCK, parse_clock_times
+from cellvpp.grid.series.times import CLOCK, parse_clock, parse_clock_times
 from cellvpp.grid.tables import normalise_name
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
@@ -89,10 +89,14 @@ def read_series_table(cells: Cells) -> SeriesFile:
 
 
 def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:
-    """A last column of midnight shows that each title is the end of its interval."""
-    is_interval_end = len(clocks) > 1 and re.fullmatch("(0?0|24):00(:00)?", clocks[-1].title)
+    """Titles are the ends of intervals if one is 24:00, or midnight follows the latest time."""
+    matches = filter(None, (CLOCK.fullmatch(column.title) for column in clocks))
+    parsed = filter(None, (parse_clock(match.groups()) for match in matches))
+    times_s = [clock.since_midnight.total_seconds() for clock in parsed]
+    ends_at_midnight = times_s[-2:] == [max(times_s, default=0), 0]
+    is_interval_end = len(times_s) > 1 and (ends_at_midnight or DAY_S in times_s)
     stacked = cells.stack_columns(clocks, "end" if is_interval_end else "start")
-    if is_interval_end:
+    if ends_at_midnight:
         stacked.texts[-1] = "24:00"
     return stacked
 
@@ -158,7 +162,8 @@ def _group_rows(
         meter_column,
         *(find_column(cells.columns, role) for role in (Role.CHANNEL, Role.UNIT)),
     )
-    texts, indices = zip(*map(cells.factorise_column, columns), strict=True)
+    normalisers = str.casefold, normalise_name, normalise_name
+    texts, indices = zip(*map(cells.factorise_column, columns, normalisers), strict=True)
     keys = np.ravel_multi_index(indices, list(map(len, texts)))
     order = np.argsort(keys, kind="stable")
     for rows in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1):
@@ -167,6 +172,10 @@ def _group_rows(
         )
         if meter_column and not meter:
             raise InputError(f"{cells.get_location(rows[0])}: no value for {meter_column.title}")
+        if normalise_name(unit) and not KNOWN_UNIT.fullmatch(normalise_name(unit)):
+            raise InputError(
+                f"{cells.get_location(rows[0])}: unit {unit!r} is unknown; write kW, kWh or kvarh"
+            )
         yield (meter, normalise_name(channel), normalise_name(unit)), rows
 
 

@@ -53,7 +53,7 @@ def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
         text = time_texts[time_indices[row]]
         match = CLOCK.search(text)
         day = text[: match.start()].rstrip("T, ") if match else text
-        clock = _parse_clock(match.groups()) if match else _Clock(timedelta(), None)
+        clock = parse_clock(match.groups()) if match else _Clock(timedelta(), None)
         if not (text and clock):
             raise InputError(f"{cells.get_location(row)}: {column.title} = {text!r} is not a time")
         days.append(day or date_texts[date_indices[row]])
@@ -77,7 +77,7 @@ def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
 
 
 @lru_cache(maxsize=4096)
-def _parse_clock(groups: tuple[str | None, ...]) -> _Clock | None:
+def parse_clock(groups: tuple[str | None, ...]) -> _Clock | None:
     hours, minutes, seconds, half, utc, sign, *offset = (part or "" for part in groups)
     hour = int(hours) % 12 + 12 * (half.lower() == "pm") if half else int(hours)
     second = float(seconds.replace(",", ".") or 0)
