@@ -43,10 +43,29 @@ Seeds 3744, 3928, 3972 and 4746, and 1938 of an earlier run, exceed it with 0.06
 alone overloads a branch. Three give the same excess on 0.3.0 with the new features removed, 1938 gives it without them too,
 and 3972 did not recur in other random states. The engine also crashed in three long runs, at points that did not reproduce.
 
+## Five lookalikes
+
+`checks/workloads/american_feeders.py` generates a feeder with the features of each. The last column is a cluster at noon, 24 s
+after its start, in virtual time. The audit finds no violation in any.
+
+| like | homes | OpenDSS, from 1% of the file's load to all | the planning bound | a cluster's solar output |
+| --- | --- | --- | --- | --- |
+| IEEE 13 | 9 | 0.972 to 1.045 pu | 0.64 to 1.29, at 0.5 kW a home | 100% |
+| IEEE 34 | 6 | 1.000 to 1.087 | 0.79 to 1.23 | 56% |
+| IEEE 123 | 12 | 0.994 to 1.019 | 0.84 to 1.15 | 100% |
+| IEEE 8500 | 1,200 | 0.991 to 1.050 | 0.81 to 1.21, with `--load-kw 1.5` | 17% |
+| EPRI ckt5 | 1,415 | 0.974 to 1.054 of 240 V | 0.94 to 1.17 of 230 V, likewise | 31% |
+
+The first was refused as implausible, which was a false cause: that check bounded its MV loads and capacitors as the defaults
+do. It now leaves them out, as the manual said. An MV load of a wrong size withholds capacity, and no longer refuses the file.
+
 ## What remains
 
-Two generated feeders of 1,100 homes, built like IEEE 8500 and EPRI's ckt5, pass the reader and the comparison with OpenDSS.
-When this was written, the check at no load then refused them: it bounded them at 0.774 to 1.273 pu and at 1.134 pu, where
-OpenDSS gives 1.036 to 1.110 and 1.078.
-Both import now, because that check no longer adds the bound on imbalance. At the default load bound every default is
-withheld, so they get capacity only from readings or a forecast. See [defaults](defaults.md).
+All five import, but **their defaults and studies are zero,** and the large ones get little from readings. The causes are in
+the envelopes:
+
+- The planning bound lets each phase of a balanced load or capacitor vary by itself, through mutual impedances that the
+  folded zero sequence has enlarged. Without any MV load on one or two phases, the first feeder's lines still raise it by 0.12 pu.
+- Unbalanced MV power counts twice: in that matrix, and in the bound on imbalance.
+- A cluster reserves the whole range of unmetered power as a change. Nine capacitors make that 0.095 pu on the fourth feeder,
+  whose room is 0.04 pu, so only the minimum headroom remains.

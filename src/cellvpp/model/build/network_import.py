@@ -129,13 +129,17 @@ class _Importer:
         return self._build_candidate(load, may_skip=may_skip, may_withhold=True)
 
     def _check_plausibility(self, load: LoadAssumption, may_skip: bool) -> None:
-        """Violations in a minority of cells are no refusal."""
+        """Violations in a minority of cells are no refusal.
+
+        Uncontrolled MV power is left out: its bound is far wider than any state that occurs.
+        """
         while True:
             source = assemble_grid(
                 self._network, self.radial, self._sort_connections(load), self._nominal_v
             )
+            mv = source.grid.mv._replace(fixed_power=0 * source.grid.mv.fixed_power)
             try:
-                assemble_arrays(source.grid, load.planning, has_margins=False)
+                assemble_arrays(source.grid._replace(mv=mv), load.planning, has_margins=False)
                 return
             except UnsafeNetworkError as error:
                 if 2 * len(error.violations) < source.grid.cell_count:

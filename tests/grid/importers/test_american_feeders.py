@@ -1,0 +1,29 @@
+import pytest
+
+from cellvpp.audit.records import Violation
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import SOLAR
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from checks.workloads.american_feeders import format_script
+
+
+@pytest.mark.parametrize(
+    ("name", "min_solar_fraction"),
+    [("ieee-13", 0.9), ("ieee-34", 0.4), ("ieee-123", 0.9), ("ieee-8500", 0.1), ("epri-ckt5", 0.2)],
+)
+def test_feeder_imports_and_gets_safe_envelopes(tmp_path, name, min_solar_fraction):
+    (path := tmp_path / "feeder.dss").write_text(format_script(name))
+    spec, planning = prepare_grid(GridSpec(network=str(path)), Planning(), tmp_path)
+    cluster = VirtualCluster(Scenario(grid=spec, planning=planning, start_time="12:00"))
+    cluster.wait_until_ready()
+    cluster.start_scenario()
+    cluster.run_for(24)
+
+    [shard] = cluster.fleet.machine.simulations.values()
+    powers = shard.homes.equipment.powers
+    records = cluster.environment.field_records
+    assert [record for _, record in records if isinstance(record, Violation)] == []
+    assert powers.actual_w[SOLAR].sum() > min_solar_fraction * powers.preferred_w[SOLAR].sum()
