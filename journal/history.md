@@ -98,3 +98,11 @@ measured. Narrowing to int16 would save only the transposition, and would not ho
 
 Only history reads leave the control thread. Views of cells and pages of reports still run on a head, as background
 work behind bounded queues. A node keeps the files of a shard that has moved away until they expire.
+
+## Negative limits
+
+An export limit of -1,000 kW forbids generation, and history averaged it with the others. Twelve seconds of it made a period's
+mean 40 kW too low. A sample now has the net export that the limit allows, which is never below minus the load. After source
+steps of 0.05 and 0.1 pu, the mean limit is within 54 W of the truth, and the lost energy within 2.7%.
+
+The live check with ten failovers passed on the new envelopes and estimator, with 60,000 of 60,000 whole rows on each replica.

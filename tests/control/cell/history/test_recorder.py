@@ -1,12 +1,13 @@
+import numpy as np
 import polars as pl
 import pytest
 
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
-from cellvpp.numerics.arrays import SOLAR
+from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
-from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_events import CutCells, SourceVoltage
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.model_events import ApplyModelEvent
@@ -37,9 +38,9 @@ class RecordedRun:
         self.cluster = VirtualCluster(scenario, physics_step_s=STEP_S)
         self._run = VirtualRun(self.cluster)
         self.history = VirtualHistory(self.cluster, directory)
-        self.true_curtailed_wh = 0.0  # by home
+        self.true_curtailed_wh = self.true_export_limit_w = 0.0  # by home
         for at_s in range(20 + STEP_S // 2, 320, STEP_S):
-            self.cluster.loop.call_later(at_s, self._add_true_curtailment)
+            self.cluster.loop.call_later(at_s, self._add_true_values)
 
     def finish_period(self):
         """Return the rows of the homes, the cells and the feeder."""
@@ -49,12 +50,14 @@ class RecordedRun:
         homes, cells, feeders = (each.filter(pl.col("start").dt.minute() == 0) for each in tables)
         return homes, cells, feeders.row(named=True)
 
-    def _add_true_curtailment(self):
+    def _add_true_values(self):
         [shard] = self.cluster.fleet.machine.simulations.values()
         powers = shard.homes.sensors.powers
         self.true_curtailed_wh += (
             (powers.preferred_w[SOLAR] - powers.actual_w[SOLAR]) / 3600 * STEP_S
         )
+        held_w = np.maximum(shard.homes.leases.state.held_w[EXPORT], -powers.load_w)
+        self.true_export_limit_w += held_w / 300 * STEP_S
 
 
 def create_limit(at_s=0, name="storm", **terms):
@@ -141,6 +144,24 @@ def test_polled_home_loses_energy_only_while_it_holds_the_limit(tmp_path, durati
     assert homes.select(CURTAILED_WH.sum()).item() == pytest.approx(
         run.true_curtailed_wh.sum(), rel=0.05
     )
+
+
+@pytest.mark.parametrize("field_model", ["ideal", "realistic"])
+@pytest.mark.parametrize("step_pu", [0.05, 0.1])  # load alone is under and over 1.10 pu
+def test_negative_limits_are_recorded_as_the_net_export_that_they_allow(
+    tmp_path, step_pu, field_model
+):
+    event = SourceVoltage(at_s=60, feeders=1, step_pu=step_pu)
+    run = RecordedRun(tmp_path, event, model=field_model)
+    homes = run.finish_period()[0].filter(observed_s=300)
+    [shard] = run.cluster.fleet.machine.simulations.values()
+
+    assert shard.homes.leases.state.held_w[EXPORT].min() < 0
+    error_w = homes["export_limit_w"].to_numpy() - run.true_export_limit_w[homes["id"]]
+    assert abs(error_w.mean()) < 200  # a sample can date the step 12 s early
+    true_wh = run.true_curtailed_wh[homes["id"]].sum()
+    assert homes["curtailed_network_wh"].sum() == pytest.approx(true_wh, rel=0.05)
+    assert set(homes["export_cause"]) == {"measured_voltage", "none"}
 
 
 def test_home_that_ignores_its_envelope_loses_nothing(tmp_path):

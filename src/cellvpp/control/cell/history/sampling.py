@@ -165,7 +165,7 @@ def _sample_home(
         values[Column.WITHHELD_EV_W.value, index] = max(charging_w - preferred_w[EV_CHARGER], 0)
     values[Column.IS_OBSERVED.value, index] = True
     values[Column.IS_ESTIMATED.value, index] = is_estimated
-    values[Column.EXPORT_LIMIT_W.value, index] = export_w
+    values[Column.EXPORT_LIMIT_W.value, index] = max(export_w, -load_w)  # no limit forces import
     values[Column.IMPORT_LIMIT_W.value, index] = import_w
     values[Column.NET_EXPORT_W.value, index] = net_export_w
     values[Column.VOLTAGE_MPU.value, index] = max(readings.voltage_mpu[position], 0)
