@@ -1,5 +1,7 @@
 """P1 and P2: leases and headroom."""
 
+from itertools import product
+
 import numpy as np
 
 from checks.promises.live_envelopes import DIRECTIONS, ShardEnvelopes, iterate_shards
@@ -13,7 +15,7 @@ from checks.promises.promise import (
     SETTLE_S,
     Results,
 )
-from checks.promises.record import Record, get_token_key
+from checks.promises.record import UNKNOWN, Record, get_token_key
 
 
 def check_lease_terms(record: Record) -> Results:
@@ -48,6 +50,18 @@ def check_homes_obey_expiry(record: Record) -> Results:
                 asked_s = np.minimum(asked_s, frame.sent_s - frame["reading_age_ms"] / 1e3)
             count = (is_acting & ~shard.find_leased_homes(frame.sent_s, asked_s)).sum()
             yield count == 0, f"{count} homes of shard {shard.id} at {frame.sent_s:.2f} s"
+
+
+def check_lapse_raises_no_limit(record: Record) -> Results:
+    """P1: a lease below a home's default also lowers that default."""
+    for shard in iterate_shards(record):
+        for frame, name in product(shard.rounds, DIRECTIONS):
+            default_w = frame.fields.get(f"default_{name}_w")
+            if default_w is None:
+                default_w = shard.get_reported_default_w(name, frame.sent_s)
+            is_leased = frame["export_limit_w"] != UNKNOWN
+            count = (is_leased & (frame[f"{name}_limit_w"] < default_w)).sum()
+            yield count == 0, f"{count} {name} limits of shard {shard.id} at {frame.sent_s:.2f} s"
 
 
 def check_published_headroom(record: Record) -> Results:

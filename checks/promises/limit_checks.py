@@ -3,9 +3,21 @@
 import numpy as np
 
 from checks.promises.desk import LIMIT_PATH
-from checks.promises.live_envelopes import DIRECTIONS, iterate_shards
-from checks.promises.promise import Results
-from checks.promises.record import Record
+from checks.promises.live_envelopes import DIRECTIONS, ShardEnvelopes, iterate_shards
+from checks.promises.promise import INTERVAL_S, Results
+from checks.promises.record import Exchange, Record
+
+
+def check_limit_binds_in_time(record: Record) -> Results:
+    """One renewal period after an operator limit is set, online homes were sent limits that fit."""
+    request = get_limit_request(record)
+    due_s, total_w = request.finished_s + INTERVAL_S, np.zeros(2)
+    for shard in iterate_shards(record):
+        limits_w = shard.get_newest_limits_w(due_s) * ~shard.find_offline_homes(request.started_s)
+        is_limited = _find_limited_feeders(shard, request.body)
+        total_w += shard.sum_by_feeder(limits_w, due_s) @ is_limited
+    limits_mw = [request.body[f"{name}_limit_mw"] for name in DIRECTIONS]
+    yield (total_w / 1e6 <= limits_mw).all(), f"{total_w} W at {due_s:.2f} s, for {limits_mw} MW"
 
 
 def check_limit_bounds_envelopes(record: Record) -> Results:
@@ -15,8 +27,7 @@ def check_limit_bounds_envelopes(record: Record) -> Results:
     times_s = [time_s for time_s in times_s if met_s <= time_s < lifted_s]
     totals_w = np.zeros((len(times_s), 2))
     for shard in iterate_shards(record):
-        feeder_ids = shard.grid.first_feeder + np.arange(shard.grid.feeder_count)
-        if (is_limited := np.isin(feeder_ids, limit["feeders"])).any():
+        if (is_limited := _find_limited_feeders(shard, limit)).any():
             for time_s, total_w in zip(times_s, totals_w, strict=True):
                 limits_w = shard.compute_live_limits(time_s, time_s)
                 limits_w[1] += shard.get_measured_load_w(time_s)
@@ -43,11 +54,21 @@ def check_limit_bounds_true_power(record: Record) -> Results:
             )
 
 
+def get_limit_request(record: Record) -> Exchange:
+    return next(
+        each for each in record.exchanges if (each.method, each.path) == ("PUT", LIMIT_PATH)
+    )
+
+
+def _find_limited_feeders(shard: ShardEnvelopes, limit: dict) -> np.ndarray:
+    return np.isin(shard.grid.first_feeder + np.arange(shard.grid.feeder_count), limit["feeders"])
+
+
 def _get_met_period(record: Record) -> tuple[dict, float, float]:
     """Return the limit's terms, when a client first read `is_met`, and when it was lifted."""
     exchanges = [each for each in record.exchanges if (each.path, each.status) == (LIMIT_PATH, 200)]
     return (
-        next(each.body for each in exchanges if each.method == "PUT"),
+        get_limit_request(record).body,
         next(each.finished_s for each in exchanges if each.response.get("is_met")),
         next(each.started_s for each in exchanges if each.method == "DELETE"),
     )

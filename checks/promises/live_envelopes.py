@@ -86,6 +86,15 @@ class ShardEnvelopes:
     def get_measured_load_w(self, time_s: float) -> np.ndarray:
         return _get_newest_values(self.telemetry, "load_w", time_s).clip(0)
 
+    def get_reported_default_w(self, direction: str, time_s: float) -> np.ndarray:
+        return _get_newest_values(self.telemetry, f"default_{direction}_w", time_s)
+
+    def get_newest_limits_w(self, time_s: float) -> np.ndarray:
+        """Return the (2, homes) limits that each home was last sent."""
+        return np.array(
+            [_get_newest_values(self.rounds, f"{name}_limit_w", time_s) for name in DIRECTIONS]
+        )
+
     def find_offline_homes(self, time_s: float) -> np.ndarray:
         newest = {frame["gateway"]: frame for frame in self.telemetry if frame.sent_s <= time_s}
         return np.all([frame["status"] == OFFLINE for frame in newest.values()], axis=0)
@@ -98,9 +107,7 @@ class ShardEnvelopes:
 
         They are infinite for a cell whose homes are all offline.
         """
-        export_w, import_w = (
-            _get_newest_values(self.rounds, f"{name}_limit_w", time_s) for name in DIRECTIONS
-        )
+        export_w, import_w = self.get_newest_limits_w(time_s)
         frame = next(each for each in reversed(self.telemetry) if each.sent_s <= time_s)
         powers_w = np.array([frame[f"{name}_w"] for name in ("minimum", "maximum", "preferred")])
         allowed_w = powers_w.clip(-import_w, (export_w + self.get_measured_load_w(time_s)).clip(0))

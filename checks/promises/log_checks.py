@@ -2,10 +2,10 @@
 
 import math
 from collections import defaultdict
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from checks.promises.promise import Results
-from checks.promises.record import Exchange, LogAcknowledgement, Record, get_token_key
+from checks.promises.record import Exchange, Frame, LogAcknowledgement, Record, get_token_key
 
 
 def group_posts(record: Record) -> dict[str, list[Exchange]]:
@@ -54,7 +54,7 @@ def check_setpoints_are_logged(record: Record) -> Results:
     acknowledgements = _group_acknowledgements(record)
     for frame in record.list_frames("Setpoints"):
         (epoch, sequence), revision = frame["lease_id"], frame.fields.get("revision", 0)
-        cell_group = 2 * frame["shard"] + 2
+        cell_group = _get_cell_group(frame)
         # A head may actuate the share of an earlier term, but only its own revisions.
         entry = entries.get((cell_group, (sequence, revision), epoch if revision else None))
         is_stored = entry is not None and any(
@@ -62,6 +62,32 @@ def check_setpoints_are_logged(record: Record) -> Results:
             for each in acknowledgements[frame.node, cell_group, epoch]
         )
         yield is_stored, f"shard {frame['shard']} sent {frame['lease_id']}, revision {revision}"
+
+
+def check_leases_are_logged(record: Record) -> Results:
+    """P3: a follower has stored each round of leases before a home is sent it."""
+    indices = defaultdict(set)  # of the rounds, by group and term
+    for entry in record.log_entries:
+        if entry.setpoints_id is None:
+            indices[entry.group, entry.term].add(entry.index)
+    acknowledgements = _group_acknowledgements(record)
+    for frame in record.list_frames("Envelopes"):
+        (epoch, sequence), cell_group = frame["lease_id"], _get_cell_group(frame)
+        match_indices = [
+            each.match_index
+            for each in acknowledgements[frame.node, cell_group, epoch]
+            if each.delivered_s < frame.sent_s
+        ]
+        match_index = max(match_indices, default=0)
+        stored_count = sum(index <= match_index for index in indices[cell_group, epoch])
+        yield (
+            sequence <= stored_count,
+            f"shard {frame['shard']} sent {frame['lease_id']} with {stored_count} rounds stored",
+        )
+
+
+def _get_cell_group(frame: Frame) -> int:
+    return 2 * frame["shard"] + 2
 
 
 def _group_acknowledgements(record: Record) -> dict[tuple, list[LogAcknowledgement]]:
@@ -108,13 +134,24 @@ def check_durability(record: Record) -> Results:
         has_reports = "/v1/dispatches" in exchange.path and ".csv" not in exchange.path
         if exchange.status == 200 and has_reports:
             for report in exchange.response.get("dispatches", [exchange.response]):
-                final = history.get(report["sequence"], {})
-                changed = [
-                    key for key, value in report.items() if value not in (None, final.get(key))
-                ]
+                changed = _list_changed_fields(report, history.get(report["sequence"], {}))
                 yield not changed, f"report {report['sequence']} changed in {changed}"
     for sequence in {frame["lease_id"][1] for frame in record.list_frames("Setpoints")}:
         yield sequence in history, f"dispatch {sequence} reached homes and has no report"
+
+
+def check_report_stream(record: Record) -> Results:
+    """The Python client's stream yields each report once and in order, through every fault."""
+    for streamed, final in zip_longest(record.streamed_reports, record.history, fillvalue={}):
+        yield (
+            bool(streamed) and not _list_changed_fields(streamed, final),
+            f"report {final.get('sequence')} was streamed as {streamed!s:.200}",
+        )
+
+
+def _list_changed_fields(report: dict, final: dict) -> list[str]:
+    """A null field, such as `metered_mw`, may be filled in later."""
+    return [key for key, value in report.items() if value not in (None, final.get(key))]
 
 
 def check_reads_follow_writes(record: Record) -> Results:

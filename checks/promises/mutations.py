@@ -20,8 +20,8 @@ from checks.promises import (
     voltage_checks,
 )
 from checks.promises.desk import CLIENT_LIMIT_PATH, LIMIT_PATH
-from checks.promises.promise import CSIP_GATEWAY, Check
-from checks.promises.record import UNKNOWN, Exchange, Record
+from checks.promises.promise import CSIP_GATEWAY, INTERVAL_S, Check
+from checks.promises.record import UNKNOWN, Exchange, Record, get_token_key
 
 
 def list_successes(record: Record, path_prefix: str) -> list[Exchange]:
@@ -112,6 +112,31 @@ def send_correction_early(record: Record) -> None:
         ]
         for previous, frame in pairs[-1:]:
             frame.sent_s = previous.sent_s
+
+
+def send_lease_early(record: Record) -> None:
+    """Send the last round as soon as its token has arrived, which is before its commit."""
+    frame = record.list_frames("Envelopes")[-1]
+    frame.sent_s = record.get_token_times()[get_token_key(frame)]
+
+
+def lower_limits_without_defaults(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        frame["export_limit_w"][frame["export_limit_w"] > 0] = 0
+
+
+def confirm_limit_early(record: Record) -> None:
+    limit_checks.get_limit_request(record).finished_s -= INTERVAL_S + 0.5
+
+
+def hide_shortfalls(record: Record) -> None:
+    for report in record.history:
+        report["target_mw"] *= 2
+        report["shortfall_mw"] = 0
+
+
+def repeat_streamed_report(record: Record) -> None:
+    record.streamed_reports.append(record.streamed_reports[-1])
 
 
 def invent_fallback(record: Record) -> None:
@@ -274,6 +299,7 @@ def remove_field(record: Record) -> None:
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
+    envelope_checks.check_lapse_raises_no_limit: lower_limits_without_defaults,
     voltage_checks.check_upper_voltages: raise_voltages,
     voltage_checks.check_lower_voltages: lower_voltages,
     voltage_checks.check_measured_voltages: raise_measured_voltage,
@@ -282,6 +308,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     voltage_checks.check_field_audit: add_field_violation,
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
+    limit_checks.check_limit_binds_in_time: confirm_limit_early,
     limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
     limit_checks.check_limit_bounds_true_power: exceed_limit_in_sum,
     operator_log_checks.check_limits_are_durable: lose_limits,
@@ -294,10 +321,12 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     csip_checks.check_clients_keep_service: drop_client_polls,
     log_checks.check_quorum: remove_quorum,
     log_checks.check_setpoints_are_logged: send_correction_early,
+    log_checks.check_leases_are_logged: send_lease_early,
     log_checks.check_one_head_per_epoch: add_second_head,
     log_checks.check_cell_order: replay_older_sequence,
     log_checks.check_desk_order: swap_requests,
     log_checks.check_durability: lose_report,
+    log_checks.check_report_stream: repeat_streamed_report,
     log_checks.check_reads_follow_writes: forget_derate,
     log_checks.check_idempotence: dispatch_twice,
     log_checks.check_refusals: dispatch_refused_target,
@@ -309,6 +338,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_setpoints_fit_target: exceed_targets,
     report_checks.check_fallback_has_lapses: invent_fallback,
     true_power_checks.check_reports_match_true_power: narrow_ranges,
+    true_power_checks.check_true_shortfall: hide_shortfalls,
     true_power_checks.check_expected_power: lower_true_power,
     report_checks.check_zero_targets: deliver_for_zero_target,
     report_checks.check_target_expiry: extend_setpoints,

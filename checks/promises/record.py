@@ -110,6 +110,7 @@ class Record(msgspec.Struct):
     true_samples: list[TrueSample] = []
     phases: list[Phase] = []
     history: list[dict[str, Any]] = []
+    streamed_reports: list[dict[str, Any]] = []
     operations: list[dict[str, Any]] = []
     field_violations: list[str] = []
     crashed_processes: list[str] = []

@@ -6,7 +6,10 @@ import random
 from functools import partial
 
 import aiohttp
+import msgspec
 
+from cellvpp.api.client import Client
+from cellvpp.runtime.credentials import ClientConfig
 from checks.promises.csip_clients import CsipClient
 from checks.promises.deployment import GATEWAYS, NODE_ADDRESS, NODES, Deployment
 from checks.promises.desk import RESPONSE_TIMEOUT, Desk, probe_routes
@@ -42,8 +45,9 @@ async def record_run(deployment: Deployment, record: Record) -> None:
             CsipClient(config_file, record.client_exchanges.setdefault(home, []))
             for home, config_file in deployment.client_files.items()
         ]
-        polls = asyncio.gather(
-            *(client.follow_controls(session, 2.3 * index) for index, client in enumerate(clients))
+        readers = asyncio.gather(
+            record_stream(deployment, record),
+            *(client.follow_controls(session, 2.3 * index) for index, client in enumerate(clients)),
         )
         try:
             for command, indices in (("node", NODES), ("fleet", GATEWAYS)):
@@ -63,14 +67,20 @@ async def record_run(deployment: Deployment, record: Record) -> None:
             await play_faults_under_load(player, desk, counts, record)
             await read_final_state(desk, record, counts)
         finally:
-            polls.cancel()
+            readers.cancel()
             for name in list(deployment.processes):
                 player.kill_process(name)
             for server in servers:
                 server.close()
             await asyncio.sleep(0.2)  # the relays see their connections close
             with contextlib.suppress(asyncio.CancelledError):
-                await polls
+                await readers
+
+
+async def record_stream(deployment: Deployment, record: Record) -> None:
+    async with Client(ClientConfig(deployment.urls, deployment.tokens["read"])) as client:
+        async for report in client.stream_reports(cursor=0):
+            record.streamed_reports.append(msgspec.json.decode(msgspec.json.encode(report)))
 
 
 async def play_faults_under_load(

@@ -6,12 +6,15 @@ from collections.abc import Iterator
 from itertools import groupby, pairwise
 from statistics import median
 
+import numpy as np
+
 from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
 from checks.promises.record import Record
 
 # The documented thresholds above which inaccurate reports are false.
 MAX_CONSECUTIVE_COUNT = 7
 MAX_INACCURATE_FRACTION = 0.05
+MAX_EXCUSED_MW_PER_HOME = 13.3e-6  # of a range's width
 MAX_MEDIAN_ERROR = 0.1
 MIN_COMPARED_MW_PER_HOME = 40e-6
 
@@ -24,6 +27,23 @@ def check_reports_match_true_power(record: Record) -> Results:
         tolerance_mw = compute_tolerance_mw(report["target_mw"], home_count)
         is_accurate = lowest_mw - tolerance_mw <= true_mw <= highest_mw + tolerance_mw
         results.append((is_accurate, report["sequence"]))
+    return _check_persistence(results)
+
+
+def check_true_shortfall(record: Record) -> Results:
+    """P4: `shortfall_mw` does not persistently understate the true shortfall."""
+    home_count, results = record.count_elements("status"), []
+    for report, true_mw in iterate_true_changes(record):
+        (lowest_mw, highest_mw), target_mw = report["expected_range_mw"], report["target_mw"]
+        tolerance_mw = compute_tolerance_mw(true_mw, home_count)
+        tolerance_mw += min(highest_mw - lowest_mw, MAX_EXCUSED_MW_PER_HOME * home_count)
+        understated_mw = np.sign(target_mw) * (target_mw - true_mw) - report["shortfall_mw"]
+        results.append((understated_mw <= tolerance_mw, report["sequence"]))
+    return _check_persistence(results)
+
+
+def _check_persistence(results: list[tuple[bool, int]]) -> Results:
+    """`results` has whether each report is accurate, and its sequence."""
     for is_accurate, group in groupby(results, key=lambda result: result[0]):
         sequences = [sequence for _, sequence in group]
         yield is_accurate or len(sequences) <= MAX_CONSECUTIVE_COUNT, f"consecutive: {sequences}"
