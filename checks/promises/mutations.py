@@ -120,11 +120,6 @@ def send_lease_early(record: Record) -> None:
     frame.sent_s = record.get_token_times()[get_token_key(frame)]
 
 
-def lower_limits_without_defaults(record: Record) -> None:
-    for frame in record.list_frames("Envelopes"):
-        frame["export_limit_w"][frame["export_limit_w"] > 0] = 0
-
-
 def confirm_limit_early(record: Record) -> None:
     limit_checks.get_limit_request(record).finished_s -= INTERVAL_S + 0.5
 
@@ -299,7 +294,7 @@ def remove_field(record: Record) -> None:
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
-    envelope_checks.check_lapse_raises_no_limit: lower_limits_without_defaults,
+    envelope_checks.check_lapse_raises_no_limit: raise_stored_defaults,
     voltage_checks.check_upper_voltages: raise_voltages,
     voltage_checks.check_lower_voltages: lower_voltages,
     voltage_checks.check_measured_voltages: raise_measured_voltage,
