@@ -25,7 +25,7 @@ Message = Frame | LogAcknowledgement
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
-UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w capabilities
+UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
     storable_wh fetched_duration_ms export_limit_w import_limit_w generation_cap_w load_cap_w"""
 
 

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+import zstandard
 
 ELEMENT_TYPES = {2: np.dtype("u1"), 4: np.dtype("<i4"), 6: np.dtype("<f4")}
 NARROW_TYPE, NARROW_UNKNOWN, UNKNOWN = 8, -(2**15), -(2**31)
@@ -173,14 +174,18 @@ def decode_array(code: int, data: memoryview) -> np.ndarray:
     return np.frombuffer(data, ELEMENT_TYPES[code]).copy()
 
 
-def encode_array(array: np.ndarray) -> msgspec.msgpack.Ext:
+def compress_array(array: np.ndarray) -> msgspec.msgpack.Ext:
     code = next(code for code, dtype in ELEMENT_TYPES.items() if dtype == array.dtype)
-    return msgspec.msgpack.Ext(code, array.tobytes())
+    return msgspec.msgpack.Ext(code, zstandard.compress(array.tobytes(), level=1))
+
+
+def decompress_array(code: int, data: memoryview) -> np.ndarray:
+    return decode_array(code, memoryview(zstandard.decompress(data)))
 
 
 def encode_record(record: Record) -> bytes:
-    return msgspec.msgpack.encode(record, enc_hook=encode_array)
+    return msgspec.msgpack.encode(record, enc_hook=compress_array)
 
 
 def decode_record(data: bytes) -> Record:
-    return msgspec.msgpack.decode(data, type=Record, ext_hook=decode_array)
+    return msgspec.msgpack.decode(data, type=Record, ext_hook=decompress_array)

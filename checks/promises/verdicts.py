@@ -1,7 +1,6 @@
 """Runs every check on a record."""
 
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from functools import cache, partial
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from checks.promises import (
 )
 from checks.promises.mutations import MUTATIONS
 from checks.promises.promise import Check
-from checks.promises.record import RunSettings, decode_record
+from checks.promises.record import Record, RunSettings, decode_record
 
 WORKER_COUNT = 4
 MAX_PRINTED_VIOLATIONS = 8
@@ -61,7 +60,7 @@ def select_checks(settings: RunSettings) -> list[Check]:
 
 def run_check(record_file: Path, check: Check) -> tuple[bool, str]:
     """Return whether `check` passes on the record and fails on its mutation, and a summary."""
-    record = decode_record(record_file.read_bytes())
+    record = _load_record(record_file)
     results = list(check(record))
     violations = [case for has_held, case in results if not has_held]
     verdict = "FAIL"
@@ -73,9 +72,17 @@ def run_check(record_file: Path, check: Check) -> tuple[bool, str]:
     return verdict == "pass", "\n".join(lines)
 
 
+@cache
+def _load_record(record_file: Path) -> Record:
+    return decode_record(record_file.read_bytes())
+
+
 def check_record(record_file: Path) -> bool:
-    checks = select_checks(decode_record(record_file.read_bytes()).settings)
-    with ProcessPoolExecutor(WORKER_COUNT, get_context("spawn")) as pool:
-        outcomes = list(pool.map(partial(run_check, record_file), checks))
-    print(*(summary for _, summary in outcomes), sep="\n")
-    return all(has_passed for has_passed, _ in outcomes)
+    """Each check gets a new fork, which shares the record's memory and discards its mutation."""
+    checks, pass_count = select_checks(_load_record(record_file).settings), 0
+    with get_context("fork").Pool(WORKER_COUNT, maxtasksperchild=1) as pool:
+        for has_passed, summary in pool.imap(partial(run_check, record_file), checks):
+            print(summary)
+            pass_count += has_passed
+    print(f"{pass_count} of {len(checks)} checks pass")
+    return pass_count == len(checks)
