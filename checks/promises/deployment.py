@@ -39,7 +39,7 @@ PROXY_ADDRESS = "127.0.0.1"
 NODE_ADDRESS = "127.0.0.2"
 NODES = (0, 1, 2)
 GATEWAYS = (0, 1)
-EXECUTABLE = Path(sys.executable).with_name("cellvpp")
+CLI_COMMAND = (sys.executable, "-m", "cellvpp")
 SCENARIO_DELAY = timedelta(seconds=15)
 LIMIT_NAME = "storm"
 OPERATOR_NAME = "night-shift"
@@ -91,16 +91,18 @@ class Deployment:
 
     def start_process(self, command: str, index: int) -> None:
         """Start `cellvpp node`, `cellvpp fleet` or `cellvpp gateway csip-aus`."""
-        arguments = [EXECUTABLE, command, "--data-dir", self._host_directory, "--id", str(index)]
+        arguments = [command, "--data-dir", self._host_directory, "--id", str(index)]
         if command == "fleet":
             start_at = self.start_at.isoformat()
             arguments += ["--scenario", self._scenario_file, "--start-at", start_at]
         elif command == "gateway":
             port = str(self.csip_socket.getsockname()[1])
-            arguments[2:2] = ["csip-aus", "--bind-address", NODE_ADDRESS, "--port", port]
+            arguments[1:1] = ["csip-aus", "--bind-address", NODE_ADDRESS, "--port", port]
         name = f"{command}-{index}"
         with (self._directory / f"{name}.log").open("ab") as log:
-            self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen(
+                [*CLI_COMMAND, *arguments], stdout=log, stderr=log
+            )
 
     def kill_process(self, name: str) -> bool:
         """Return whether the process had already exited by itself."""
@@ -171,12 +173,12 @@ class Deployment:
         return {"feeders": feeders} | limits_mw
 
     def _run_model_command(self, *options: str | Path) -> None:
-        arguments = [EXECUTABLE, "model", *options, "--data-dir", self._directory / "cluster"]
+        arguments = [*CLI_COMMAND, "model", *options, "--data-dir", self._directory / "cluster"]
         with (self._directory / "model.log").open("ab") as log:
             subprocess.run(arguments, check=True, stdout=log, timeout=APPLY_TIMEOUT_S)
 
     def _issue_personal_token(self) -> str:
-        arguments = [EXECUTABLE, "token", "issue", OPERATOR_NAME, "--permission", "operate"]
+        arguments = [*CLI_COMMAND, "token", "issue", OPERATOR_NAME, "--permission", "operate"]
         arguments += ["--data-dir", self._directory / "cluster"]
         return subprocess.run(arguments, check=True, capture_output=True, text=True).stdout.strip()
 
