@@ -54,6 +54,9 @@ def decode_fields(payload: bytes, settings: RunSettings) -> dict:
                     int(known_mpu.min()) / 1e3,
                     int(known_mpu.max()) / 1e3,
                 ]
+        case "Envelopes":
+            for key in ("generation_cap_w", "load_cap_w"):
+                fields.pop(key, None)
         case "Setpoints" | "MeterReading":
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":
