@@ -1,16 +1,20 @@
 """The room that growth may use, against an AC power flow, when telemetry is incomplete."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.plans.offline import run_steps
+from cellvpp.envelopes.safety.estimation import StateEstimator
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
 from cellvpp.numerics.arrays import IMPORT, UNKNOWN
@@ -51,15 +55,22 @@ class Shard:
         telemetry.voltage_mpu[:] = np.rint(1000 * self.gather_homes(actual_pu))
         return self.gather_homes(idle_pu - 0.94).clip(0)
 
-    def estimate_state(self):
+    def estimate_state(self, now_s=0.0, limits_w=None):
+        self.telemetry.gateways[0] = SimpleNamespace(
+            homes=slice(None), request=LeaseRequest(Token(0, now_s), now_s)
+        )
         sampler = ReadingSampler(self.tiers, get_register(self.grid), self.telemetry, Timing())
-        preferred_w, limits_w = np.zeros(self.grid.home_count, np.float32), self.no_power_w
+        preferred_w = np.zeros(self.grid.home_count, np.float32)
+        limits_w = self.no_power_w if limits_w is None else limits_w
         readings = sampler.sample_readings(preferred_w, limits_w, limits_w, is_starting=False)
-        return estimate_state(self.tiers, readings)
+        if not now_s:
+            self.estimator = StateEstimator(self.tiers)
+        return run_steps(self.estimator.estimate_state(readings, now_s=now_s))
 
-    def estimate_growth_room_pu(self):
-        state = self.estimate_state()
-        return self.gather_homes((state.cells.voltage_room_pu - state.doubt_pu)[..., IMPORT])
+    def estimate_growth_room_pu(self, now_s=0.0, limits_w=None):
+        state = self.estimate_state(now_s, limits_w)
+        room_pu = state.cells.voltage_room_pu - state.doubt_pu - state.unconfirmed_pu
+        return self.gather_homes(room_pu[..., IMPORT])
 
     def gather_homes(self, bus_values):
         lv = self.grid.lv
@@ -102,6 +113,22 @@ def test_only_reading_on_a_phase_adds_no_room():
         shard.telemetry.voltage_mpu[home] += 12
 
         assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+
+
+def test_readings_of_different_ages_add_room_only_after_a_window_of_agreement():
+    shard, limits_w = Shard(), np.full((2, HOME_COUNT), 10_000, np.int32)
+    telemetry, home = shard.telemetry, np.flatnonzero(shard.grid.homes.solar_w >= 5000)[-1]
+    rooms_pu = {}
+    for now_s in range(0, 120, 4):
+        # From 80 s, `home` exports, and all other homes' voltages show that before its own reading.
+        is_exporting = 80 <= now_s < 92
+        shard.measure_homes(home, device_w=15_000 * is_exporting)
+        telemetry.net_export_w[home], telemetry.reading_age_ms[home] = -500, 9000
+        telemetry.voltage_mpu[home] = UNKNOWN
+        rooms_pu[now_s] = shard.estimate_growth_room_pu(now_s, limits_w)
+
+    assert np.median(rooms_pu[76] - rooms_pu[0]) > 0.002
+    assert max((room_pu - rooms_pu[76]).max() for room_pu in rooms_pu.values()) < 0.0005
 
 
 def test_limit_does_not_return_to_its_charge_while_another_cell_has_no_room():

@@ -173,7 +173,7 @@ class EnvelopeLoop:
             preferred_w, ledger.limits, charges_w, is_starting=now_s < self._connected_s
         )
         yield
-        state = yield from self._state_estimator.estimate_state(readings)
+        state = yield from self._state_estimator.estimate_state(readings, now_s=now_s)
         if bounded := self._model.bounded_state:
             state = restrict_state(bounded, state)
         tiers, register = self._model.tiers, self._model.register

@@ -13,6 +13,7 @@ import numpy as np
 
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.residuals import (
+    CorrectionFilter,
     find_outliers,
     gather_voltages,
     spread_residuals,
@@ -21,14 +22,21 @@ from cellvpp.envelopes.safety.residuals import (
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
-from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
 
-# Of the relief from volt-var absorption, this much does not count, because a reboot removes it.
-_ABSORPTION_MARGIN_PU: Final = 0.01
+# Up to this much of the relief from volt-var absorption counts as a change: a reboot removes it.
+_ABSORPTION_STEP_PU: Final = 0.01
 # A reading is frozen if it has not changed while the model of its voltage has moved this far.
 _FROZEN_MOVEMENT_PU: Final = 0.006
-# By which N may worsen from one sample to the next, although no reading shows it.
-_HIDDEN_DRIFT_PU: Final = 0.0001
+_READ_TIME_ERROR_S: Final = 4.0  # from the varying delay of the frames that repeat one reading
 # Growth leaves this much of a row, and this fraction of the relief that devices now give it.
 _LEAST_DOUBT_PU: Final = 0.0008
 _EFFECT_DOUBT: Final = 0.08
@@ -45,7 +53,7 @@ class Readings(NamedTuple):
     voltage_pu: Float32Array  # NaN where there is no reading
     error_w: Float32Array  # (2, homes) by which the net power may overstate each direction
     is_stale: BoolArray  # the voltage is an earlier sample's, or a polled home's
-    is_repeated: BoolArray  # an earlier sample had this reading
+    read_s: Float64Array  # the time of the readings, or NaN if it is unknown
     unread_load_w: Float32Array  # (2, homes) by side, that any one offline or polled home may add
     unread_step_w: Float32Array  # further load of any one home, which neighbours' voltages show
 
@@ -54,7 +62,7 @@ class Readings(NamedTuple):
         """Return a sample with no device power and no voltage. `load_w` may be `UNKNOWN`."""
         known_w, zeros = load_w.clip(0).astype(np.float32), np.zeros(len(load_w), np.float32)
         load_va = known_w * np.complex64(complex(1, tiers.planning.reactive_ratio))
-        unknown_w, is_set = tiers.planned_load_w * (load_w == UNKNOWN), zeros > 0
+        unknown_w = tiers.planned_load_w * (load_w == UNKNOWN)
         device_va, error_w = 0 * load_va, np.stack([zeros, zeros])
         return cls(
             known_w,
@@ -64,8 +72,8 @@ class Readings(NamedTuple):
             zeros,
             zeros + np.nan,
             error_w,
-            is_set,
-            is_set,
+            zeros > 0,
+            np.zeros(len(load_w)),
             error_w,
             zeros,
         )
@@ -90,6 +98,7 @@ class State(NamedTuple):
     uncontrolled_va: Phasors  # (homes,)
     terminal_pu: Float32Array  # (cells, P) N at each cell's LV source
     doubt_pu: Float32Array | float = 0.0  # of the cells' voltage room, which growth leaves unused
+    unconfirmed_pu: Float32Array | float = 0.0  # likewise, until later samples confirm the room
 
 
 class _Solution(NamedTuple):
@@ -108,29 +117,35 @@ class StateEstimator:
         home_count = len(tiers.planned_load_w)
         # Each reading, and its residual, as of its last change:
         self._voltage_pu, self._first_residual_pu = np.full((2, home_count), np.nan, np.float32)
+        self._is_frozen = np.zeros(home_count, np.bool_)  # until the reading changes
         self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
+        self._least_correction_pu = -tiers.cell_prior_pu[..., ::-1]
+        self._confirmation = CorrectionFilter(tiers.cell_prior_pu)
         # Of the newest sample:
-        self._correction_pu = np.full_like(tiers.cell_unmetered_pu, np.inf)
+        self._read_s = np.full(home_count, -np.inf)
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
 
     def estimate_state(
-        self, readings: Readings, residual_pu: Float32Array | None = None
+        self, readings: Readings, residual_pu: Float32Array | None = None, now_s: float = 0.0
     ) -> Generator[None, None, State]:
         """`residual_pu`, from the estimator of another model, replaces the voltage readings."""
         tiers = self._tiers
         idle = measured = self._solve_tiers(readings.uncontrolled_va)
         model_pu = np.dstack([idle.voltage_pu, -idle.voltage_pu])
         injected_va, absorbing = readings.uncontrolled_va, idle
+        largest_load = bound_load_effect(tiers.cells.trees, readings.load_w, True)[..., ::-1]
+        step = np.maximum(tiers.cell_step, largest_load)
         yield
         if readings.absorbed_var.any():
             injected_va = injected_va - np.complex64(1j) * readings.absorbed_var
             absorbing = measured = self._solve_tiers(injected_va, idle.tap_pu)
-            relief_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0, _ABSORPTION_MARGIN_PU)
-            model_pu[..., EXPORT] = absorbing.voltage_pu + relief_pu
-            # Absorption on a high phase does not end when it lowers another.
             lowered_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0)
+            model_pu[..., EXPORT] = absorbing.voltage_pu
+            # Absorption on a high phase does not end when it lowers another.
             model_pu[..., IMPORT] += lowered_pu * (absorbing.voltage_pu < 1)
+            rise_pu = step[VOLTAGE, ..., EXPORT]
+            np.maximum(rise_pu, lowered_pu.clip(max=_ABSORPTION_STEP_PU), out=rise_pu)
             yield
         if residual_pu is None:
             if readings.device_va.any():
@@ -140,14 +155,16 @@ class StateEstimator:
         correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
         yield
         feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
-        largest_load = bound_load_effect(tiers.cells.trees, readings.load_w, True)[..., ::-1]
-        change = tiers.cell_drift + np.maximum(tiers.cell_step, largest_load)
-        if readings.error_w.any() or is_unread.any():
-            hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
-            correction_pu += hidden_pu
-            # A source at the edge of its planned band steps no further.
-            change[VOLTAGE] -= np.minimum(hidden_pu, tiers.planning.direct_change.source_step_pu)
-        self._correction_pu = correction_pu
+        hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
+        read_s = readings.read_s[~readings.is_stale]
+        confirmed_pu = self._confirmation.add_sample(correction_pu, hidden_pu, read_s, now_s)
+        hidden_pu = (confirmed_pu - correction_pu).clip(0, hidden_pu)
+        # Only confirmed readings make N better than the source's planned band can explain.
+        least_pu = np.minimum(confirmed_pu, self._least_correction_pu)
+        correction_pu = np.maximum(correction_pu + hidden_pu, least_pu)
+        change = tiers.cell_drift + step
+        # A source at the edge of its planned band steps no further.
+        change[VOLTAGE] -= np.minimum(hidden_pu, tiers.planning.direct_change.source_step_pu)
         # A rating needs no reserve for load beyond the planning bound.
         unused_w = np.maximum(tiers.planned_flow_w + idle.flow_va.real, 0)
         np.minimum(change[FLOW, ..., IMPORT], unused_w, out=change[FLOW, ..., IMPORT])
@@ -165,7 +182,13 @@ class StateEstimator:
         doubt_pu = np.dstack([effect_pu, -effect_pu]).clip(0) + np.float32(_LEAST_DOUBT_PU)
         self._add_unread_effect(readings, residual_pu, doubt_pu)
         return State(
-            cells, feeders, readings.load_w, readings.uncontrolled_va, terminal_pu, doubt_pu
+            cells,
+            feeders,
+            readings.load_w,
+            readings.uncontrolled_va,
+            terminal_pu,
+            doubt_pu,
+            (confirmed_pu - correction_pu).clip(0),
         )
 
     def _add_unread_effect(
@@ -211,11 +234,12 @@ class StateEstimator:
         trees = self._tiers.cells.trees
         residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
         is_new = (readings.voltage_pu != self._voltage_pu) | (
-            readings.is_stale & ~readings.is_repeated
+            readings.is_stale & (readings.read_s > self._read_s + _READ_TIME_ERROR_S)
         )
         np.copyto(self._first_residual_pu, residual_pu, where=is_new)
-        self._voltage_pu = readings.voltage_pu
-        is_frozen = abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
+        self._voltage_pu, self._read_s = readings.voltage_pu, readings.read_s
+        is_frozen = self._is_frozen = self._is_frozen & ~is_new
+        is_frozen |= abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
         residual_pu[is_frozen | readings.is_stale] = np.nan
         if readings.is_stale.any():
             first_homes, stale_pu = trees.connection_start[:-1], self._first_residual_pu
@@ -247,7 +271,11 @@ class StateEstimator:
             np.copyto(correction_pu, inherited_pu, where=np.isnan(correction_pu))
         self._offset_pu = np.nan_to_num(offset_pu)
         self._restrict_single_readings(residual_pu, correction_pu)
-        np.maximum(correction_pu, tiers.least_correction_pu, out=correction_pu)
+        # A source outside its planned band shows in every cell; stuck meters show in only one.
+        cell_start = tiers.grid.mv.connection_start
+        common_pu = np.maximum.reduceat(correction_pu[cells.trees.bus_start[:-1]], cell_start[:-1])
+        common_pu = cells.trees.expand_to_buses(common_pu.repeat(np.diff(cell_start), axis=0))
+        correction_pu = np.maximum(correction_pu, np.minimum(common_pu, self._least_correction_pu))
         return correction_pu, feeder_pu, is_unread
 
     def _restrict_single_readings(
@@ -269,15 +297,16 @@ class StateEstimator:
 
     def _bound_hidden_pu(
         self, readings: Readings, correction_pu: Float32Array, is_unread: BoolArray
-    ) -> Float32Array:
+    ) -> Float32Array | float:
         """A wrong estimate of power hides part of N, but not the part that the model knows."""
+        if not (readings.error_w.any() or is_unread.any()):
+            return 0.0
         tiers = self._tiers
         usage, _ = tiers.compute_usage(readings.error_w)
         hidden_pu = (tiers.cell_prior_pu - correction_pu).clip(0, usage[VOLTAGE])
         buses = np.flatnonzero(tiers.cells.trees.expand_to_buses(is_unread))
         hidden_pu[buses] = np.maximum(hidden_pu[buses], tiers.cell_unmetered_pu[buses])
-        largest_pu = self._correction_pu + np.float32(_HIDDEN_DRIFT_PU) - correction_pu
-        return np.asarray(largest_pu.clip(0, hidden_pu))
+        return np.asarray(hidden_pu)
 
     def _create_state(
         self, tier: Tier, signed_pu: Float32Array, flow_va: Phasors, change: Float32Array

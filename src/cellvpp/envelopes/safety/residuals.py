@@ -1,5 +1,6 @@
 """Turns the differences between voltage readings and the model into a correction for every bus."""
 
+import math
 from typing import Final
 
 import numpy as np
@@ -7,11 +8,45 @@ import numpy as np
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array
 from cellvpp.numerics.compiler import kernel
 
 _OUTLIER_GAP_PU: Final = 0.02
 _MIN_OUTLIER_READING_COUNT: Final = 3
+_SIMULTANEOUS_S: Final = 0.05  # in which no device changes its power by much
+# Longer than a device's ramp plus the difference in age between the readings of one sample.
+_CONFIRMATION_WINDOW_S: Final = 30.0
+
+
+class CorrectionFilter:
+    """Keeps the correction that growth may rely on, of shape (buses, P, 2).
+
+    If power changes between the readings of one sample, their residuals are wrong by its effect.
+    So the confirmed correction moves only as far as all samples of one window agree.
+    """
+
+    def __init__(self, prior_pu: Float32Array) -> None:
+        self._confirmed_pu = self._lowest_pu = self._highest_pu = prior_pu
+        self._window_end_s = -math.inf
+
+    def add_sample(
+        self,
+        correction_pu: Float32Array,
+        hidden_pu: Float32Array | float,
+        read_s: Float64Array,
+        now_s: float,
+    ) -> Float32Array:
+        """Return the confirmed correction. `correction_pu` may be too low by `hidden_pu`."""
+        possible_pu = correction_pu + hidden_pu
+        self._lowest_pu = np.minimum(self._lowest_pu, possible_pu)
+        self._highest_pu = np.maximum(self._highest_pu, possible_pu)
+        if now_s >= self._window_end_s:
+            self._confirmed_pu = self._confirmed_pu.clip(self._lowest_pu, self._highest_pu)
+            self._lowest_pu = self._highest_pu = possible_pu
+            self._window_end_s = now_s + _CONFIRMATION_WINDOW_S
+        if not len(read_s) or np.ptp(read_s) < _SIMULTANEOUS_S:
+            self._confirmed_pu = self._confirmed_pu.clip(correction_pu, possible_pu)
+        return self._confirmed_pu
 
 
 @kernel

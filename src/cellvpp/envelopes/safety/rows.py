@@ -186,6 +186,7 @@ class CellRows:
         if not (limits_w > previous_w).any():
             return limits_w
         rows, room_pu = copy(self), self.state.cells.voltage_room_pu - self.state.doubt_pu
+        room_pu -= self.state.unconfirmed_pu
         rows._voltage_room_pu = np.maximum(room_pu, _LEAST_GROWTH_ROOM_PU)
         return rows._limit_growth(grant, charges_w, previous_w, limits_w)
 

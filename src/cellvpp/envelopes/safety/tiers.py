@@ -118,11 +118,6 @@ class Tiers:
         self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
         terminal_pu = self.cells.trees.expand_to_buses(self.refer_to_cells(self.feeder_prior_pu))
         self.cell_prior_pu: Float32Array = terminal_pu + self.cell_unmetered_pu
-        # Readings make N better than the model only as far as the source or a tap can explain.
-        self.least_correction_pu = -self.cell_prior_pu[..., ::-1]
-        self.least_correction_pu[
-            self.cells.trees.expand_to_buses(self._zone_pu[self.port_buses] > 0)
-        ] = -1
 
     def _set_ratings(self) -> None:
         """A feeder's rating is also published as power, so a high voltage does not raise it."""

@@ -74,6 +74,9 @@ def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_fa
     home = plant.cluster.send_request(GetHome(0), HomeView)
     assert home.envelope.export_limit_w < -50_000  # it supplies no later rise of its load either
     assert home.binding_constraint.startswith("export: maximum voltage")
+    plant.step_source_to(1.05)
+    plant.run_for(12)
+    assert plant.get_limits_w()[EXPORT].min() >= 0
 
 
 def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_model_change(

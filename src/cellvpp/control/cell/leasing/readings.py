@@ -49,7 +49,6 @@ class ReadingSampler:
         self._tiers, self._telemetry, self._timing = tiers, telemetry, timing
         self._register, self._is_polled = register, register.is_polled
         self._load_w = np.full(len(telemetry.status), np.nan, np.float32)
-        self._read_s = np.array(-np.inf)  # by home, once a reading is stale
         self.has_reactive_control = np.zeros(len(telemetry.status), np.bool_)  # when last online
 
     def sample_readings(
@@ -95,7 +94,7 @@ class ReadingSampler:
             voltage_pu=np.empty_like(load_w),
             error_w=np.empty(charges_w.shape, np.float32),
             is_stale=is_stale,
-            is_repeated=self._find_repeated_readings() if is_stale.any() else is_stale,
+            read_s=telemetry.compute_reading_times_s(),
             unread_load_w=np.tile((largest_w - load_w).clip(0), (2, 1)),
             unread_step_w=np.zeros_like(load_w),
         )
@@ -142,10 +141,6 @@ class ReadingSampler:
             self._load_w = np.where(is_exact, load_w, kept_w)
             return self._load_w
         return np.nan_to_num(self._load_w)
-
-    def _find_repeated_readings(self) -> BoolArray:
-        previous_s, self._read_s = self._read_s, self._telemetry.compute_reading_times_s()
-        return ~np.asarray(self._read_s > previous_s + self._timing.renewal_s)
 
 
 @inline_kernel
@@ -204,9 +199,10 @@ def _divide_power(
             commanded_var = min(
                 max(lagging_var, _ZERO), _MAX_ABSORPTION * max(device_w - load_w, _ZERO)
             )
-        elif lagging_var > READING_ERROR_VAR and voltage_mpu > _ABSORPTION_START_MPU:
-            rating_w = np.float32(devices.installed_w[EXPORT, home])
-            absorbed_var = min(lagging_var, _MAX_ABSORPTION * rating_w)
+        elif abs(lagging_var) > READING_ERROR_VAR:
+            largest_var = _MAX_ABSORPTION * np.float32(devices.installed_w[EXPORT, home])
+            can_absorb = np.float32(voltage_mpu > _ABSORPTION_START_MPU)
+            absorbed_var = min(max(lagging_var, -largest_var), largest_var * can_absorb)
         uncontrolled_var = var_per_w * load_w - lagging_var + absorbed_var + commanded_var
         readings.uncontrolled_va[home] = complex(uncontrolled_w, uncontrolled_var)
         readings.device_va[home] = complex(device_w, -commanded_var)
