@@ -18,7 +18,7 @@ GIB = 2**30
 @pytest.mark.parametrize(
     ("table", "home_count", "machine", "expected"),
     [
-        ({}, 3_000_000, Machine(2, 6 * GIB), (3, 1)),
+        ({}, 3_000_000, Machine(2, 6 * GIB), (3, 2)),
         ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
         ({}, 30_000_000, Machine(32, 128 * GIB), (8, 16)),
         ({}, 3_000_000, Machine(32, 6 * GIB), (3, 3)),

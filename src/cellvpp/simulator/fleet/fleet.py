@@ -131,6 +131,8 @@ class Fleet:
         if isinstance(frame, Setpoints):
             _check_setpoints(frame)
             deliver()
+        elif simulation.gateways.members[frame.gateway].link.max_delay_s:
+            deliver()  # it only starts timers, and a repeated poll must join the one in progress
         else:
             key = type(frame), frame.shard, frame.gateway, frame.model_version, node_id
             self.frame_queue.submit_frame(key, FleetPriority.PROTOCOL, deliver)

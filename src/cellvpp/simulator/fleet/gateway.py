@@ -82,6 +82,7 @@ class ShardGateway:
         self._polling_until_s, self._was_poll_repeated = -math.inf, False
         self._dispatch: _Dispatch | None = None
         self._unmetered: _Dispatch | None = None
+        self._expiry_s = -math.inf  # of the earliest lease of the newest round
         self._collected_s = -math.inf  # when the newest poll of the homes ended
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
         self.polled_envelopes: Envelopes | None = None  # what a polled home would fetch
@@ -114,7 +115,10 @@ class ShardGateway:
         def deliver(is_delivered: BoolArray) -> None:
             self._homes.deliver_envelopes(frame, is_delivered & self._homes.polled.is_direct)
 
-        exchange = Exchange(deliver, lambda *_: None, self._every_home, 0.0, is_urgent=True)
+        # A delivery that is merged with later ones must not let the previous lease lapse.
+        is_urgent = self._scheduler.now_s + self.link.max_merged_delivery_s > self._expiry_s
+        self._expiry_s = frame.token.time_s + frame.duration_s.min() - 2 * self.link.max_delay_s
+        exchange = Exchange(deliver, lambda *_: None, self._every_home, 0.0, is_urgent)
         self.link.create_transfer(exchange).start()
         self._homes.schedule_worst_case_check(self.link.max_delivery_s)
 
@@ -178,6 +182,7 @@ class ShardGateway:
             partial(self._send_acknowledgement, dispatch),
             self.telemetry.is_awaited & is_addressed & self._homes.polled.is_direct,
             timeout_s,
+            is_dispatch=True,
         )
         self.link.create_transfer(exchange).start()
 

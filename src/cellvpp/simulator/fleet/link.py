@@ -40,6 +40,7 @@ class Exchange(NamedTuple):
     is_awaited: BoolArray
     timeout_s: float
     is_urgent: bool = False  # its delivery does not wait for skipped physics steps
+    is_dispatch: bool = False  # its answers do not wait for other protocol work
 
 
 class Transfer:
@@ -95,7 +96,10 @@ class _ImpairedTransfer(Transfer):
 
     def start(self) -> None:
         for time_s in self._due_s[self._has_timer].tolist():
-            self._scheduler.call_at(time_s, None, self._collect_answers)
+            if self._exchange.is_dispatch:
+                self._scheduler.call_at(time_s, None, self._collect_answers)
+            else:
+                self._scheduler.schedule_protocol_work(time_s, self._collect_answers)
 
     def _schedule_delivery(self) -> None:
         tick_count = self._delivered_tick_count
@@ -104,8 +108,8 @@ class _ImpairedTransfer(Transfer):
             if self._delivered_tick_count == tick_count:
                 self.deliver_due()
 
-        self._scheduler.call_at(
-            self._scheduler.now_s + _DELIVERY_TIMEOUT_S, None, deliver_if_overdue
+        self._scheduler.schedule_protocol_work(
+            self._scheduler.now_s + _DELIVERY_TIMEOUT_S, deliver_if_overdue
         )
 
     def deliver_due(self) -> None:
@@ -173,6 +177,11 @@ class Link:
         delay_s = self.max_delay_s
         return 2 * ATTEMPT_OFFSETS_S[-1] + (delay_s + _DELIVERY_TIMEOUT_S if delay_s else 0.0)
 
+    @property
+    def max_merged_delivery_s(self) -> float:
+        """`max_delivery_s` for a request that is not urgent, while physics steps are skipped."""
+        return self.max_delivery_s + _OVERLOAD_TIMEOUT_S
+
     def create_transfer(self, exchange: Exchange) -> Transfer:
         if self.impairments is None:
             return Transfer(exchange, self._scheduler)
@@ -199,7 +208,7 @@ class Link:
             if self._delivered_s == started_s:
                 self.deliver_due()
 
-        self._scheduler.call_at(started_s + self._timeout_s, None, deliver_if_overdue)
+        self._scheduler.schedule_protocol_work(started_s + self._timeout_s, deliver_if_overdue)
 
 
 @kernel

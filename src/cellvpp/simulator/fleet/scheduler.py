@@ -3,7 +3,7 @@
 import math
 from enum import IntEnum
 
-from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.scheduler import Callback, Scheduler, Task
 
 
 class FleetPriority(IntEnum):
@@ -20,6 +20,21 @@ class ScenarioScheduler(Scheduler):
 
     def get_scenario_time_s(self) -> float:
         return max(self.now_s - self.origin_s, 0.0)
+
+    def schedule_protocol_work(self, time_s: float, callback: Callback) -> None:
+        """Like `call_at`, but a busy process queues `callback`, so that setpoints need not wait."""
+
+        def run_task() -> Task:
+            callback()
+            yield from ()
+
+        def start_work() -> None:
+            if self.load.has_spare_capacity:
+                callback()
+            else:
+                self.start_task(None, run_task(), FleetPriority.PROTOCOL)
+
+        self.call_at(time_s, None, start_work)
 
     def advance_to(self, now_s: float) -> None:
         self.now_s = float(now_s)

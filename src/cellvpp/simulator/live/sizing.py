@@ -16,6 +16,8 @@ from cellvpp.simulator.field_settings import FieldModelName
 
 HOMES_PER_PROCESS: Final = 250_000  # per fleet; a node takes twice as many
 MAX_DEFAULT_NODE_COUNT: Final = 12
+# Busy processes share cores equally. One fleet beside three nodes would get too little for physics.
+MIN_FLEET_COUNT: Final = 2
 
 # Fits to measured peaks through a failover; see `journal/process-counts.md`.
 PROCESS_BYTES: Final = 150e6
@@ -100,9 +102,10 @@ def choose_process_counts(
         math.ceil(workload.home_count / HOMES_PER_PROCESS), int(spare_bytes / PROCESS_BYTES / 3)
     )
     node_count = min(limit // 2, machine.core_count // 4, MAX_DEFAULT_NODE_COUNT)
+    fleet_count = max((machine.core_count + 1) // 2, MIN_FLEET_COUNT)
     counts = ProcessCounts(
         cluster.nodes or max(node_count, cluster.replicas, cluster.sites),
-        cluster.fleets or max(min(limit, (machine.core_count + 1) // 2), 1),
+        cluster.fleets or max(min(limit, fleet_count), 1),
     )
     check_memory(workload, 1 + sum(counts), machine)
     return counts
