@@ -20,7 +20,6 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.cluster.directory import Cluster
 from cellvpp.control.cluster.model_activation import ModelActivator
-from cellvpp.control.cluster.overload import OverloadMonitor
 from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
 from cellvpp.control.dispatcher.head import DispatcherHead
@@ -32,7 +31,6 @@ from cellvpp.control.host.frame_queue import FrameQueue
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.model_transfer import FileTransfers, JobRunner, run_job_now
 from cellvpp.control.host.outbox import Outbox
-from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.host.replica import Head, RoleReplica
 from cellvpp.control.host.router import Router
 from cellvpp.control.host.scheduler import Scheduler
@@ -76,6 +74,7 @@ RoleState = DispatcherState | FeederState | CellState
 
 # Per home and phase: 4 times the CPU time from a cell head's start to its first offers.
 _TAKEOVER_S_PER_HOME: Final = 4e-6
+MAX_QUEUED_CALL_COUNT: Final = 64
 
 
 class Roles(NamedTuple):
@@ -133,16 +132,13 @@ class ControlNode:
         )
         self.cluster = Cluster(settings, self.replicas, self._scheduler)
         self._recovery = RecoveryGuard(self.replicas, self.role_replicas.values())
-        overload = OverloadMonitor(
-            self._scheduler, settings.timing, settings.consensus_timing.stall_allowance_s
-        )
-        self._connectivity = Connectivity(settings.topology, self.replicas, overload)
+        self._connectivity = Connectivity(settings, self.replicas, self._scheduler)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
         self._router = Router(settings, self._scheduler, self._outbox)
         self.frame_queue = FrameQueue(self._scheduler)
-        self._reads = ReadQueue(self._scheduler, self._answer_call)
+        self._reads = FrameQueue(self._scheduler)
         self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
         self.catalog = ModelCatalog(settings, self._scheduler, self._transfers, run_job)
         self.activator = ModelActivator(
@@ -190,7 +186,9 @@ class ControlNode:
         key, deliver = (type(frame), frame.shard, gateway_id), partial(self._deliver_frame, frame)
         match frame:
             case Telemetry():
-                self.frame_queue.submit_frame(key, Priority.RENEWAL, deliver)
+                # The leases that a new head inherits have already waited for its takeover.
+                is_urgent = shards[frame.shard].cell_group in self._scheduler.urgent_groups
+                self.frame_queue.submit_frame(key, Priority.RENEWAL - is_urgent, deliver)
             case MeterReading(sequence=None):
                 self.frame_queue.submit_frame(key, Priority.METER_FEEDBACK, deliver)
             case _:
@@ -255,8 +253,6 @@ class ControlNode:
         ready = self.replicas.advance(now_s, is_busy=scheduler.is_paused)
         if ready.messages or ready.leader_changes or ready.removed_groups:
             self._handle_ready(ready)
-        if ready.write_batch:
-            scheduler.handle_write_start()
         self._has_deferred_local = bool(outbox.local_messages)
         output = Output(
             outbox.node_messages,
@@ -330,9 +326,12 @@ class ControlNode:
                 return  # the caller's router sends it again
             self._rebalancing.record_target(call.request.request_id, self._scheduler.now_s)
             self._scheduler.pause_tasks()
+        key, reads = (call.caller, call.call_id), self._reads
         if not isinstance(call.request, BackgroundRead):
             self._answer_call(call)
-        elif not self._reads.try_enqueue(call):
+        elif key in reads.handlers or len(reads.handlers) < MAX_QUEUED_CALL_COUNT:
+            reads.enqueue_frame(key, Priority.HISTORY_AND_VIEWS, partial(self._answer_call, call))
+        else:
             message = f"{MAX_QUEUED_CALL_COUNT} reads are queued at node {self.settings.node_id}"
             self._send_reply(call, Refusal("overloaded", message))
 

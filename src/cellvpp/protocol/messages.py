@@ -70,6 +70,7 @@ class Summary(HeadMessage, frozen=True):
     grant_request: GrantRequest | None
     age_s: float = 0.0  # of `offers` and `forecast`, which a retry does not renew
     lease_age_s: float = 0.0  # the mean of the homes' leases, at the time of `offers`
+    grace_s: float = 0.0  # by which an overloaded head's offers outlast `offer_validity_s`
 
 
 class Grants(HeadMessage, frozen=True):

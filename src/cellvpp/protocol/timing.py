@@ -143,3 +143,8 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def offer_validity_s(self) -> float:
         """How long telemetry and offers stay in use: a renewal period, and time for a slow one."""
         return 1.75 * self.renewal_s
+
+    @property
+    def offer_grace_s(self) -> float:
+        """How much longer an overloaded head's offers last: within their forecast and one lease."""
+        return min(self.dispatch_interval_s, self.envelope_lease_s - self.offer_validity_s)

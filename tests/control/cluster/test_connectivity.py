@@ -2,7 +2,6 @@ import msgspec
 import pytest
 
 from cellvpp.control.cluster.connectivity import Connectivity
-from cellvpp.control.cluster.overload import OverloadMonitor
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.model.topology import DISPATCHER_GROUP, GatewayRange, Topology
 from cellvpp.simulator.virtual.network import GATEWAY
@@ -87,8 +86,8 @@ def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_dow
     group = topology.shards[0].cell_group
     isolated_node = cluster.find_head_node(group)
     for node_id, node in enumerate(cluster.nodes):
-        overload = OverloadMonitor(Scheduler(0.0), cluster.settings.timing)
-        connectivity = Connectivity(topology, node.process.machine.replicas, overload)
+        connectivity = Connectivity(cluster.settings, node.process.machine.replicas, Scheduler(0.0))
+        connectivity.set_topology(topology)
         for gateway_id in gateways_down_for_all | ({0} if node_id == isolated_node else set()):
             connectivity.record_connection(gateway_id, False, node.process.clock.read_s())
         node.process.machine._connectivity = connectivity

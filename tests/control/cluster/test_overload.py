@@ -1,11 +1,13 @@
+import numpy as np
 import pytest
 
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.cli.status import format_load_shedding
+from cellvpp.control.host.shedding import LoadShedder
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.requests import GetCell
-from cellvpp.protocol.views import Report
+from cellvpp.protocol.requests import GetCapacity, GetCell
+from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -118,3 +120,34 @@ def test_reads_at_twice_the_capacity_cost_no_lease_and_no_report():
     assert not any(report.unavailable_cell_count for report in post_targets(cluster, 6))
     assert list(cluster.get_status().load_shedding.values()) == [["history_and_views"]] * 3
     check_recovery(cluster)
+
+
+def shed_all_work(cluster, monkeypatch):
+    monkeypatch.setattr(LoadShedder, "is_shed", lambda *_: True)
+    cluster.run_for(2 * INTERVAL_S)
+    return cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+
+
+def test_offers_of_an_overloaded_head_outlast_its_longest_period(monkeypatch):
+    monkeypatch.setattr("cellvpp.control.cell.polling._SHED_PERIOD_FACTORS", (2.0, 2.0))
+    cluster = start_cluster()
+    shed_all_work(cluster, monkeypatch)
+    for _ in range(32):
+        cluster.run_for(0.25)
+        assert cluster.send_request(GetCapacity(), Capacity).unavailable_cell_count == 0
+
+
+def test_overloaded_head_raises_limits_only_in_the_round_after_a_plan(monkeypatch):
+    cluster = start_cluster()
+    envelopes = shed_all_work(cluster, monkeypatch).envelopes
+    ledger, planner = envelopes.issuer.ledger, envelopes.planner
+    planned_s = planner.planned_s
+    cluster.wait_until(lambda: planner.planned_s > planned_s, 30)
+    cluster.run_for(7)
+    lowered_w = ledger.limits = np.maximum(ledger.limits // 2, ledger.defaults)
+    lease_id = ledger.lease_id
+    cluster.run_for(6)
+    assert ledger.lease_id > lease_id
+    assert (ledger.limits <= lowered_w).all()
+    cluster.run_for(12)
+    assert ledger.limits.sum() > 1.2 * lowered_w.sum()

@@ -1,15 +1,15 @@
-from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
-from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.node import MAX_QUEUED_CALL_COUNT
+from cellvpp.control.warm_up import create_node
 from cellvpp.protocol.messages import Call
 from cellvpp.protocol.requests import GetCell, GetHome, ListFeeders, Refusal
 from tests.control.support import start_cluster
 
 
 def test_reads_follow_renewals_and_a_retry_is_answered_once():
-    scheduler, slices = Scheduler(0.0), []
-    queue = ReadQueue(scheduler, lambda call: slices.append(call.request.id))
+    node, slices = create_node(1), []
+    scheduler, node._answer_call = node._scheduler, lambda call: slices.append(call.request.id)
     for cell in (0, 1, 0, 2):
-        assert queue.try_enqueue(Call(2, 0, (1, cell), GetCell(cell), None))
+        node.receive_from_node(0, Call(2, 0, (1, cell), GetCell(cell), None), 0.0)
     scheduler.start_task(2, (slices.append("envelopes") for _ in range(2)))
     scheduler.finish_tasks()
     assert slices == ["envelopes", "envelopes", 0, 1, 2]

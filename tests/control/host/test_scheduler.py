@@ -68,17 +68,14 @@ def test_cancelled_group_loses_only_its_own_timers_and_tasks():
     assert not scheduler.has_ready_task
 
 
-def test_write_callbacks_run_once_after_a_write_starts_unless_cancelled():
+@pytest.mark.parametrize(("delay_s", "expected"), [(0, [1, 2, 1, 2]), (3, [1, 1, 2, 2])])
+def test_busy_process_finishes_one_task_before_the_next_of_its_priority(delay_s, expected):
     scheduler, groups = Scheduler(0.0), []
-    scheduler.call_during_write(1, lambda: groups.append(1))
-    scheduler.call_during_write(2, lambda: groups.append(2))
-    scheduler.fire_timers()
-    assert groups == []
-    scheduler.cancel_group(2)
-    for _ in range(2):
-        scheduler.handle_write_start()
-        scheduler.fire_timers()
-    assert groups == [1]
+    scheduler.load.record_step(delay_s, delay_s, None)
+    for group in (1, 2):
+        scheduler.start_task(group, map(groups.append, [group] * 2))
+    scheduler.finish_tasks()
+    assert groups == expected
 
 
 @pytest.mark.parametrize(("now_s", "expected_s"), [(4.1, 4.15), (5.0, 5.0), (7.99, 8.03)])

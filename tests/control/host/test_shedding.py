@@ -47,3 +47,13 @@ def test_stall_is_remembered_for_at_most_two_windows():
     assert shedder.longest_stall_s == 1
     apply_load(shedder, range(6, 10), 0.0)
     assert shedder.longest_stall_s == 0
+
+
+@pytest.mark.parametrize(
+    ("priority", "expected_count"), [(Priority.REPLANNING, 4), (Priority.HISTORY_AND_VIEWS, 1)]
+)
+def test_backlog_of_plans_keeps_renewal_shed_and_one_of_reads_does_not(priority, expected_count):
+    shedder = LoadShedder(0.0)
+    apply_load(shedder, range(20), 0.95)
+    apply_load(shedder, range(20, 60), 0.95, priority)
+    assert shedder.shed_count == expected_count

@@ -85,7 +85,7 @@ class EnvelopeLoop:
         self._sampled_requests: list[LeaseRequest] = []
         self._grant_request: GrantRequest | None = None
         self._awaited_sample: Sample | None = None  # whose round waits for its plan
-        self._may_add_round = False
+        self._may_add_round = self._has_new_plan = False
         self.row_type = CellRows
         self.sample: Sample | None = None  # the newest
         self.demand = DemandTracker(model, context.now_s)
@@ -192,6 +192,7 @@ class EnvelopeLoop:
     def _plan_cells(self) -> Task:
         if sample := self._awaited_sample or self.sample:
             yield from self.planner.plan_cells(sample.rows, sample.requests)
+            self._has_new_plan = True
             self._start_renewal(sample)
         self._replanning.finish()
 
@@ -207,6 +208,10 @@ class EnvelopeLoop:
             return
         self.has_planned_round = desired_w is not self._inherited_w
         target = Caps(issuer.select_defaults(desired_w), desired_w)
+        if context.is_shed(Priority.REPLANNING) and not self._has_new_plan:
+            # Growth is shed with replanning, because its checks are a sixth of a round.
+            target = target._replace(limits=np.minimum(desired_w, issuer.ledger.limits))
+        self._has_new_plan = False
         observation = Observation(sample.readings, self._state_estimator.residual_pu, sample.rows)
         target = yield from self.preparation.cap_round(target, self._telemetry.status, observation)
         target = yield from self.limits.cap_round(target, sample.requests.need_w)
@@ -264,6 +269,7 @@ class EnvelopeLoop:
                 self._grant_request,
                 age_s=context.now_s - self.offering.offered_s,
                 lease_age_s=self.offering.lease_age_s,
+                grace_s=context.timing.offer_grace_s * context.is_shed(Priority.REPLANNING),
             )
         )
         sent_s = self._summary_sent_s = context.now_s

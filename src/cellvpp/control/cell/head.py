@@ -20,6 +20,7 @@ from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.model.gateway_scope import locate_gateways
@@ -71,7 +72,10 @@ class CellHead:
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
-        self._monitor = GatewayMonitor(context, lambda _: self.envelopes.refresh.request())
+        self._monitor = GatewayMonitor(
+            context,
+            lambda _: self.envelopes.handle_poll(is_early=context.is_shed(Priority.REPLANNING)),
+        )
         self._poller: Poller = Poller(
             context,
             self.telemetry,

@@ -20,8 +20,8 @@ _FIRST_POLL_ATTEMPT_COUNT: Final = 3
 _ENERGY_POLL_PERIOD: Final = 4
 # In closed loop the links are slow, and a timeout before the first answer only repeats a round.
 _SLOW_FIELD_ATTEMPT_COUNT: Final = 4
-# Of the period while renewal is shed. Offers must outlast it; see `Timing.offer_validity_s`.
-_SHED_RENEWAL_FACTOR: Final = 1.5
+# The range of the period while renewal is shed. Offers must outlast it; see `Timing.offer_grace_s`.
+_SHED_PERIOD_FACTORS: Final = 1.5, 2.0
 
 
 class Poller:
@@ -46,6 +46,8 @@ class Poller:
         self._is_overdue = False
         self.is_early = False  # the newest poll was made in mid-period
         self._poll_count = 0
+        self._period_start_s = context.now_s
+        self._answer_times_s = context.now_s, context.now_s  # of the last two complete answers
         # By gateway id, since the newest poll of all gateways:
         self._changed_home_counts: dict[int, int] = {}
         self._repolled_ids: set[int] = set()
@@ -79,6 +81,7 @@ class Poller:
     def record_answer(self, gateway: Gateway) -> None:
         self._alarms.clear_gateway_alarm(gateway, "Poll")
         if self._unanswered.pop(gateway.id, None) and (self._is_overdue or not self._unanswered):
+            self._answer_times_s = self._answer_times_s[1], self._context.now_s
             self._on_telemetry()
 
     def record_changes(self, gateway: Gateway, home_count: int) -> None:
@@ -87,16 +90,27 @@ class Poller:
 
     def _start_period(self) -> None:
         context, period_s = self._context, self._context.timing.renewal_s
+        self._period_start_s = context.now_s
         context.call_after_pause(self._start_poll)
         if not context.is_shed(Priority.REPLANNING):
             context.call_later(period_s / 2, self._poll_if_changed)
         context.call_later(period_s, self._end_period)
 
     def _end_period(self) -> None:
-        """An answer that is still queued gets no older: a lease counts from its token."""
-        if self._context.is_shed(Priority.RENEWAL) and not self._unanswered:
-            delay_s = (_SHED_RENEWAL_FACTOR - 1) * self._context.timing.renewal_s
-            self._context.call_later(delay_s, self._start_period)
+        """While renewal is shed, poll at the rate at which the node has been reading answers.
+
+        An earlier answer would only age in the node's queue, and a lease counts from its token.
+        For that reason, an answer that is still queued is replaced at once.
+        """
+        context, timing = self._context, self._context.timing
+        previous_s, answered_s = self._answer_times_s
+        due_s = 2 * answered_s - previous_s - timing.renewal_s / 2
+        earliest_s, latest_s = (
+            self._period_start_s + factor * timing.renewal_s for factor in _SHED_PERIOD_FACTORS
+        )
+        delay_s = min(max(due_s, earliest_s), latest_s) - context.now_s
+        if context.is_shed(Priority.RENEWAL) and not self._unanswered:
+            context.call_later(delay_s, self._start_period)
         else:
             self._start_period()
 
@@ -133,7 +147,7 @@ class Poller:
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
         # An overloaded node may have the answers in its own queue.
-        is_queued = self._context.is_shed(Priority.METER_FEEDBACK)
+        is_queued = self._context.is_shed(Priority.REPLANNING)
         is_queued &= len(self._unanswered) == len(self._telemetry.gateways)
         if poll_number != self._poll_count or is_queued:
             return

@@ -14,10 +14,14 @@ from dataclasses import dataclass
 from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
-from cellvpp.control.cluster.overload import OverloadMonitor
+from cellvpp.consensus.messages import NodeLoad
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.settings import NodeSettings
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
 
 REVIEW_INTERVAL_S: Final = 0.05
+# A node without the head cannot tell whether it has recovered, so the head returns after this.
+DECLINE_DURATION_S: Final = 60.0
 
 _STABLE_AFTER_S: Final = 10.0
 _HOLD_DOWN_S: Final = (0.0, 30.0, 300.0, 3600.0)  # by flap count
@@ -66,13 +70,15 @@ class _GatewayLink:
 class Connectivity:
     """Declines such groups, so that their heads move to the replica that serves the most cells."""
 
-    def __init__(
-        self, topology: Topology, replicas: ReplicaHost, overload: OverloadMonitor
-    ) -> None:
+    def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
         self._links: defaultdict[int, _GatewayLink] = defaultdict(_GatewayLink)
         self._replicas = replicas
-        self._overload = overload
-        self.set_topology(topology)
+        self._scheduler = scheduler
+        # A group is overloaded once one of its tasks has used half the time that a renewal has.
+        slack_s = settings.timing.envelope_lease_s - settings.timing.renewal_s
+        self._task_timeout_s = slack_s / 2 + settings.consensus_timing.stall_allowance_s
+        self._declined_until_s: dict[int, float] = {}  # by overloaded group
+        self.set_topology(settings.topology)
         self._next_review_s = float("-inf")
 
     def set_topology(self, topology: Topology) -> None:
@@ -89,10 +95,12 @@ class Connectivity:
         """Update the declined groups. Call this before each `advance`."""
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
-            self._replicas.peers.hub_node = self._replicas.get_leader(DISPATCHER_GROUP)
-            self._overload.announce_load(self._replicas.peers)
+            peers, load = self._replicas.peers, self._scheduler.load
+            peers.hub_node = self._replicas.get_leader(DISPATCHER_GROUP)
+            node_load = NodeLoad(load.has_spare_capacity, load.shed_count)
+            peers.announce_load(node_load, load.longest_stall_s)
             costs = self._find_unserved_groups(now_s)
-            for group in self._overload.find_overloaded_groups(now_s, self._may_decline):
+            for group in self._find_overloaded_groups(now_s):
                 # Both heads move, because a new cell head cannot renew without a new grant.
                 shard = self._topology.get_shard(group)
                 cost = _UNSERVED_COST * len(shard.cells)
@@ -100,6 +108,13 @@ class Connectivity:
             for group in groups_without_model:
                 costs[group] = _UNSERVED_COST * (len(self._topology.index.ids.cells) + 1)
             self._replicas.decline_groups(costs)
+
+    def _find_overloaded_groups(self, now_s: float) -> list[int]:
+        """Their node can still answer every heartbeat, so no election would replace it."""
+        overdue_groups = self._scheduler.find_overdue_groups(self._task_timeout_s)
+        for group in filter(self._may_decline, overdue_groups - {DISPATCHER_GROUP}):
+            self._declined_until_s[group] = now_s + DECLINE_DURATION_S
+        return [group for group, until_s in self._declined_until_s.items() if now_s < until_s]
 
     def _may_decline(self, group: int) -> bool:
         """Return False if the head of `group` is here, and no other replica has spare capacity."""

@@ -53,7 +53,7 @@ class OfferTable:
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         self._record_contact(rows, offered_s)
         self.earliest_expiry_s[rows] -= summary.lease_age_s
-        valid_until_s = offered_s + self._timing.offer_validity_s
+        valid_until_s = offered_s + self._timing.offer_validity_s + summary.grace_s
         self._valid_until_s[children] = np.where(summary.present, valid_until_s, -np.inf)
 
     def withdraw_offers(self, children: slice) -> None:

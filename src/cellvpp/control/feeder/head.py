@@ -45,7 +45,7 @@ class FeederHead:
         self._cell_start = model.grid.mv.connection_start
         self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
         self._offered_s = -np.inf  # when the cells computed their newest offers
-        self._lease_age_s = 0.0  # at that time
+        self._lease_age_s = self._grace_s = 0.0  # at that time
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -82,7 +82,7 @@ class FeederHead:
         if summary.grant_request is None or not link.accept_summary(summary):
             return
         self._offered_s = self.context.now_s - summary.age_s
-        self._lease_age_s = summary.lease_age_s
+        self._lease_age_s, self._grace_s = summary.lease_age_s, summary.grace_s
         self.dispatch.offers.update_offers(slice(None), summary, self.context.now_s)
         self._cell_health.update_rows(0, summary.health, summary.present, self.context.now_s)
         self.grants.handle_request(summary, summary.grant_request)
@@ -107,7 +107,7 @@ class FeederHead:
 
     def _send_summary(self) -> None:
         context, cell_start = self.context, self._cell_start
-        if context.now_s >= self._offered_s + context.timing.offer_validity_s:
+        if context.now_s >= self._offered_s + context.timing.offer_validity_s + self._grace_s:
             return
         offers, times_s = self.dispatch.offers, self._offered_s + compute_leads_s(context.timing)
         health = summarise_feeders(
@@ -128,6 +128,7 @@ class FeederHead:
                 grant_request=None,
                 age_s=context.now_s - self._offered_s,
                 lease_age_s=self._lease_age_s,
+                grace_s=self._grace_s,
             )
         )
 

@@ -82,9 +82,6 @@ class HeadContext:
     def call_after_pause(self, callback: Callback) -> None:
         self._scheduler.call_after_pause(self.group, callback)
 
-    def call_during_write(self, callback: Callback) -> None:
-        self._scheduler.call_during_write(self.group, callback)
-
     def start_task(self, task: Task, priority: Priority = Priority.RENEWAL) -> None:
         self._scheduler.start_task(self.group, task, priority)
 

@@ -16,18 +16,22 @@ class FrameQueue:
     def __init__(self, scheduler: Scheduler) -> None:
         self.queued_count = 0  # of all frames that were not handled at once
         self._scheduler = scheduler
-        self._handlers: dict[Hashable, Callback] = {}
+        self.handlers: dict[Hashable, Callback] = {}
 
     def submit_frame(self, key: Hashable, priority: int, handle_frame: Callback) -> None:
-        if key not in self._handlers:
-            if self._scheduler.load.has_spare_capacity:
-                handle_frame()
-                return
+        if key not in self.handlers and self._scheduler.load.has_spare_capacity:
+            handle_frame()
+        else:
+            self.enqueue_frame(key, priority, handle_frame)
+
+    def enqueue_frame(self, key: Hashable, priority: int, handle_frame: Callback) -> None:
+        """Handle the frame as a task, even if the process has spare capacity."""
+        if key not in self.handlers:
             self._scheduler.start_task(None, self._run_handler(key), priority, is_input=True)
-        self._handlers[key] = handle_frame
+        self.handlers[key] = handle_frame
         self.queued_count += 1
 
     def _run_handler(self, key: Hashable) -> Task:
         with suppress(ProtocolError):  # it is too late to close the sender's connection
-            self._handlers.pop(key)()
+            self.handlers.pop(key)()
         yield from ()

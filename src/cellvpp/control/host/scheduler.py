@@ -34,6 +34,7 @@ class _QueuedTask(NamedTuple):
     started_s: float
     priority: int
     is_input: bool
+    number: int  # in the order of starting
 
 
 class Scheduler:
@@ -44,8 +45,7 @@ class Scheduler:
         self.load = LoadShedder(now_s)
         self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
         self._timers: list[tuple[float, int, int | None, Callback]] = []
-        self._write_callbacks: dict[int, Callback] = {}
-        self._timer_ids = itertools.count()
+        self._numbers = itertools.count()  # of timers and tasks
         self._slice_numbers = itertools.count(1)
         self._tasks: list[_QueuedTask] = []
         self._paused_at_s = -math.inf
@@ -55,19 +55,11 @@ class Scheduler:
         self._pauses_suspended_until_s = -math.inf
 
     def call_at(self, time_s: float, group: int | None, callback: Callback) -> None:
-        heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
+        heapq.heappush(self._timers, (time_s, next(self._numbers), group, callback))
 
     def call_after_pause(self, group: int, callback: Callback) -> None:
         """Run `callback` now, or when the present pause for a dispatch is due to end."""
         self.call_at(max(self.now_s, self._resume_at_s), group, callback)
-
-    def call_during_write(self, group: int, callback: Callback) -> None:
-        """Run the newest `callback` of `group` while the node waits for its next log write."""
-        self._write_callbacks[group] = callback
-
-    def handle_write_start(self) -> None:
-        while self._write_callbacks:
-            self.call_at(self.now_s, *self._write_callbacks.popitem())
 
     def start_task(
         self,
@@ -77,13 +69,14 @@ class Scheduler:
         is_input: bool = False,
     ) -> None:
         """A task that `is_input` starts more work, so it waits for the others of its priority."""
-        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, is_input))
+        number = next(self._numbers)
+        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, is_input, number))
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
         return {
             group
-            for group, _, started_s, priority, _ in self._tasks
+            for group, _, started_s, priority, *_ in self._tasks
             if group is not None
             and priority == Priority.RENEWAL
             and self.now_s > started_s + timeout_s
@@ -91,7 +84,6 @@ class Scheduler:
 
     def cancel_group(self, group: int) -> None:
         self.urgent_groups.discard(group)
-        self._write_callbacks.pop(group, None)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
         self._tasks = [task for task in self._tasks if task.group != group]
 
@@ -163,7 +155,11 @@ class Scheduler:
     def _choose_task(self) -> _QueuedTask:
         if next(self._slice_numbers) % _FAIR_SLICE_PERIOD == 0:
             return self._tasks[0]
-        return min(self._tasks, key=lambda queued: (queued.priority, queued.is_input))
+        # Tasks that alternate all finish late, and all hold their temporary arrays until then.
+        is_busy = not self.load.has_spare_capacity
+        return min(
+            self._tasks, key=lambda each: (each.priority, each.is_input, is_busy * each.number)
+        )
 
     def _advance_task(self) -> None:
         queued = self._find_urgent_task() or self._choose_task()

@@ -84,8 +84,10 @@ class LoadShedder:
             for fraction in (_OVERLOAD_FRACTION, _SPARE_FRACTION)
         )
         self._was_busy = busy_count > 0
-        had_margin, self._has_margin = self._has_margin, overloaded_count < self.shed_count
+        # A backlog of plans leaves no time for more urgent work either. One of reads is refused.
+        tested_count = min(self.shed_count, len(Priority) - Priority.REPLANNING)
+        had_margin, self._has_margin = self._has_margin, overloaded_count < tested_count
         if overloaded_count > self.shed_count:
             self.shed_count = max(overloaded_count - 1, self.shed_count + 1)
-        elif busy_count < self.shed_count or (had_margin and self._has_margin):
+        elif busy_count < tested_count or (had_margin and self._has_margin):
             self.shed_count, self._has_margin = self.shed_count - 1, False
