@@ -25,3 +25,12 @@ uncertainty. That also blinds the check in a cell of mostly polled homes. Compar
 power flow of their own reading's time was not built.
 
 The evidence is not logged: what persists is found again within three minutes of a failover.
+
+## One power flow
+
+The monitor had its own AC solution and its own bound on unread power, over ranges of 6,400 homes. It now calls the envelopes'
+kernels on the whole shard, which removed 110 lines. For 100,000 homes an assessment takes 15 ms instead of 40, and its longest
+slice 4.1 ms instead of 2.9. On 3,000 three-phase homes, both list 30 cells and 101 homes with wrong records, and none without.
+
+An export limit below zero counted as zero, so a home that ignored it was listed only if it exported. With a load reading, it is
+now listed whenever it generates too much.

@@ -78,6 +78,10 @@ class Forest(NamedTuple):
     # The part of `fixed_power` that homes' meters measure, or empty if there is none
     metered_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
 
+    def find_tree(self, connection: int) -> int:
+        """Return the position of the cell that has a home, or of the feeder that has a cell."""
+        return int(self.connection_start.searchsorted(connection, "right")) - 1
+
 
 class Homes(NamedTuple):
     """Device ratings, each of shape (homes,). Zero means that the home has no such device."""

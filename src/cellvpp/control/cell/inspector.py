@@ -1,6 +1,7 @@
 """Describes a cell or a home to users. Indices are local to the shard unless they are ids."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
@@ -16,18 +17,11 @@ from cellvpp.control.formatting import describe_grant
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.plans.binding import describe_binding_constraints
-from cellvpp.grid.model import Forest
+from cellvpp.grid.model import Grid
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
-from cellvpp.numerics.arrays import (
-    EXPORT,
-    IMPORT,
-    KIND_COUNT,
-    UNKNOWN,
-    Float64Array,
-    Int32Array,
-)
+from cellvpp.numerics.arrays import EXPORT, IMPORT, KIND_COUNT, UNKNOWN, Float64Array, Int32Array
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
@@ -40,28 +34,20 @@ _FALLBACK_CONSTRAINTS: Final = {
 }
 
 
+@dataclass(frozen=True, eq=False)
 class CellInspector:
     """Reads the head's state and changes nothing."""
 
-    def __init__(
-        self,
-        context: HeadContext,
-        model: ShardModel,
-        telemetry: TelemetryStore,
-        envelopes: EnvelopeLoop,
-        dispatch: DispatchLoop,
-        held_limits: HeldLimits,
-    ) -> None:
-        self._context = context
-        self._model = model
-        self._telemetry = telemetry
-        self._envelopes = envelopes
-        self._issuer = envelopes.issuer
-        self._dispatch = dispatch
-        self._held_limits = held_limits
+    _context: HeadContext
+    _model: ShardModel
+    _telemetry: TelemetryStore
+    _envelopes: EnvelopeLoop
+    _dispatch: DispatchLoop
+    _held_limits: HeldLimits
 
     def describe_cell(self, cell: int) -> CellView:
-        context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
+        context, issuer = self._context, self._envelopes.issuer
+        grants, ledger = issuer.grants, issuer.ledger
         homes = slice(*self._telemetry.table.home_start[cell : cell + 2].tolist())
         charged_w = ledger.compute_charges(context.now_s, homes).clip(0).sum(axis=1)
         active = self._dispatch.get_unexpired_dispatch()
@@ -69,7 +55,7 @@ class CellInspector:
             self._telemetry, ledger.limits, self._model.cells, context.settings.planning, cell
         ).alarms
         grant_id = LeaseId.unpack(int(grants.holders.lease_id[cell]))
-        grid, feeder = self._model.grid, self._find_feeder(cell)
+        grid, feeder = self._model.grid, self._model.grid.mv.find_tree(cell)
         return CellView(
             id=self._model.shard.cells[cell],
             name=grid.get_cell_name(cell),
@@ -93,8 +79,7 @@ class CellInspector:
         )
 
     def describe_home(self, home: int) -> HomeView:
-        cell = int(np.searchsorted(self._telemetry.table.home_start, home, side="right")) - 1
-        return self._describe_homes(cell, slice(home, home + 1))[0]
+        return self._describe_homes(self._model.grid.lv.find_tree(home), slice(home, home + 1))[0]
 
     def create_sampler(self) -> Callable[[range], Int32Array]:
         """Return a function from cells to the present values of their homes, by `Column`."""
@@ -109,11 +94,9 @@ class CellInspector:
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
-        model, telemetry, issuer = self._model, self._telemetry, self._issuer
-        settings = self._context.settings
-        ids = model.shard.homes[homes]
+        model, telemetry, issuer = self._model, self._telemetry, self._envelopes.issuer
         names = model.grid.list_names("homes", homes).tolist()
-        grid, feeder = model.grid, self._find_feeder(cell)
+        grid, feeder = model.grid, model.grid.mv.find_tree(cell)
         cell_id, cell_name = grid.ids.cells[cell], grid.get_cell_name(cell)
         feeder_id, feeder_name = grid.ids.feeders[feeder], grid.get_feeder_name(feeder)
         buses, phases = list_bus_names(grid, cell, homes), list_phase_labels(grid.lv, homes)
@@ -143,21 +126,15 @@ class CellInspector:
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
         has_voltage = (telemetry.voltage_mpu[homes] != UNKNOWN).tolist()
         load_w = telemetry.load_w[homes].tolist()
-        nominal_v = model.grid.supplies.get_nominal_voltage_v(
-            cell, settings.planning.nominal_voltage_v
-        )
-        path_ohm = _sum_path_resistance(model.grid.lv, cell, nominal_v)
-        resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
+        path_ohm = _sum_path_resistance(grid, cell, model.tiers.planning.nominal_voltage_v)
+        resistance_ohm = path_ohm[grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
         charges_w = issuer.ledger.compute_charges(self._context.now_s, homes)
-        sent_w = issuer.ledger.limits
-        limits_w = np.where(is_offline, charges_w, sent_w[:, homes])
+        limits_w = np.where(is_offline, charges_w, issuer.ledger.limits[:, homes])
         envelopes = _describe_envelopes(limits_w)
         constraints = self._list_constraints(cell, homes)
-        setpoints_w, confirmed_w = (
-            self._list_setpoints(cell, homes),
-            self._dispatch.list_answers_w(homes).tolist(),
-        )
+        setpoints_w = self._list_setpoints(cell, homes)
+        confirmed_w = self._dispatch.list_answers_w(homes).tolist()
         return [
             HomeView(
                 id=home_id,
@@ -185,7 +162,7 @@ class CellInspector:
                 confirmed_w=None if confirmed_w[index] == NO_ANSWER else confirmed_w[index],
                 is_estimated=is_estimated[index],
             )
-            for index, home_id in enumerate(ids)
+            for index, home_id in enumerate(model.shard.homes[homes])
         ]
 
     def _list_constraints(self, cell: int, homes: slice) -> list[str]:
@@ -198,7 +175,7 @@ class CellInspector:
             sample.rows,
             envelopes.planner.cells.get_prices(cell),
             cell,
-            (request_w, self._issuer.ledger.limits),
+            (request_w, self._envelopes.issuer.ledger.limits),
             {
                 "an operator's limit": envelopes.limits.caps_w,
                 "the connection's contractual cap": self._model.register.cap_w,
@@ -220,10 +197,6 @@ class CellInspector:
                     setpoints_w[index][name] = change_w
         return setpoints_w
 
-    def _find_feeder(self, cell: int) -> int:
-        feeder = np.searchsorted(self._model.grid.mv.connection_start, cell, side="right") - 1
-        return int(feeder)
-
     def _describe_lease(self, lease_id: LeaseId, expiry_s: float) -> LeaseView | None:
         remaining_s = float(expiry_s - self._context.now_s)
         if remaining_s <= 0:
@@ -240,10 +213,11 @@ def _describe_envelopes(limits_w: Int32Array) -> list[EnvelopeView]:
     ]
 
 
-def _sum_path_resistance(lv: Forest, cell: int, nominal_voltage_v: float) -> Float64Array:
+def _sum_path_resistance(grid: Grid, cell: int, nominal_voltage_v: float) -> Float64Array:
     """Return the resistance of one phase, in ohms, from the cell's terminal to each bus."""
+    lv, base_v = grid.lv, grid.supplies.get_nominal_voltage_v(cell, nominal_voltage_v)
     buses = slice(*lv.bus_start[cell : cell + 2])
-    base_ohm = nominal_voltage_v**2 * 3 / lv.resistance_pu.shape[1]
+    base_ohm = base_v**2 * 3 / lv.resistance_pu.shape[1]
     path_ohm = (lv.resistance_pu[buses].max(axis=(1, 2)) * base_ohm).tolist()
     for bus, parent in enumerate(lv.parent[buses].tolist()):
         if parent >= 0:

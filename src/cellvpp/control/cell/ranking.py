@@ -94,14 +94,8 @@ def _aggregate_homes(sample: Int32Array, home_start: Int32Array) -> dict[str, np
     voltage_pu = sample[Column.VOLTAGE_MPU] / 1000
     voltage_pu[voltage_pu == 0] = np.nan
     net_export_w, network_w, operator_w, dispatch_w, lapse_w = (
-        reduce_homes(sample[column]).astype(np.int64)
-        for column in (
-            Column.NET_EXPORT_W,
-            Column.CURTAILED_NETWORK_W,
-            Column.CURTAILED_OPERATOR_W,
-            Column.CURTAILED_DISPATCH_W,
-            Column.CURTAILED_LAPSE_W,
-        )
+        reduce_homes(row).astype(np.int64)
+        for row in (sample[Column.NET_EXPORT_W], *sample[CURTAILED_COLUMNS])
     )
     return {
         "home_count": home_counts,

@@ -1,5 +1,7 @@
 """Describes a feeder to users. Indices are local to the shard unless they are ids."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
 from cellvpp.control.estimation.children import OfferTable
@@ -14,20 +16,13 @@ from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.views import FeederCellView, FeederView
 
 
+@dataclass(frozen=True, eq=False)
 class FeederInspector:
-    def __init__(
-        self,
-        context: HeadContext,
-        state: FeederState,
-        model: ShardModel,
-        grants: GrantLoop,
-        offers: OfferTable,
-    ) -> None:
-        self._context = context
-        self._state = state
-        self._model = model
-        self._grants = grants
-        self._offers = offers
+    _context: HeadContext
+    _state: FeederState
+    _model: ShardModel
+    _grants: GrantLoop
+    _offers: OfferTable
 
     def describe_feeder(self, feeder: int, health: GridHealth) -> FeederView:
         context, state, model, grants = self._context, self._state, self._model, self._grants
@@ -36,11 +31,7 @@ class FeederInspector:
         fitting_w = grants.compute_fitting_totals(rows, charges) if rows else charges
         headroom_mw, pending_mw, default_mw = (
             [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
-            for cell_grants in (
-                charges,
-                fitting_w,
-                grants.ledger.default_charges,
-            )
+            for cell_grants in (charges, fitting_w, grants.ledger.default_charges)
         )
         tree = find_source_start(model.grid).searchsorted(feeder, side="right") - 1
         is_pending = pending_mw != headroom_mw

@@ -6,10 +6,10 @@ import pytest
 from cellvpp.control.cell.anomalies.comparison import Observation, compare_with_envelopes
 from cellvpp.control.cell.anomalies.monitor import RETENTION_S, EvidenceTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.numerics.arrays import UNKNOWN
+from cellvpp.numerics.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.requests import ListAnomalies
-from cellvpp.simulator.field_events import VoltageReadingFault
+from cellvpp.simulator.field_events import SourceVoltage, VoltageReadingFault
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
@@ -38,6 +38,10 @@ def list_anomalies(cluster, limit=100, **options):
 def test_true_records_and_obedient_homes_give_no_anomaly(field):
     anomalies = list_anomalies(run_cluster(LIMIT, **field))
     assert anomalies.cells == anomalies.homes == []
+
+
+def test_homes_that_obey_negative_limits_give_no_anomaly():
+    assert list_anomalies(run_cluster(SourceVoltage(at_s=0, feeders=2, step_pu=0.07))).homes == []
 
 
 def test_inverters_that_ignore_their_limits_are_named():
@@ -81,9 +85,17 @@ def test_import_counts_only_the_devices_of_homes_with_readings():
     assert observation.evidence[:, 0].tolist() == [-6000, -1000, -7000]
 
 
+def test_generation_beyond_a_negative_limit_is_an_anomaly():
+    net_export_w, load_w = np.int32([-500, -1000, -500, -2000]), np.full(4, 2000, np.int32)
+    charges_w = np.int32([[-1000, -1000, NO_GENERATION_W, NO_GENERATION_W], [0] * 4])
+    observation = compare_with_envelopes(net_export_w, load_w, charges_w)
+    assert observation.is_anomalous.tolist() == [True, False, True, False]
+    assert observation.evidence[:, 2].tolist() == [1500, -2000, -500]
+
+
 def test_only_consecutive_observations_count_and_evidence_expires():
     table = EvidenceTable(1, 2)
     for flags in ([1, 1], [1, 1], [1, 0], [0, 1]):
-        table.record_observation(slice(None), Observation(np.bool_(flags), np.ones((1, 2))), 0.0)
+        table.record_observation(Observation(np.bool_(flags), np.ones((1, 2))), 0.0)
     assert table.rank_elements(RETENTION_S - 1).tolist() == [0]
     assert not len(table.rank_elements(RETENTION_S))

@@ -53,7 +53,7 @@ def _describe_cell(table: EvidenceTable, grid: Grid, cell: int, now_s: float) ->
             f"{reading_pu - error_pu:.3f} pu; voltage differences between homes are {ratio:.2f} "
             "times the predicted ones"
         ),
-        feeder=grid.ids.feeders[grid.mv.connection_start.searchsorted(cell, "right") - 1],
+        feeder=grid.ids.feeders[grid.mv.find_tree(cell)],
         error_pu=round(error_pu, 4),
         worst_home=grid.ids.homes[int(home)],
         worst_home_name=home_name,
@@ -62,15 +62,15 @@ def _describe_cell(table: EvidenceTable, grid: Grid, cell: int, now_s: float) ->
 
 
 def _describe_home(table: EvidenceTable, grid: Grid, home: int, now_s: float) -> HomeAnomaly:
-    _, limit_w, power_w = map(int, table.evidence[:, home])
-    cell = int(grid.lv.connection_start.searchsorted(home, "right")) - 1
-    action = "it exports" if power_w > 0 else "its devices import"
+    excess_w, limit_w, power_w = map(int, table.evidence[:, home])
+    cell = grid.lv.find_tree(home)
+    action, sign = ("it exports", 1) if excess_w > 0 else ("its devices import", -1)
     return HomeAnomaly(
         id=grid.ids.homes[home],
         name=grid.get_home_name(home),
         duration_s=float(table.duration_s[home]),
         age_s=round(now_s - table.confirmed_s[home]),
-        evidence=f"{action} {abs(power_w):,} W under a limit of {abs(limit_w):,} W",
+        evidence=f"{action} {sign * power_w:,} W under a limit of {sign * limit_w:,} W",
         cell=grid.ids.cells[cell],
         cell_name=grid.get_cell_name(cell),
         limit_w=limit_w,

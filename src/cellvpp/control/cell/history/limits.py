@@ -73,11 +73,8 @@ class HeldLimits:
         return limits
 
     def _record_fetches(self, now_s: float) -> None:
-        homes, fetched, cells = (
-            self._polled_homes,
-            self._fetched,
-            range(self._model.grid.cell_count),
-        )
+        homes, fetched = self._polled_homes, self._fetched
+        cells = range(self._model.grid.cell_count)
         newest = describe_sent_limits(self._envelopes, self._model, cells, now_s)
         previous, self._sent = self._sent, HomeLimits(*(each.take(homes, 1) for each in newest))
         fetched_s = self._telemetry.fetched_s[homes]
