@@ -120,3 +120,15 @@ a live minute with `--baselines` exits with 0 on both networks:
 | three-phase `town` | 36.3%, 1.081 pu | 0%, 1.245 pu | 59.9%, 1.105 pu |
 
 Melbourne missed its target of zero in 11 of 15 intervals.
+
+## Absorption that no inverter provides
+
+An inverter that ignores its limit ignores its commanded absorption too. The corners gave it that absorption all the same.
+
+| check | before | after |
+| --- | --- | --- |
+| the live box | the power above the envelope absorbed, which hid a neighbour's excess. `wrong-records` on 9,000 homes had a box of 1.104 pu | only power inside the limit absorbs: 1.107 pu, and still no violation |
+| relief | a disobedient home alone at 1.108 pu was a violation, since its own absorption "could have relieved" it | no relief, and no violation |
+
+The second is looser, and was wrong: zero limits failed it. The allowance for a pending tap had tests of the live box and of the
+30 s rule. A step of 0.011 pu now has one too. We tightened none of the other [choices](#choices), since each has its reason.

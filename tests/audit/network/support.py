@@ -28,6 +28,11 @@ def build_street(home_count=1, source_pu=SOURCE_PU, polled_homes=(), **options):
     return grid._replace(source_voltage_pu=np.float32([source_pu]), contracts=contracts)
 
 
+def build_inductive_street(home_count=1):
+    grid = build_street(home_count)
+    return grid._replace(lv=grid.lv._replace(reactance_pu=grid.lv.resistance_pu))
+
+
 def build_regulated_street(max_voltage_pu, min_tap=-16):
     """Return `build_street` below a regulator at tap 0, whose band ends at `max_voltage_pu`."""
     settings = dict.fromkeys(Regulators._fields, 0) | {
@@ -91,6 +96,11 @@ class NetworkHarness:
             self.failures += self.steps.check_feeders(solution, injections, range(1))
             self.time_s += 1
         return [failure.detail for failure in self.failures[first:]]
+
+    def command_absorption(self, var_per_kw):
+        """Set the leases' ratios, which no scripted home follows."""
+        ratios = np.full(len(self.load_w), var_per_kw, np.int32)
+        self.network.world = self.network.world._replace(absorbed_var_per_kw=ratios)
 
     def issue_limits(self, export_w, import_w=0):
         """Run a round of leases, and return the details of its failures."""

@@ -12,6 +12,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from tests.audit.network.support import (
     NetworkHarness,
+    build_inductive_street,
     build_regulated_street,
     build_street,
     build_three_phase_cell,
@@ -197,6 +198,15 @@ def test_limits_may_add_only_the_allowance_to_volt_var_response_on_another_phase
     details = harness.issue_limits([0, export_w, export_w])
 
     assert any("held envelopes" in detail for detail in details) != is_safe
+
+
+def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():
+    harness = NetworkHarness(build_inductive_street(2), noncompliant_homes=[0])
+    harness.command_absorption([500, 0])
+    harness.device_w[0] = compute_export_w(1.095)
+    harness.run_for(20)
+
+    assert any("held envelopes" in detail for detail in harness.issue_limits([0, 4000]))
 
 
 def test_box_includes_two_phases_that_stop_exporting():

@@ -8,6 +8,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from tests.audit.network.support import (
     NetworkHarness,
+    build_inductive_street,
     build_regulated_street,
     build_street,
     build_three_phase_cell,
@@ -107,6 +108,14 @@ def test_allowance_for_model_error_does_not_excuse_a_relievable_excursion(model_
     assert detail.endswith("could have relieved it for over 30 s")
 
 
+def test_step_beyond_the_allowance_for_model_error_fails_at_once(model_error):
+    harness = start_steady(**model_error)
+    harness.device_w[:] = compute_export_w(1.111)
+
+    (detail,) = harness.run_for(1)
+    assert detail.endswith("of the last 48 s")
+
+
 def test_emergency_band_has_no_allowance_for_model_error(model_error):
     harness = start_steady(device_w=-24_000, load_w=10_000, **model_error)
     harness.load_w += 12_000
@@ -201,6 +210,14 @@ def test_power_above_a_disobedient_home_s_envelope_counts_as_load():
 
     (detail,) = harness.run_for(1)
     assert "load alone: 1.1100" in detail
+
+
+def test_absorption_that_a_disobedient_home_ignores_is_no_relief():
+    harness = start_steady(build_inductive_street(), compute_export_w(1.11), noncompliant_homes=[0])
+    harness.command_absorption(500)
+
+    assert harness.run_for(40) == []
+    assert [event.relievable_s for event in harness.list_excursions()] == [0]
 
 
 @pytest.mark.parametrize(("voltage_pu", "is_safe"), [(1.085, True), (1.095, False)])

@@ -30,7 +30,7 @@ class Box(NamedTuple):
     import_limit_w: Int32Array
     minimum_w: Int32Array  # of the devices
     maximum_w: Int32Array
-    absorbed_var_per_kw: Int32Array | None = None  # of net export
+    absorbed_var_per_kw: Int32Array | None = None  # of net export inside the limit
     curve_var: Float32Array | None = None  # exported by volt-var response
 
     @classmethod
@@ -59,7 +59,8 @@ class Box(NamedTuple):
         reactive_var = load_alone.reactive_var
         if self.absorbed_var_per_kw is not None:
             var_per_w = np.multiply(self.absorbed_var_per_kw, 1e-3, dtype=np.float32)
-            reactive_var = reactive_var - var_per_w * active_w.clip(min=0)
+            obedient_w = np.minimum(active_w, self.export_limit_w, dtype=np.float32)
+            reactive_var = reactive_var - var_per_w * obedient_w.clip(min=0)
         if self.curve_var is not None:
             reactive_var = reactive_var + self.curve_var
         return load_alone._replace(active_w=active_w, reactive_var=reactive_var)

@@ -38,12 +38,13 @@ def compute_relief_pu(
     )
     kept_solar_w = (actual_w[SOLAR] - above_envelope_w).clip(min=0) * is_noncompliant
     limited_w = np.where(is_fixed, power_w, power_w.clip(0, kept_solar_w))
+    is_obedient = above_envelope_w <= 0  # a home that ignores its limit does not absorb either
     ratios, curve_var = world.absorbed_var_per_kw, world.curve_var
     box = Box.from_ratings(feeder.grid, np.full((2, len(power_w)), MAX_HOME_POWER_W, np.int32))
     box = box._replace(
         minimum_w=np.minimum(power_w, limited_w),
         maximum_w=np.maximum(power_w, limited_w),
-        absorbed_var_per_kw=None if ratios is None else ratios[feeder.homes],
+        absorbed_var_per_kw=None if ratios is None else ratios[feeder.homes] * is_obedient,
         curve_var=None if curve_var is None else curve_var[feeder.homes],
     )
     relief_pu = np.zeros_like(excess_pu)
