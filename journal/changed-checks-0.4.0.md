@@ -130,8 +130,33 @@ My own changes that let something pass: a branch that load alone overloads is co
 power](load-alone-audit.md#one-looser-rule), which a second reader accepted; and the live check's voltage rules, which follow the
 new contract and have had no second reader.
 
-## After that review
+## The weaker checks, tried again
 
-A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline rule. Later changes of tests had none.
-`test_trace.py` compared the change in net export with `true_mw` within 5%, and failed at 5.1% once limits grew for longer.
-It now compares the trace with `true_net_export_mw` within 1 kW.
+A second reader put back each limit of 0.3.0 that is marked weaker above, and ran its test on e58cedf.
+
+| limit of 0.3.0 | result | verdict |
+| --- | --- | --- |
+| `polled-homes-return` within 20%; a failover books 2% to the network; fairness gains 10%; a smaller load bound never gives less; relief with polled homes ends above 1.075 pu | pass | **Restored** |
+| the hierarchy at 97% and 92% of the optimum | pass in the evening; 91.7% and 88.5% at noon | **Restored** for the evening. Accepted at noon as less service |
+| `max-total` at 90% | three networks pass; 87.5% on `csiro-M`, 84.1% on Melbourne | **Restored** for the three. The others are accepted as less service |
+| a frozen cell's neighbours keep 99% | 97.5% | Accepted as less service |
+| polled limits are 95% of direct ones | 89.9% in total | Accepted as less service |
+| relief settles within 0.01 or 0.03 pu, and above 1.09 pu | up to 0.042; 1.084 | Accepted: the rows now restore the reserve for a load step, which the backstop did not |
+| an overloaded branch keeps 1,000 W of export default | 891 W | Accepted as less service |
+| `offline-up` delivers at most 6 MW | 6.08 | Accepted: more of an infeasible target is no fault |
+| the trace's change is within 5% of `true_mw` | 5.1% | Accepted: the baseline moves as limits grow. But nothing then tied `true_mw` to the trace. It is now within 1% of the difference from an undispatched run |
+| self-supply returns within 12 s of a source step | the limit stays at -1,000 kW at a true 1.05 pu | **Rejected:** a wrong tap belongs in N |
+| a stalled shard's reports are within 0.1 MW; an outage's within 0.04 MW | one is off by 0.38; one by 0.044 | **Rejected:** limits of fault tests |
+| `offline-failover` within 1%; `after-infeasible` within 50% | 1.09%; it fails its shortfall first | **Rejected,** likewise |
+| a blocked model change names only removed homes after 25 s | it names others too | Accepted: those hold leases of up to 48 s, and so do block it |
+| telemetry shows whether unacknowledged setpoints arrived; the mutant `fast-round-ignores-slow-charges` | their code is gone | **Rejected** until each has a successor |
+
+## Later changes
+
+A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline rule, and read these:
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 3f430d2 | an infeasible target's `delivered_mw` may understate by the growth of limits | Accepted, and **looser in that direction.** The old check compared two instants, between which the target is cleared again. In one run it allowed 3.2% and 3.7% more |
+| c676f1c | volt-var response to load alone is in the audit's reference | Accepted: zero limits failed the old check. At a physics step, a response that export provokes still fails |
+| 0ef41b7 | a feeder that load alone overloads may carry that load at a lower voltage | Accepted: the load's own current is its own effect, as for a cell's branch |
