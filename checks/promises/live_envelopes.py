@@ -75,12 +75,16 @@ class ShardEnvelopes:
         )
         limits_w = np.min([held_w for _, held_w in self.default_history[first - 1 : last]], axis=0)
         newest = bisect_right(self.telemetry, end_s, key=lambda frame: frame.sent_s) - 1
-        for frame, is_live in self._iterate_unexpired(start_s, end_s - self._settle_s):
-            is_live &= self._settled_ids[newest] <= _pack_lease_id(*frame["lease_id"])
+        settling_since_s = end_s - self._settle_s
+        for frame, expiries_s in self._iterate_unexpired(start_s, settling_since_s):
+            is_held = self._settled_ids[newest] <= _pack_lease_id(*frame["lease_id"])
+            is_held &= frame["export_limit_w"] != UNKNOWN
             if not includes_absorbing:
-                is_live &= frame.fields.get("absorbed_var_per_kw", 0) <= 0
+                is_held &= frame.fields.get("absorbed_var_per_kw", 0) <= 0
+            homes = np.flatnonzero(is_held)
+            homes = homes[expiries_s[self._expiry_indices[homes]] > settling_since_s[homes]]
             for row, name in zip(limits_w, DIRECTIONS, strict=True):
-                np.maximum(row, frame[f"{name}_limit_w"], out=row, where=is_live)
+                row[homes] = np.maximum(row[homes], frame[f"{name}_limit_w"][homes])
         return limits_w
 
     def get_measured_load_w(self, time_s: float) -> np.ndarray:
@@ -118,8 +122,10 @@ class ShardEnvelopes:
 
     def find_leased_homes(self, delivered_by_s: float, unexpired_at_s: HomeTimes) -> np.ndarray:
         is_leased = np.zeros(self.grid.home_count, bool)
-        for frame, is_unexpired in self._iterate_unexpired(delivered_by_s, unexpired_at_s):
-            is_leased |= is_unexpired & (frame.delivered_s <= delivered_by_s)
+        for frame, expiries_s in self._iterate_unexpired(delivered_by_s, unexpired_at_s):
+            if frame.delivered_s <= delivered_by_s:
+                is_unexpired = expiries_s.take(self._expiry_indices) > unexpired_at_s
+                is_leased |= is_unexpired & (frame["export_limit_w"] != UNKNOWN)
         return is_leased
 
     def has_lapsed(self, start_s: float, end_s: float) -> bool:
@@ -186,11 +192,11 @@ class ShardEnvelopes:
     def _iterate_unexpired(
         self, sent_by_s: float, unexpired_at_s: HomeTimes
     ) -> Iterator[tuple[Frame, np.ndarray]]:
+        """Yield each round that some home may still hold, with its expiries."""
         earliest_s = np.min(unexpired_at_s)
         for frame, expiries_s in zip(self.rounds, self._cell_expiries_s, strict=True):
             if frame.sent_s <= sent_by_s and expiries_s.max() > earliest_s:
-                is_unexpired = expiries_s.take(self._expiry_indices) > unexpired_at_s
-                yield frame, is_unexpired & (frame["export_limit_w"] != UNKNOWN)
+                yield frame, expiries_s
 
 
 def _get_newest_values(frames: list[Frame], name: str, time_s: float) -> np.ndarray:

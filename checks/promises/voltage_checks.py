@@ -5,6 +5,7 @@ ratings. Runs are at noon, so the clear-sky power is no further bound.
 """
 
 from collections.abc import Iterator
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -68,8 +69,8 @@ def check_model_activation(record: Record) -> Results:
     for shard in iterate_shards(record):
         yield shard.activated_s < np.inf, f"shard {shard.id} never polled with the new version"
         for side in (UPPER, LOWER):
-            for corner in _list_corners(shard, side):
-                yield _check_live_box(shard, side, corner, shard.activated_s, is_all_growth=True)
+            corners = _list_corners(shard, side)
+            yield from _check_live_box(shard, side, corners, shard.activated_s, is_all_growth=True)
 
 
 def check_measured_voltages(record: Record) -> Results:
@@ -95,30 +96,34 @@ def _check_growth(record: Record, side: int) -> Results:
     for shard in iterate_shards(record):
         uniform, *mixed = _list_corners(shard, side)
         for index, frame in enumerate(shard.rounds):
-            for corner in (uniform, *mixed[index % 6 :][:1]):
-                yield _check_live_box(shard, side, corner, frame.sent_s)
+            corners = [uniform, *mixed[index % 6 :][:1]]
+            yield from _check_live_box(shard, side, corners, frame.sent_s)
 
 
 def _check_live_box(
-    shard: ShardEnvelopes, side: int, corner: int, time_s: float, is_all_growth: bool = False
-) -> tuple[bool, str]:
+    shard: ShardEnvelopes, side: int, corners: list[int], time_s: float, is_all_growth: bool = False
+) -> Results:
     """Fail the buses that growth at `time_s` worsened, if they fail under every recent reading."""
     limits_w = shard.compute_live_limits(time_s, time_s)
-    cases = (_create_live_case(shard, limits_w, side, time_s, age_s) for age_s in READING_AGES_S)
-    case = newest = next(cases)
-    voltages_pu, is_violated = _evaluate_case(shard, case, side, corner, time_s)
-    if is_violated.any():
-        earlier_s = np.nextafter(time_s, 0)
-        earlier_w = NO_POWER_W if is_all_growth else shard.compute_live_limits(earlier_s, earlier_s)
-        earlier = case._replace(limits_w=np.minimum(case.limits_w, earlier_w))
-        worsening_pu = side * (voltages_pu - _solve_corner(shard, earlier, corner, time_s))
-        is_violated &= worsening_pu > MIN_WORSENING_PU
-    while is_violated.any() and (case := next(cases, None)):
-        is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
-    if is_violated.any():  # no frame has an offline home's load, but its neighbours' voltages do
-        case = _vary_offline_loads(shard, newest, corner, time_s)
-        is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
-    return _describe_result(shard, voltages_pu, is_violated, side, time_s)
+    create_case = cache(partial(_create_live_case, shard, limits_w, side, time_s))
+    newest, earlier_s = create_case(READING_AGES_S[0]), np.nextafter(time_s, 0)
+    for corner in corners:
+        voltages_pu, is_violated = _evaluate_case(shard, newest, side, corner, time_s)
+        if is_violated.any():
+            earlier_w = (
+                NO_POWER_W if is_all_growth else shard.compute_live_limits(earlier_s, earlier_s)
+            )
+            earlier = newest._replace(limits_w=np.minimum(newest.limits_w, earlier_w))
+            worsening_pu = side * (voltages_pu - _solve_corner(shard, earlier, corner, time_s))
+            is_violated &= worsening_pu > MIN_WORSENING_PU
+        for age_s in READING_AGES_S[1:]:
+            if is_violated.any():
+                is_violated &= _evaluate_case(shard, create_case(age_s), side, corner, time_s)[1]
+        # No frame has an offline home's load, but its neighbours' voltages show it.
+        if is_violated.any():
+            case = _vary_offline_loads(shard, newest, corner, time_s)
+            is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
+        yield _describe_result(shard, voltages_pu, is_violated, side, time_s)
 
 
 def _vary_offline_loads(shard: ShardEnvelopes, case: Case, corner: int, time_s: float) -> Case:
