@@ -7,7 +7,6 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control.cell.caps.warm_up import compile_cap_kernels
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor, DeviceReadings
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
@@ -42,7 +41,6 @@ def create_node(phase_count: int) -> ControlNode:
 def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
     compile_narrowing_kernels()
-    compile_cap_kernels()
     node, now_s = create_node(phase_count), 0.0
     (shard,) = node.settings.topology.shards
     # One of the two is still open when new offers arrive, which needs another kernel.

@@ -168,6 +168,8 @@ class EnvelopeLoop:
         ledger, now_s = self.issuer.ledger, self._context.now_s
         self._connected_s = min(self._connected_s, now_s + self._context.timing.renewal_s)
         preferred_w = self.demand.update_demand(self._telemetry, now_s)
+        if self.offering.caps:
+            self.offering.caps.apply_caps(preferred_w)
         charges_w = ledger.compute_charges(now_s)
         readings = self._sampler.sample_readings(
             preferred_w, ledger.limits, charges_w, is_starting=now_s < self._connected_s

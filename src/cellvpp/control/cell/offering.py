@@ -7,7 +7,6 @@ from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.digest import has_changed
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
-from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
@@ -34,7 +33,7 @@ class CellOffering:
         self.estimator = HomeEstimator(
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
-        self.caps = create_cap_dispatch(telemetry, register, context.timing)
+        self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing)
         self.compliance = ComplianceMonitor(telemetry.table)
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
         self.flexibility = create_flexibility(telemetry.table)
@@ -67,16 +66,12 @@ class CellOffering:
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
-            irradiance, unresponsive = (
-                self.record.weather.values[IRRADIANCE],
-                self.compliance.counts,
-            )
             self.caps.update_offers(
-                limits, leases.limits_w, flexibility, irradiance, unresponsive, offers, now_s
+                limits, leases.limits_w, flexibility, self.compliance.counts, offers, now_s
             )
         self.forecast, digest = self.estimator.complete_offers(offers, now_s)
         if self.caps:
-            self.forecast.polled_w[:] = self.caps.forecast.expected_w.T
+            self.forecast.polled_w[:] = self.caps.estimator.compute_forecast_w(now_s)
         self._estimate_lost_offers()
         self._estimate_lease_age()
         if has_changed(digest, self._logged_digest):

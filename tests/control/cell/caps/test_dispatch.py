@@ -15,7 +15,7 @@ from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import LAPSED, Envelopes
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
-from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldLink
+from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldLink, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -65,10 +65,7 @@ def test_polled_homes_fetch_their_part_and_direct_homes_offset_it_when_the_targe
     assert (reports[-1].polled_mw, reports[-1].accepted_mw, true_mw[-1]) == (0, 0, 0)
 
 
-@pytest.mark.parametrize(
-    "sign",
-    [-1, pytest.param(1, marks=pytest.mark.xfail(reason="a cell is planned again", strict=True))],
-)
+@pytest.mark.parametrize("sign", [-1, 1])
 def test_capacity_is_what_an_infeasible_target_gets_at_once_and_after_a_poll_interval(sign):
     run = start_run({0: 0, 80: 9 * sign}, 124, EvSurge(at_s=0, ev_chargers=30, ramp_s=0))
     run.cluster.run_for(79)
@@ -140,6 +137,15 @@ def test_absolute_target_is_met_before_polled_homes_report_a_cloud():
     run = start_run({0: 1.0}, 60, cloud, is_absolute=True)
     scores = audit_run(run.play_to_end()).scores
     assert [score.true_net_export_mw for score in scores[12:]] == pytest.approx([1] * 3, abs=0.04)
+
+
+def test_range_covers_polled_homes_that_reboot_with_their_direct_neighbours():
+    reboot = RebootDevices(at_s=41, duration_s=40, devices=400)
+    true_mw, reports = finish_run(start_run({0: 0}, 80, reboot))
+    low_mw, high_mw = np.array([report.expected_range_mw for report in reports]).T
+    assert true_mw[12] < -0.1
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw))[12:].all()
+    assert high_mw[9] - low_mw[9] < 0.001
 
 
 def test_poll_that_finds_no_lease_does_not_postpone_the_time_of_a_lapse():

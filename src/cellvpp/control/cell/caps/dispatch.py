@@ -9,25 +9,26 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.control.cell.caps.estimator import CapEstimator, CapForecast
-from cellvpp.control.cell.caps.powers import (
-    CAPPED_KINDS,
-    PolledDevices,
-    PolledPowers,
-    compute_baselines_w,
-    compute_cap_w,
-    compute_changes_w,
-    compute_offers_w,
-    sum_by_cell,
-)
+from cellvpp.control.cell.caps.estimator import CapEstimator
+from cellvpp.control.cell.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
+from cellvpp.control.cell.caps.reboots import RebootEstimator
+from cellvpp.control.cell.evidence.record import EvidenceRecord
+from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    KIND_COUNT,
+    UNKNOWN,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.entries import AcceptedShares
-from cellvpp.protocol.forecast import FORECAST_STEP_COUNT, Estimate, compute_leads_s
+from cellvpp.protocol.forecast import Estimate, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, Envelopes
 from cellvpp.protocol.timing import Timing
 
@@ -39,11 +40,17 @@ class CapDispatch:
     """A new head sends no caps until its first dispatch, as it cannot date the logged one."""
 
     def __init__(
-        self, telemetry: TelemetryStore, register: Register, timing: Timing, terms: LeaseClass
+        self,
+        record: EvidenceRecord,
+        telemetry: TelemetryStore,
+        register: Register,
+        timing: Timing,
+        terms: LeaseClass,
     ) -> None:
-        self._telemetry, self._timing, self._terms = telemetry, timing, terms
+        self._record, self._telemetry, self._timing, self._terms = record, telemetry, timing, terms
         self._devices = PolledDevices(telemetry.table, register)
-        self._estimator = CapEstimator(self._devices, telemetry, timing, terms)
+        self.estimator = CapEstimator(self._devices, telemetry, timing, terms)
+        self._reboots = RebootEstimator(record, telemetry, register.is_polled)
         table, homes, cell_count = telemetry.table, self._devices.homes, len(telemetry.home_counts)
         self._is_dispatchable = ~register.is_opted_out[homes]
         is_direct = ~(register.is_polled | register.is_opted_out)[table.home]
@@ -52,15 +59,13 @@ class CapDispatch:
         self._direct_gains: Float64Array = np.ones(KIND_COUNT)
         self._order = np.random.default_rng(0).permutation(len(homes))
         self._shares: AcceptedShares | None = None
-        self._expiry_s = self._updated_s = 0.0
+        self._expiry_s = 0.0
         # As of the newest offers:
         self._powers: PolledPowers | None = None  # within the limits that were sent
         self._offers_w = np.zeros((2, len(homes)))
-        self.forecast = CapForecast(*np.zeros((4, FORECAST_STEP_COUNT, cell_count)))
         self._total_offers_w = np.zeros(2)
         self.device_change_w = np.zeros(len(table.home), np.int32)  # that the held caps ask for
-        self._due_range_w = np.zeros((2, cell_count))  # by which new caps could soon move a cell
-        self._lapse_change_w = np.zeros(len(homes))  # of each home, when it last offered
+        self._due_range_w: Int64Array = np.zeros((2, cell_count), np.int64)  # of imminent fetches
         self._lapsed_w = 0.0
         # As of the newest round:
         self._lease_id, self._sent_fraction = LeaseId(0, 0), 0.0
@@ -97,55 +102,62 @@ class CapDispatch:
         limits: HomeLimits,
         sent_limits_w: Int32Array,
         flexibility: Flexibility,
-        irradiance: Float64Array,
         unresponsive_counts: Int64Array,
         offers: Offers,
         now_s: float,
     ) -> None:
-        """Update the forecast, and add the polled homes' offers and weather to `offers`.
+        """Update the estimate, and add the polled homes' offers and weather to `offers`.
 
         Homes hold `limits`, and fetch their next caps together with `sent_limits_w`.
         Until a reading verifies it, a device is as likely to be unresponsive as a direct one.
         """
-        devices, estimator, ranges = self._devices, self._estimator, self._telemetry.powers
-        reported = devices.read_powers(ranges, flexibility.device_baseline_w, limits)
-        powers = devices.apply_weather(reported, irradiance)
-        sent_limits = limits._replace(limits_w=sent_limits_w)
-        sent = devices.read_powers(ranges, flexibility.device_baseline_w, sent_limits)
-        sent = sent._replace(device_w=powers.device_w)
+        devices, estimator, telemetry = self._devices, self.estimator, self._telemetry
+        reported = devices.gather_powers(telemetry.powers, flexibility.device_baseline_w, limits)
+        powers = devices.apply_weather(reported, self._record.weather.values[IRRADIANCE])
+        envelope_w = devices.gather_envelopes(sent_limits_w, limits.load_w)
+        sent = self._powers = powers._replace(envelope_w=envelope_w)
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
-        estimator.record_telemetry(reported, gains[CAPPED_KINDS], now_s)
+        estimator.record_telemetry(reported, gains[CAPPED_KINDS])
+        estimator.update_estimate(
+            reported, powers, sent.compute_changes_w(self._sent_caps_w), now_s
+        )
         is_leased = limits.is_offering[devices.homes]
         # A lapsed home fetches its caps together with its next lease.
-        is_offering = (self._telemetry.status[devices.homes] == LAPSED) | is_leased
-        is_offering &= np.isfinite(estimator.fetched_s)
-        self._offers_w = compute_offers_w(sent, is_offering & self._is_dispatchable)
-        self._powers, self._updated_s = sent, now_s
-        sent_w = compute_changes_w(sent, self._sent_caps_w)
-        self.forecast = estimator.compute_forecast(reported, powers, sent_w, now_s)
-        weather_w = compute_baselines_w(powers) - compute_baselines_w(reported)
-        offers.baseline_w[:] += self._sum_by_cell(weather_w[None] * is_leased)[0].astype(np.int64)
-        offers_w = self._sum_by_cell(self._offers_w * estimator.gains)
-        offers.polled_w[:] = offers_w.T
-        self._total_offers_w = offers_w.sum(axis=1)
-        held_w = compute_changes_w(powers, estimator.held_caps_w)
+        is_offering = (telemetry.status[devices.homes] == LAPSED) | is_leased
+        is_offering &= np.isfinite(estimator.fetched_s) & self._is_dispatchable
+        self._offers_w = sent.compute_offers_w() * is_offering
+        offers.polled_w[:] = self._sum_by_cell(self._offers_w * estimator.gains).T
+        self._total_offers_w = offers.polled_w.sum(axis=0)
+        weather_w = powers.compute_totals_w() - reported.compute_totals_w()
+        lapse_change_w = flexibility.lapse_change_w[devices.homes] * is_leased
+        weather_w, offers.polled_lapse_change_w[:] = self._sum_by_cell(
+            np.stack([weather_w * is_leased, lapse_change_w])
+        )
+        offers.baseline_w[:] += weather_w
+        held_w = powers.compute_changes_w(estimator.held_caps_w)
+        probabilities = self._reboots.update_probabilities(self._terms.renewal_s, now_s)
+        estimator.add_reboots(lapse_change_w - held_w, np.where(is_leased, probabilities, 1))
         capped, self.device_change_w[:] = np.flatnonzero(held_w), 0
         kinds = np.where(held_w[capped] > 0, *CAPPED_KINDS)
         self.device_change_w[devices.indices[kinds, capped]] = held_w[capped]
-        range_w = (self._offers_w + np.array([-held_w, held_w])).clip(0)
-        self._due_range_w = self._sum_by_cell(range_w * estimator.find_due_homes(now_s))
-        lapse_change_w = flexibility.lapse_change_w[devices.homes]
-        np.copyto(self._lapse_change_w, lapse_change_w, where=is_leased)
-        offers.polled_lapse_change_w[:] = self._sum_by_cell(self._lapse_change_w[None] * is_leased)
-        self._lapsed_w = self._predict_lapses_w(now_s + self._terms.renewal_s / 2)
+        due_s = self._timing.predict_polls_s(estimator.fetched_s, now_s)
+        is_due = is_offering & (due_s < now_s + compute_leads_s(self._timing)[-1])
+        range_w = (self._offers_w + np.stack([-held_w, held_w])).clip(0)
+        self._due_range_w = self._sum_by_cell(range_w * is_due)
+        self._lapsed_w = self._predict_lapses_w(due_s, now_s + self._terms.renewal_s / 2)
+
+    def apply_caps(self, preferred_w: Float32Array) -> None:
+        """Move `preferred_w`, (homes of the shard,), as the caps that the homes hold do."""
+        if self._powers:
+            shift_w = self._powers.compute_shifts_w(self.estimator.held_caps_w)
+            preferred_w[self._devices.homes] += shift_w * np.where(
+                shift_w > 0, *self.estimator.gains
+            )
 
     def add_estimate(self, estimate: Estimate, time_s: float) -> None:
         """Add the change that caps make at `time_s` to the cells' `estimate`."""
-        step = np.abs(self._updated_s + compute_leads_s(self._timing) - time_s).argmin()
-        expected_w, low_w, high_w, fetched_w = (rows[step] for rows in self.forecast)
-        estimate.expected_w[:] += expected_w
-        estimate.polled_w[:] += fetched_w
-        estimate.bias_w[:] += np.transpose([high_w - expected_w, expected_w - low_w])
+        for total, part in zip(estimate, self.estimator.compute_estimate(time_s), strict=True):
+            total += part
         # The next round may send this dispatch's caps in time for the homes that are due.
         fractions = self._sent_fraction, self._shares.terms.cap_fraction if self._shares else 0
         up_w, down_w = self._total_offers_w
@@ -160,35 +172,36 @@ class CapDispatch:
         if not (shares and fraction and self._powers):
             return
         direction = UP if fraction > 0 else DOWN
-        offers_w = self._offers_w[direction] * shares.addressed.repeat(
-            np.diff(self._devices.cell_start)
-        )
+        offers_w = self._offers_w[direction] * shares.addressed[self._devices.cells] * 1.0
         order = np.roll(self._order, shares.sequence * len(self._order) // _ROTATION_LENGTH)
         # A device that ignores its cap adds nothing. It keeps the cap, so it can be verified again.
-        expected_w = (offers_w * self._estimator.gains[direction])[order]
+        expected_w = (offers_w * self.estimator.gains[direction])[order]
         goal_w = abs(fraction) * expected_w.sum() - max(np.sign(fraction) * self._lapsed_w, 0)
         remaining_w = goal_w - (expected_w.cumsum() - expected_w)
         offers_w[order] *= (remaining_w / np.maximum(expected_w, 1)).clip(0, 1)
-        cap_w = compute_cap_w(self._powers, direction, np.copysign(offers_w, fraction))
+        cap_w = self._powers.compute_cap_w(direction, np.copysign(offers_w, fraction))
         np.copyto(self._sent_caps_w[direction], cap_w, where=offers_w >= 1)
 
-    def _predict_lapses_w(self, time_s: float) -> float:
+    def _predict_lapses_w(self, due_s: Float64Array, time_s: float) -> float:
         """Return the change from polled homes' lapses at `time_s`. Caps cannot give way to it."""
-        telemetry, homes = self._telemetry, self._devices.homes
-        status, expiry_s = telemetry.status[homes], telemetry.fetched_expiry_s[homes]
-        return_s = telemetry.compute_reading_times_s()[homes] + self._terms.renewal_s
-        is_lapsing = (status == OFFLINE) | ((status == LAPSED) & (return_s > time_s))
-        is_lapsing &= expiry_s + self._timing.baseline_memory_s > time_s
-        return float(self._lapse_change_w[is_lapsing].sum())
+        devices, evidence = self._devices, self._record.evidence
+        status = self._telemetry.status[devices.homes]
+        is_lapsing = (status == OFFLINE) | ((status == LAPSED) & (due_s > time_s))
+        homes, cells = devices.homes[is_lapsing], devices.cells[is_lapsing]
+        leased_w, default_w = self._record.weather.estimate_powers_w(evidence, homes, cells)
+        end_s = evidence.leases.expected_expiry_s[homes] + self._timing.baseline_memory_s
+        return float((default_w - leased_w) @ (end_s > time_s))
 
-    def _sum_by_cell(self, rows_w: Float64Array) -> Float64Array:
-        return sum_by_cell(rows_w, self._devices.cell_start)
+    def _sum_by_cell(self, rows_w: Float64Array) -> Int64Array:
+        return np.stack(
+            [sum_spans(row_w, self._devices.cell_start) for row_w in rows_w.astype(np.int32)]
+        )
 
 
 def create_cap_dispatch(
-    telemetry: TelemetryStore, register: Register, timing: Timing
+    record: EvidenceRecord, telemetry: TelemetryStore, register: Register, timing: Timing
 ) -> CapDispatch | None:
     """Return None unless the shard leases polled homes."""
     if not (timing.polled and register.is_polled.any()):
         return None
-    return CapDispatch(telemetry, register, timing, timing.polled)
+    return CapDispatch(record, telemetry, register, timing, timing.polled)
