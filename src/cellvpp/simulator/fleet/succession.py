@@ -38,6 +38,8 @@ class ShardSuccession:
         new, state = self._new, self._new.homes.leases.state
         for limits_w in (state.default_w, state.held_w, state.applied_w, state.remembered_w):
             np.minimum(limits_w, 0, out=limits_w)
+        if absorption := new.homes.leases.absorption:
+            absorption.settled_w[:] = state.applied_w
         for old, copier in self._sources:
             copier.copy_object(old.homes, new.homes)
         old, copier = self._sources[0]

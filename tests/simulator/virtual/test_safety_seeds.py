@@ -1,0 +1,18 @@
+"""Seeds that each reach one rare state in which a lease, a rating or a voltage is at risk."""
+
+import pytest
+
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+
+SEEDS = {
+    "residual-of-a-cut-cell-under-a-derate": 7201349,
+    "readings-of-different-ages": 7200104,
+    "new-home-on-a-three-phase-grid": 8001444,
+}
+
+
+@pytest.mark.parametrize("seed", SEEDS.values(), ids=SEEDS)
+def test_seed_keeps_the_lease_and_headroom_promises(seed):
+    kinds = "at ", "voltage:", "overload:", "headroom:", "expired_lease:"
+
+    assert [failure for failure in run_seed(seed).failures if failure.startswith(kinds)] == []
