@@ -8,6 +8,7 @@ SEEDS = {
     "residual-of-a-cut-cell-under-a-derate": 7201349,
     "readings-of-different-ages": 7200104,
     "new-home-on-a-three-phase-grid": 8001444,
+    "import-beside-a-feeder-phase-that-load-fills": 8002744,
 }
 
 
