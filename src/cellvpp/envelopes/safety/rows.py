@@ -273,7 +273,7 @@ class FeederRows:
         rating_va = tiers.derate_feeders(rating_factor)
         # Behind delta windings a phase carries (4 a + b + c) / 6, so an excess in a limits b and c.
         excess_va = (np.hypot(state.flow_w.clip(0), state.flow_var) - rating_va).clip(0)
-        shared_va = (rating_va - 2 * excess_va.max(axis=1, keepdims=True)).clip(0)
+        shared_va = (rating_va - 2 * excess_va.max(axis=(1, 2), keepdims=True)).clip(0)
         room_w = _compute_flow_room(state, shared_va)
         room_w[..., EXPORT] /= tiers.export_va_per_w[1]
         room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)

@@ -157,13 +157,18 @@ class Tiers:
     def _choose_absorbing_cells(self) -> None:
         """A three-phase cell absorbs if its solar reaches the upper limit well before a rating."""
         solar_w, feeders = self.grid.homes.solar_w.astype(np.float32), self.feeders.trees
-        usage, _ = self.compute_usage(np.stack([solar_w, np.zeros_like(solar_w)]))
+        usage, feeder_usage = self.compute_usage(np.stack([solar_w, np.zeros_like(solar_w)]))
         trees, source_pu = self.cells.trees, feeders.expand_to_buses(self.source_pu)
         no_load_pu = self.refer_to_cells(source_pu + self.compute_tap_rise_pu(source_pu))[:, 0]
         rise_pu, loading = (
             np.maximum.reduceat(rows[..., EXPORT].max(axis=1), trees.bus_start[:-1])
             for rows in (usage[VOLTAGE], usage[FLOW] / self.cell_rating_va)
         )
+        cell_start = self.grid.mv.connection_start
+        rating_va = self.derate_feeders(np.ones(self.feeder_count, np.float32))
+        feeder_loading = (feeder_usage[FLOW] / rating_va)[..., EXPORT].max(axis=1)
+        feeder_loading = np.maximum.reduceat(feeder_loading, feeders.bus_start[:-1])
+        loading = np.maximum(loading, feeder_loading.repeat(np.diff(cell_start)))
         room_pu = (self.planning.voltage_max_pu - no_load_pu) * (
             _ABSORBING_VA_PER_W * loading
         ).clip(1)
