@@ -54,6 +54,21 @@ class ConditionHistory:
             self._log_changes(self.present, conditions, now_s)
         self.present, self.now_s = conditions, now_s
 
+    def inherit_loads(self, old: "ConditionHistory", new_homes: Int64Array) -> None:
+        """Add the past of the previous model's homes. `new_homes` has their new indices, or -1."""
+        log = old.changes._replace(home=new_homes[old.changes.home])
+        self._insert_changes(LoadChanges(*(column[log.home >= 0] for column in log)))
+
+    def connect_homes(self, homes: Int64Array, now_s: float) -> None:
+        """Record that `homes` had no load before `now_s`."""
+        no_power = np.zeros((3, len(homes)), np.float32)
+        self._insert_changes(LoadChanges(np.full(len(homes), now_s), homes, *no_power))
+
+    def _insert_changes(self, log: LoadChanges) -> None:
+        columns = list(map(np.append, self.changes, log))
+        order = columns[0].argsort(kind="stable")
+        self.changes = LoadChanges(*(column[order] for column in columns))
+
     def get_present(self, feeder: Feeder) -> Conditions:
         load_w, load_alone, _ = self.present
         return Conditions(load_w[feeder.homes], feeder.select_injections(load_alone))

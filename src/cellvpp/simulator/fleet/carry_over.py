@@ -75,6 +75,12 @@ class Match(NamedTuple):
         self.copy_values(old_ranks, by_new_position)
         return Match.from_positions(by_new_position[new_positions], len(old_positions))
 
+    def find_new_positions(self) -> Int64Array:
+        """Return each old element's new position, or `ABSENT`."""
+        positions = np.full(self.old_count, ABSENT)
+        positions[self.old] = self.new
+        return positions
+
     def fits(self, old: NDArray[Any], new: NDArray[Any]) -> bool:
         rows = new.shape[:-1]
         return (old.shape, new.shape) == ((*rows, self.old_count), (*rows, self.new_count))
@@ -126,9 +132,7 @@ class StateCopier:
             if match := next((match for match in matches if match.fits(old, new)), None):
                 match.copy_values(old, new)
         elif name == "lowered":  # the audit's earlier limits
-            homes = self.matches["homes"]
-            new_indices = np.full(homes.old_count, ABSENT)
-            new_indices[homes.old] = homes.new
+            new_indices = self.matches["homes"].find_new_positions()
             new.extend(limits.renumber_homes(new_indices) for limits in old)
         elif name == "open_excursions":  # by the id of their cell
             new.update(old if self.is_same_shard else {})
