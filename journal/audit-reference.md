@@ -19,14 +19,17 @@ power, so no controller can prevent that. The audit compared the result with loa
 contract allows 0.002 pu above the voltage with no device power. That voltage includes measured absorption. So the checker was wrong.
 
 - **Live box.** The measured response is in every corner, so it is now also in the reference.
-- **Physics steps.** The reference has only the response that load alone would cause, from rest until it settles. A response that
-  export provokes is still a violation. The excursion is still counted as one that devices deepened, and the 30 s rule is unchanged.
+- **Physics steps.** Devices are at fault if their active power adds 0.002 pu to the present response, or if the response that
+  they would settle on is that much worse than the one that load alone settles on. So a lasting response that export provokes is
+  still a violation. The excursion is still counted as one that devices deepened, and the 30 s rule is unchanged.
 
 All seven seeds failed before, and pass now. The voltages are as high as they were: this is a limit of the product.
 
 Rejected:
 - The present response as the reference for physics steps. It would excuse reactive power that our own export causes.
 - Only the settled response. In 7013139 the first quarter of the response is worse than both ends.
+- Every stage of load alone's response (c676f1cd). In 8003384 all devices had stopped, and their absorption took 10 s to end:
+  0.9336 pu, where load alone gives 0.9376.
 - Stopping all growth that worsens such a bus. One weak cell would stop its feeder, and the first-step findings would remain.
 
 ## A feeder that load alone overloads
@@ -35,3 +38,8 @@ In seed 7201245, load alone took a feeder to 133.8% of its rating. Homes on anot
 loaded phases through the neutral, so the same load drew more current: 134.6%. The audit already allowed that for a cell's branches.
 It now allows a feeder's branch the current of load alone at the case's voltages. 100 W of import beside 7 kW of load still fails.
 The alternative was to stop all solar below an overloaded feeder.
+
+Seed 8002744 was the controller's fault. Its rows treat a feeder's phases separately, but delta windings mix them. With load above
+the rating on one phase, import on the others took the feeder from 89% to 104%, and commanded absorption from 102% to 108%. An excess
+now lowers the other phases' ratings, and a cell does not absorb if its feeder's rating binds first. All cells of two generated
+30,000-home grids still absorb.

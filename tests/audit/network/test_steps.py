@@ -130,6 +130,7 @@ def test_volt_var_response_is_excused_only_if_load_alone_causes_it(threshold_pu,
     harness.network.world = harness.network.world._replace(
         compute_curve_var=lambda _, voltage_pu: curve_var * (voltage_pu > threshold_pu)
     )
+    harness.device_w[0] = 400  # takes its phase above both thresholds
 
     assert len(harness.run_for(60)) == failure_count
     assert len(harness.list_excursions()) == 1

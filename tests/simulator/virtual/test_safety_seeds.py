@@ -9,6 +9,8 @@ SEEDS = {
     "readings-of-different-ages": 7200104,
     "new-home-on-a-three-phase-grid": 8001444,
     "import-beside-a-feeder-phase-that-load-fills": 8002744,
+    "new-home-with-a-large-load": 8001746,
+    "volt-var-response-that-outlasts-its-export": 8003384,
 }
 
 

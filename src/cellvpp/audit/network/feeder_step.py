@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import chain
-from typing import Final
 
 import numpy as np
 
@@ -17,11 +16,7 @@ from cellvpp.audit.network.load_bounds import (
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import Injections
 from cellvpp.audit.voltage import Band
-from cellvpp.numerics.arrays import BoolArray, Float32Array
-
-# An undamped iteration oscillates on weak buses. These leave at most 0.1% of the response.
-_CURVE_STEP_GAIN: Final = np.float32(0.25)
-_CURVE_STEP_COUNT: Final = 24
+from cellvpp.numerics.arrays import BoolArray
 
 
 class FeederStep:
@@ -84,18 +79,16 @@ class FeederStep:
         )
         feeder = self.feeder
         is_violated = feeder.check_case(case, then, band, conditions.is_on_records)
-        if is_violated.any() and (responses_var := list(self._iterate_idle_responses_var(then))):
-            reference = feeder.measure_reference(then, responses_var)
-            is_violated &= feeder.find_violated(feeder.measure_constraints(case), reference, band)
-        return is_violated
-
-    def _iterate_idle_responses_var(self, load_alone: Injections) -> Iterator[Float32Array]:
-        """Yield the volt-var response to `load_alone` as it settles. No envelope prevents it."""
-        if not (compute_curve_var := self._network.world.compute_curve_var):
-            return
-        feeder, curve_var = self.feeder, np.zeros_like(load_alone.reactive_var)
-        for _ in range(_CURVE_STEP_COUNT):
-            case = load_alone._replace(reactive_var=load_alone.reactive_var + curve_var)
-            settled_var = compute_curve_var(feeder.homes, feeder.measure_home_voltages_pu(case))
-            curve_var = curve_var + _CURVE_STEP_GAIN * (settled_var - curve_var)
-            yield curve_var
+        if not (is_violated.any() and (compute_var := self._network.world.compute_curve_var)):
+            return is_violated
+        # No envelope prevents the volt-var response to load, or its lag. So the devices are at
+        # fault if their active power adds to the present response, or provokes one that lasts.
+        present = feeder.measure_reference(then, case._replace(active_w=then.active_w))
+        is_at_fault = feeder.find_violated(feeder.measure_constraints(case), present, band)
+        settled, idle = (
+            feeder.settle_curves(then._replace(active_w=active_w), compute_var)
+            for active_w in (case.active_w, then.active_w)
+        )
+        reference = feeder.measure_reference(then, idle)
+        is_at_fault |= feeder.find_violated(feeder.measure_constraints(settled), reference, band)
+        return is_violated & is_at_fault

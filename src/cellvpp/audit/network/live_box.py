@@ -119,7 +119,9 @@ class LiveBoxChecker:
                 yield feeder.check_case(box.build_corner(corner, past), past.load_alone, band)
             if box.curve_var is not None:  # it is in every corner, so no envelope can remove it
                 for past in chain([present], network.history.iterate_past(feeder, since_s)):
-                    reference = feeder.measure_reference(past.load_alone, [box.curve_var])
+                    idle_var = past.load_alone.reactive_var + box.curve_var
+                    idle = past.load_alone._replace(reactive_var=idle_var)
+                    reference = feeder.measure_reference(past.load_alone, idle)
                     measured = feeder.measure_constraints(box.build_corner(corner, past))
                     yield feeder.find_violated(measured, reference, band)
 
