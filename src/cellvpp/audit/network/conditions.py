@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -56,8 +56,7 @@ class ConditionHistory:
 
     def inherit_loads(self, old: "ConditionHistory", new_homes: Int64Array) -> None:
         """Add the past of the previous model's homes. `new_homes` has their new indices, or -1."""
-        log = old.changes._replace(home=new_homes[old.changes.home])
-        self._insert_changes(LoadChanges(*(column[log.home >= 0] for column in log)))
+        self._insert_changes(old.changes._replace(home=new_homes[old.changes.home]))
 
     def connect_homes(self, homes: Int64Array, now_s: float) -> None:
         """Record that `homes` had no load before `now_s`."""
@@ -65,9 +64,11 @@ class ConditionHistory:
         self._insert_changes(LoadChanges(np.full(len(homes), now_s), homes, *no_power))
 
     def _insert_changes(self, log: LoadChanges) -> None:
-        columns = list(map(np.append, self.changes, log))
-        order = columns[0].argsort(kind="stable")
-        self.changes = LoadChanges(*(column[order] for column in columns))
+        pairs: Iterator[Any] = zip(self.changes, log, strict=True)
+        merged = LoadChanges._make(map(np.hstack, pairs))
+        order = merged.time_s.argsort(kind="stable")
+        order = order[merged.home[order] >= 0]
+        self.changes = LoadChanges._make(np.asarray(column)[order] for column in merged)
 
     def get_present(self, feeder: Feeder) -> Conditions:
         load_w, load_alone, _ = self.present
