@@ -160,3 +160,7 @@ A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline
 | 3f430d2 | an infeasible target's `delivered_mw` may understate by the growth of limits | Accepted, and **looser in that direction.** The old check compared two instants, between which the target is cleared again. In one run it allowed 3.2% and 3.7% more |
 | c676f1c | volt-var response to load alone is in the audit's reference | Accepted: zero limits failed the old check. At a physics step, a response that export provokes still fails |
 | 0ef41b7 | a feeder that load alone overloads may carry that load at a lower voltage | Accepted: the load's own current is its own effect, as for a cell's branch |
+| | it scaled that load by the worst phase of each bus | **Tightened** to each home's own voltage. 10 W on a weak phase had excused 2% of import on the overloaded one |
+| c751e95 | a volt-var response that outlasts its export is no violation | Accepted: zero limits cannot shorten it, and a lasting response still fails |
+| | it took commanded absorption for that response too | **Tightened:** the controller chose that. The eight seeds still pass |
+| 6e31819 | the load history survives a model change, and a new home had no load before it | Accepted: the rule names the load of that round's readings |

@@ -67,6 +67,7 @@ class NetworkHarness:
         self.state = ControllerState(None, *np.zeros((5, 2, count), np.int32))
         self.load_w, self.device_w = self._powers.load_w, self._powers.actual_w[SOLAR]
         self.source_pu, self.time_s = float(grid.source_voltage_pu[0]), 0.0
+        self.absorbed_var = np.zeros(count, np.float32)  # on command
         self.clear_sky_w = grid.homes.solar_w.copy()
         self.failures, self.records = [], []
         world = TrueWorld(
@@ -86,7 +87,7 @@ class NetworkHarness:
         for _ in range(duration_s):
             active_w = np.float32(self.device_w - self.load_w)
             load_var = np.zeros_like(active_w)
-            reactive_var = load_var if curve_var is None else curve_var.copy()
+            reactive_var = (load_var if curve_var is None else curve_var) - self.absorbed_var
             injections = Injections(
                 active_w, reactive_var, np.float32([self.source_pu]), (0.0, 0.0), taps=self._taps
             )
@@ -98,7 +99,7 @@ class NetworkHarness:
         return [failure.detail for failure in self.failures[first:]]
 
     def command_absorption(self, var_per_kw):
-        """Set the leases' ratios, which no scripted home follows."""
+        """Set the leases' ratios. `absorbed_var` does not follow them."""
         ratios = np.full(len(self.load_w), var_per_kw, np.int32)
         self.network.world = self.network.world._replace(absorbed_var_per_kw=ratios)
 

@@ -136,6 +136,15 @@ def test_volt_var_response_is_excused_only_if_load_alone_causes_it(threshold_pu,
     assert len(harness.list_excursions()) == 1
 
 
+def test_commanded_absorption_is_not_excused_as_volt_var_response():
+    no_var = np.zeros(3, np.float32)
+    harness = NetworkHarness(build_three_phase_cell(source_pu=1.098), curve_var=no_var)
+    harness.network.world = harness.network.world._replace(compute_curve_var=lambda *_: no_var)
+    harness.absorbed_var[0] = 4000
+
+    assert len(harness.run_for(1)) == 1
+
+
 def test_neutral_that_load_alone_overloads_fails_only_if_devices_add_to_it():
     grid = build_three_phase_cell()
     grid = grid._replace(lv=grid.lv._replace(neutral_rating_va=np.float32([5e3])))
@@ -161,6 +170,16 @@ def test_feeder_that_load_alone_overloads_admits_no_import():
     grid = grid._replace(mv=grid.mv._replace(rating_va=np.float32([1500])))
     harness = start_steady(grid, load_w=[7000, 0, 0])
     harness.device_w[0] = -100
+
+    (detail,) = harness.run_for(1)
+    assert "branch 0 of feeder 0" in detail
+
+
+def test_lower_voltage_on_another_phase_excuses_no_import_through_an_overloaded_feeder():
+    grid = build_single_cell([-1], [np.diag([2e-6, 4e-3, 2e-6])], [0, 0, 0], 1e9, [1, 2, 4])
+    grid = grid._replace(mv=grid.mv._replace(rating_va=np.float32([300])))
+    harness = start_steady(grid, load_w=[2000, 0, 0])
+    harness.device_w[:] = -40, -10, 0  # the second phase falls by 0.04 pu
 
     (detail,) = harness.run_for(1)
     assert "branch 0 of feeder 0" in detail

@@ -113,8 +113,7 @@ class Feeder:
         reactive_var = injections.reactive_var.copy()
         settled = injections._replace(reactive_var=reactive_var)
         for _ in range(_CURVE_STEP_COUNT):
-            self._flow.try_solve_feeders(settled, range(1))
-            curve_var = compute_var(self.homes, self._flow.measure_home_voltages_pu())
+            curve_var = compute_var(self.homes, self._solve_home_voltages_pu(settled))
             reactive_var += _CURVE_STEP_GAIN * (injections.reactive_var + curve_var - reactive_var)
         return settled
 
@@ -159,6 +158,10 @@ class Feeder:
                 detail = self._describe_constraint(worst, case, abs(load_alone.values[worst]))
                 yield Failure(kind, int(self.find_cells(mask).sum()), f"{detail} {context}")
 
+    def _solve_home_voltages_pu(self, injections: Injections) -> Float32Array:
+        self._flow.try_solve_feeders(injections, range(1))
+        return self._flow.measure_home_voltages_pu()
+
     def _compute_allowed_loading(self, case: Measurement, load_alone: Measurement) -> Float32Array:
         """Return 1, or an overloaded branch's loading under load alone at the voltage of `case`."""
         kinds, lv, loading = self.constraint_kinds, self.grid.lv, load_alone.values.clip(min=1)
@@ -167,10 +170,11 @@ class Feeder:
         ratios = (load_alone.values / case.values.clip(min=0.1))[kinds == UPPER_VOLTAGE]
         ratios = ratios.reshape(len(lv.parent), -1).max(axis=1).clip(min=1)  # by LV bus
         scaled, is_cell_rating = loading.copy(), kinds == CELL_RATING
-        if is_overloaded[kinds == FEEDER_RATING].any():
-            buses = lv.bus_start[:-1].repeat(np.diff(lv.connection_start)) + lv.connection_bus
+        if is_overloaded[kinds == FEEDER_RATING].any() and not case.has_diverged:
             load = load_alone.injections
-            active_w, reactive_var = ratios[buses] * [load.active_w, load.reactive_var]
+            idle_pu, case_pu = map(self._solve_home_voltages_pu, (load, case.injections))
+            gains = (idle_pu / case_pu).clip(min=1)
+            active_w, reactive_var = gains * [load.active_w, load.reactive_var]
             load = load._replace(active_w=active_w, reactive_var=reactive_var)
             scaled = np.maximum(loading, self.measure_constraints(load).values)
         scaled[is_cell_rating] = loading[is_cell_rating] * np.resize(ratios, is_cell_rating.sum())

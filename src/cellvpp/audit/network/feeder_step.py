@@ -79,15 +79,18 @@ class FeederStep:
         )
         feeder = self.feeder
         is_violated = feeder.check_case(case, then, band, conditions.is_on_records)
-        if not (is_violated.any() and (compute_var := self._network.world.compute_curve_var)):
+        world = self._network.world
+        if not (is_violated.any() and world.compute_curve_var) or world.curve_var is None:
             return is_violated
         # No envelope prevents the volt-var response to load, or its lag. So the devices are at
-        # fault if their active power adds to the present response, or provokes one that lasts.
-        present = feeder.measure_reference(then, case._replace(active_w=then.active_w))
+        # fault if their other power adds to the present response, or provokes one that lasts.
+        curve_var = world.curve_var[feeder.homes]
+        responding = then._replace(reactive_var=then.reactive_var + curve_var)
+        present = feeder.measure_reference(then, responding)
         is_at_fault = feeder.find_violated(feeder.measure_constraints(case), present, band)
+        commanded = case._replace(reactive_var=case.reactive_var - curve_var)
         settled, idle = (
-            feeder.settle_curves(then._replace(active_w=active_w), compute_var)
-            for active_w in (case.active_w, then.active_w)
+            feeder.settle_curves(each, world.compute_curve_var) for each in (commanded, then)
         )
         reference = feeder.measure_reference(then, idle)
         is_at_fault |= feeder.find_violated(feeder.measure_constraints(settled), reference, band)
