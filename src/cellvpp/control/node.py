@@ -74,6 +74,8 @@ RoleState = DispatcherState | FeederState | CellState
 
 # Per home and phase: 4 times the CPU time from a cell head's start to its first offers.
 _TAKEOVER_S_PER_HOME: Final = 4e-6
+# Heartbeats leave between large heads. A node that built all at once would stall, and lose them.
+_MAX_STEP_TAKEOVER_S: Final = 0.2
 MAX_QUEUED_CALL_COUNT: Final = 64
 
 
@@ -117,6 +119,7 @@ class ControlNode:
         self._scheduler = Scheduler(now_s)
         self._rebalancing = RebalancingWindow()
         self._has_deferred_local = False
+        self._step_takeover_s = 0.0  # of the heads that were built since the last output
         self.role_replicas: dict[int, RoleReplica] = {}
         self.replicas: ReplicaHost = ReplicaHost(
             settings.node_id,
@@ -264,6 +267,7 @@ class ControlNode:
             scheduler.has_ready_task and not outbox.local_messages,
         )
         outbox.clear()
+        self._step_takeover_s = 0.0
         scheduler.record_step(output.wake_at_s)
         return output
 
@@ -369,11 +373,14 @@ class ControlNode:
         return _TAKEOVER_S_PER_HOME * home_count * topology.index.phase_count
 
     def _create_head(self, group: int, state: RoleState, epoch: int) -> Head | None:
-        """Return None if the group's model is not the newest, or has yet to be loaded."""
+        """Return None if the head must wait for its model or for a step. A review retries it."""
         active = state.model.active
         index = self.catalog.poll_index(active)
-        if index is None or not self.activator.may_start_head(group, active):
+        has_time = self._step_takeover_s < _MAX_STEP_TAKEOVER_S or get_role(group) != "cell"
+        if not (index and has_time and self.activator.may_start_head(group, active)):
+            self.activator.request_review()
             return None
+        self._step_takeover_s += self._estimate_takeover_s(group)
         settings = _select_model(self.settings, index)
         context = HeadContext(
             settings, self._scheduler, self._outbox, self.replicas, self.catalog, group, epoch

@@ -151,3 +151,20 @@ def test_overloaded_head_raises_limits_only_in_the_round_after_a_plan(monkeypatc
     assert (ledger.limits <= lowered_w).all()
     cluster.run_for(12)
     assert ledger.limits.sum() > 1.2 * lowered_w.sum()
+
+
+def list_cell_head_groups(cluster, node_id):
+    node = cluster.nodes[node_id].process.machine
+    return {each.cell_group for each in cluster.topology.shards if node.get_head(each.cell_group)}
+
+
+def test_successor_sends_its_output_between_the_large_heads_that_it_builds(monkeypatch):
+    monkeypatch.setattr("cellvpp.control.node._TAKEOVER_S_PER_HOME", 0.01)
+    cluster, head_counts = start_twelve_shards("ideal"), []
+    cluster.environment.step_observers.append(
+        lambda *_: head_counts.append(len(list_cell_head_groups(cluster, 0)))
+    )
+    cluster.kill_node(1)
+    cluster.run_for(0.5)
+    assert sorted(set(head_counts)) == [4, 5, 6]
+    assert post_targets(cluster, 1)[0].unavailable_cell_count == 0

@@ -17,6 +17,7 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.messages import NodeLoad
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeSettings
+from cellvpp.control.host.shedding import LOAD_WINDOW_S
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
 
 REVIEW_INTERVAL_S: Final = 0.05
@@ -77,7 +78,7 @@ class Connectivity:
         # A group is overloaded once one of its tasks has used half the time that a renewal has.
         slack_s = settings.timing.envelope_lease_s - settings.timing.renewal_s
         self._task_timeout_s = slack_s / 2 + settings.consensus_timing.stall_allowance_s
-        self._declined_until_s: dict[int, float] = {}  # by overloaded group
+        self._declined_s: dict[int, float] = {}  # when each group was last found overloaded
         self.set_topology(settings.topology)
         self._next_review_s = float("-inf")
 
@@ -110,11 +111,13 @@ class Connectivity:
             self._replicas.decline_groups(costs)
 
     def _find_overloaded_groups(self, now_s: float) -> list[int]:
-        """Their node can still answer every heartbeat, so no election would replace it."""
+        """Add one group per load window, so that the spare capacity of each move is measured."""
+        declined_s = self._declined_s
         overdue_groups = self._scheduler.find_overdue_groups(self._task_timeout_s)
         for group in filter(self._may_decline, overdue_groups - {DISPATCHER_GROUP}):
-            self._declined_until_s[group] = now_s + DECLINE_DURATION_S
-        return [group for group, until_s in self._declined_until_s.items() if now_s < until_s]
+            if now_s >= max(declined_s.values(), default=-math.inf) + LOAD_WINDOW_S:
+                declined_s[group] = now_s
+        return [group for group in declined_s if now_s < declined_s[group] + DECLINE_DURATION_S]
 
     def _may_decline(self, group: int) -> bool:
         """Return False if the head of `group` is here, and no other replica has spare capacity."""

@@ -104,11 +104,7 @@ class ModelActivator:
             self._catalog.wait_for_loads()
 
     def may_start_head(self, group: int, model: ModelId) -> bool:
-        """If a head may not start now, a review starts it as soon as it may."""
-        if model.version >= self.newest.version and self.poll_group(model, group):
-            return True
-        self._next_review_s = float("-inf")
-        return False
+        return model.version >= self.newest.version and self.poll_group(model, group)
 
     def request_review(self) -> None:
         self._next_review_s = float("-inf")
