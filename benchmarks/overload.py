@@ -4,22 +4,21 @@ python -m benchmarks.overload nodes|fleet|readers [--homes 1500000] [--seed 1]
 
 `nodes` and `fleet` stop those processes for part of every 50 ms, so that each gets half the CPU
 time that it used before. `readers` keeps 256 requests for large views open. The load lasts 60 s.
+It prints one line of JSON.
 """
 
 import argparse
 import asyncio
 import json
 import random
-import subprocess
-import sys
 import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
 import aiohttp
-import psutil
 
+from benchmarks.growth import start_simulation
 from benchmarks.scorecard.runner import write_scenario
 
 START_S, END_S, DURATION_S = 24, 84, 136
@@ -33,6 +32,7 @@ MODULES = {
 
 
 async def throttle_process(process):
+    """Return the CPU time that `process` used before the load, over what it then got."""
     initial_cpu_s = sum(process.cpu_times()[:2])
     await asyncio.sleep(START_S)
     start_cpu_s, start_s = sum(process.cpu_times()[:2]), time.monotonic()
@@ -46,11 +46,12 @@ async def throttle_process(process):
         process.resume()
         await asyncio.sleep(slot_s)
     used_fraction = (sum(process.cpu_times()[:2]) - start_cpu_s) / elapsed_s
-    print(f"cores used before the load {2 * core_fraction:.3f}, during it {used_fraction:.3f}")
+    return 2 * core_fraction / used_fraction
 
 
-async def read_views(client_file, home_count):
-    config, status_counts = json.loads(client_file.read_text()), Counter()
+async def read_views(config, home_count):
+    """Return the number of requests for each that was served."""
+    status_counts = Counter()
     await asyncio.sleep(START_S)
     end_s = time.monotonic() + END_S - START_S
 
@@ -64,32 +65,45 @@ async def read_views(client_file, home_count):
                 status_counts[response.status] += 1
 
     await asyncio.gather(*(run_reader(random.Random(seed)) for seed in range(READER_COUNT)))
-    print("responses by status", dict(status_counts))
+    return status_counts.total() / max(status_counts[200], 1)
+
+
+async def count_shedding_nodes(config):
+    headers = {"authorization": f"Bearer {config['token']}"}
+    async with aiohttp.request("GET", f"{config['urls'][0]}/v1/status", headers=headers) as reply:
+        return sum(map(bool, (await reply.json())["load_shedding"].values()))
 
 
 async def apply_load(options, launcher, output_directory):
+    config = json.loads((output_directory / "cluster" / "client.json").read_text())
     if options.part == "readers":
-        await read_views(output_directory / "cluster" / "client.json", options.homes)
+        load_factor = await read_views(config, options.homes)
     else:
         children = [each for each in launcher.children() if MODULES[options.part] in each.cmdline()]
-        await asyncio.gather(*map(throttle_process, children))
+        load_factor = min(await asyncio.gather(*map(throttle_process, children)))
+    await asyncio.sleep(RECOVERY_S)
+    return {"load_factor": load_factor, "shedding_node_count": await count_shedding_nodes(config)}
 
 
-def print_results(output_directory):
+def read_results(output_directory):
     summary = json.loads((output_directory / "summary.json").read_text())
     rows = list(map(json.loads, (output_directory / "dispatches.jsonl").read_text().splitlines()))
+    keys = "unforced_lapse_count", "skipped_fraction", "violations", "failures"
+    results = {key: summary[key] for key in keys}
     for name, start_s, end_s in (
         ("before", 0, START_S),
         ("during", START_S, END_S),
-        ("recovering", END_S, END_S + RECOVERY_S),
         ("after", END_S + RECOVERY_S, DURATION_S),
+        ("total", 0, DURATION_S),
     ):
         selected = [row for row in rows if start_s <= row["at_s"] < end_s]
-        answered_count = sum(row["desk_latency_ms"] is not None for row in selected)
-        on_target_count = sum(row["on_target"] for row in selected)
-        print(f"{name}: {answered_count} answered, {on_target_count} on target, of {len(selected)}")
-    keys = "unforced_lapse_count", "skipped_fraction", "violations"
-    print({key: summary[key] for key in keys}, f"load average {psutil.getloadavg()[0]:.0f}")
+        results[name] = {
+            "interval_count": len(selected),
+            "unanswered_count": sum(row["error"] is not None for row in selected),
+            "missed_deadline_count": sum(row["missed_deadline"] for row in selected),
+            "on_target_count": sum(row["on_target"] for row in selected),
+        }
+    return results
 
 
 def main():
@@ -108,13 +122,9 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         path = write_scenario(Path(directory, "overload.toml"), table)
         output_directory = Path(directory, "run")
-        arguments = "simulate", path, "--output", output_directory
-        command = [sys.executable, "-u", "-m", "cellvpp", *arguments]
-        with psutil.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
-            next(line for line in launcher.stdout if line.startswith("Every online home"))
-            asyncio.run(apply_load(options, launcher, output_directory))
-            print(launcher.stdout.read(), file=sys.stderr)
-        print_results(output_directory)
+        with start_simulation(path, output_directory) as launcher:
+            load = asyncio.run(apply_load(options, launcher, output_directory))
+        print(json.dumps(load | read_results(output_directory)))
 
 
 if __name__ == "__main__":

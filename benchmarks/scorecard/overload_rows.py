@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.scorecard.envelope_rows import REALISTIC, RUVELA_HOME_COUNT, load_bundled_table
 from benchmarks.scorecard.figures import Figure
-from benchmarks.scorecard.runner import Runner
+from benchmarks.scorecard.runner import Runner, write_scenario
 from cellvpp.model.sharding import MAX_MEAN_SHARD_HOMES
 
 DAY_S = 86_400
@@ -58,6 +58,40 @@ def measure_two_cores(runner: Runner):
     summary = runner.start_command("ruvela", table, 2).result().summary
     yield Figure(f"intervals on target, of {summary['dispatch_count']}", summary["on_target_count"])
     yield from list_real_time_figures(summary, 3)
+
+
+def measure_overload(part, runner: Runner):
+    """The throttle reaches its factor of 2 only to within 5%. Every fleet is a gateway."""
+    options = "--homes", runner.create_grid(1_500_000)["homes"], "--seed", runner.seed
+    result = runner.run_benchmark(4, "benchmarks.overload", part, *options)
+    yield Figure("load over capacity", result["load_factor"], minimum=1.9)
+    yield Figure("unforced lapses", result["unforced_lapse_count"], maximum=0)
+    yield Figure("unanswered targets", result["total"]["unanswered_count"], maximum=0)
+    yield Figure("nodes that shed 30 s after the load", result["shedding_node_count"], maximum=0)
+    yield Figure("missed deadlines from then", result["after"]["missed_deadline_count"], maximum=0)
+    for name in ("before", "during", "after"):
+        label = f"intervals on target {name} the load, of {result[name]['interval_count']}"
+        yield Figure(label, result[name]["on_target_count"])
+    finding_count = sum(result["violations"].values()) + len(result["failures"])
+    yield Figure("audit violations and failures", finding_count, maximum=0)
+
+
+def measure_growth(runner: Runner):
+    """The first quarter has the faults. The short form has a tenth of the homes for 15 minutes.
+
+    History and audit records grow by design until their own bounds, so they have no goal.
+    """
+    table = create_busy_table(runner, RUVELA_HOME_COUNT // 10, 1) | {"duration_s": 900}
+    if runner.is_full:
+        table = load_bundled_table("ruvela") | {"duration_s": 3600}
+    path = write_scenario(runner.directory / "growth.toml", table | {"seed": runner.seed})
+    peaks_mb = runner.run_benchmark(2, "benchmarks.growth", path, runner.directory / "growth")
+    for name in ("memory", "logs"):
+        growth = 100 * (peaks_mb[name][3] / peaks_mb[name][1] - 1)
+        yield Figure(f"growth of {name}, second to last quarter", growth, "%", maximum=2)
+    for name in ("history", "records"):
+        rate = (peaks_mb[name][3] - peaks_mb[name][1]) * 2 * 3600 / table["duration_s"]
+        yield Figure(f"growth of {name}", rate, "MB/h")
 
 
 def measure_three_phase_on_four_cores(runner: Runner):
@@ -116,6 +150,10 @@ def measure_largest_grid(runner: Runner):
 ROWS = {
     "one-core": measure_one_core,
     "two-cores": measure_two_cores,
+    "overloaded-nodes": partial(measure_overload, "nodes"),
+    "overloaded-gateways": partial(measure_overload, "fleet"),
+    "overloaded-readers": partial(measure_overload, "readers"),
+    "flat-memory": measure_growth,
     "cost": partial(measure_cost, 1, (283 / 3, 0.4 * 277)),
     "cost-three-phase": partial(measure_cost, 3, (2151 / 4, 0.4 * 1068)),
     "three-phase-four-cores": measure_three_phase_on_four_cores,

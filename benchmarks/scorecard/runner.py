@@ -153,6 +153,12 @@ class Runner:
 
         return self._pool.submit(run_module)
 
+    def run_benchmark(self, core_count: int, *arguments: Any) -> Table:
+        """Run a module on `core_count` cores, and return the JSON on its first line."""
+        self.checkout.compile_kernels(1)
+        with self.checkout.reserve_cpus(core_count, 0) as cpus:
+            return json.loads(self.checkout.run_module(*arguments, cpus=cpus).splitlines()[0])
+
     def _start_run(self, name: str, table: Table, core_count: int, play_scenario) -> Future[Run]:
         directory, grid = self.directory / name, table["grid"]
         path = write_scenario(self.directory / f"{name}.toml", table | {"seed": self.seed})
