@@ -6,7 +6,7 @@ then calls `advance`. It calls `advance` again by `wake_at_s`, and `run_backgrou
 
 import dataclasses
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Final, NamedTuple
 
@@ -76,6 +76,8 @@ RoleState = DispatcherState | FeederState | CellState
 _TAKEOVER_S_PER_HOME: Final = 4e-6
 # Heartbeats leave between large heads. A node that built all at once would stall, and lose them.
 _MAX_STEP_TAKEOVER_S: Final = 0.2
+# Feedback would take a queued meter reading for a new one, so only a flood of them is queued.
+_MIN_READING_GAP_S: Final = 0.25
 MAX_QUEUED_CALL_COUNT: Final = 64
 
 
@@ -119,6 +121,7 @@ class ControlNode:
         self._scheduler = Scheduler(now_s)
         self._rebalancing = RebalancingWindow()
         self._has_deferred_local = False
+        self._next_reading_s: dict[Hashable, float] = {}
         self._step_takeover_s = 0.0  # of the heads that were built since the last output
         self.role_replicas: dict[int, RoleReplica] = {}
         self.replicas: ReplicaHost = ReplicaHost(
@@ -192,9 +195,10 @@ class ControlNode:
                 # The leases that a new head inherits have already waited for its takeover.
                 is_urgent = shards[frame.shard].cell_group in self._scheduler.urgent_groups
                 self.frame_queue.submit_frame(key, Priority.RENEWAL - is_urgent, deliver)
-            case MeterReading(sequence=None):
+            case MeterReading(sequence=None) if now_s < self._next_reading_s.get(key, now_s):
                 self.frame_queue.submit_frame(key, Priority.METER_FEEDBACK, deliver)
             case _:
+                self._next_reading_s[key] = now_s + _MIN_READING_GAP_S
                 deliver()
 
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:

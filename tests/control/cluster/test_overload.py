@@ -4,8 +4,10 @@ import pytest
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.cli.status import format_load_shedding
 from cellvpp.control.host.shedding import LoadShedder
+from cellvpp.control.warm_up import create_node
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Acknowledgement, MeterReading
 from cellvpp.protocol.requests import GetCapacity, GetCell
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
@@ -168,3 +170,32 @@ def test_successor_sends_its_output_between_the_large_heads_that_it_builds(monke
     cluster.run_for(0.5)
     assert sorted(set(head_counts)) == [4, 5, 6]
     assert post_targets(cluster, 1)[0].unavailable_cell_count == 0
+
+
+def test_late_outcome_of_an_overloaded_shard_restores_its_offers(monkeypatch):
+    cluster, packets = start_cluster(), []
+    head = shed_all_work(cluster, monkeypatch)
+    offering, offered_s = head.envelopes.offering, head.context.now_s
+    cluster.wait_until(lambda: offering.offered_s > offered_s)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, Acknowledgement) and not packets.append(packet)
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(head.dispatch, "_send_outcome", lambda _: None)
+        assert cluster.post_target(-0.1).unavailable_cell_count >= len(head.model.shard.cells)
+    cluster.network.drop_rules.clear()
+    for packet in packets:
+        cluster.network.deliver_packet(packet)
+    monkeypatch.setattr(head.envelopes, "_send_summary", lambda: None)
+    cluster.run_for(0.2)
+    dispatcher = cluster.list_heads(DISPATCHER_GROUP)[-1]
+    assert dispatcher.market.offers.find_reachable(dispatcher.context.now_s)[0]
+
+
+def test_busy_node_reads_meters_at_once_and_queues_only_a_flood(monkeypatch):
+    monkeypatch.setattr(LoadShedder, "has_spare_capacity", False)
+    node, queued_counts = create_node(1), []
+    for now_s in (0.0, 1.0, 1.01, 1.02):
+        node.receive_from_gateway(0, MeterReading(0, 0, 1, None, *np.zeros((4, 1), "i4")), now_s)
+        queued_counts.append(node.frame_queue.queued_count)
+    assert queued_counts == [0, 0, 1, 2]

@@ -140,8 +140,7 @@ class Poller:
         needs_home_readings = self.needs_home_readings or self.is_assessment_due()
         is_energy_due = self._poll_count % _ENERGY_POLL_PERIOD == 0
         needs_device_readings = self.needs_device_readings or is_energy_due
-        meter_period_s = self._context.scale_period_s(self.meter_period_s, Priority.METER_FEEDBACK)
-        options = needs_device_readings, needs_home_readings, meter_period_s
+        options = needs_device_readings, needs_home_readings, self.meter_period_s
         is_urgent = self._poll_count == 1 and not gateway.request
         self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options, is_urgent))
 

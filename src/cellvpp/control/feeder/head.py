@@ -54,6 +54,8 @@ class FeederHead:
                 self.dispatch.handle_shares(message)
             case Outcome():
                 self.dispatch.handle_outcome(message)
+                if self._grace_s:  # if the outcome is late, the dispatcher has withdrawn the offers
+                    self._send_summary()
             case Summary():
                 self._handle_summary(message)
             case PrepareCommand():
