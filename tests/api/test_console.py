@@ -12,6 +12,7 @@ from cellvpp.api.client import Client
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
+from checks.harness.processes import block_until
 from tests.api.browser import (
     click_button,
     expect_post,
@@ -77,7 +78,12 @@ def check_second_console_takes_control_and_stops(page, console_url):
     expect(get_card(page, "Controlled by")).to_contain_text("Another client")
     expect(get_card(page, "Target")).to_contain_text("5,000 MWNet export")
     expect(get_card(page, "Tracking")).to_contain_text(re.compile("short.*Cause: capacity"))
-    click_button(page, "Stop")
+    renewals = []  # one is delayed until after the Stop
+    second.route("**/v1/dispatches", lambda route: renewals.append(route), times=1)
+    block_until(lambda: second.wait_for_timeout(50) or renewals)
+    with page.expect_response(lambda response: response.request.method == "POST"):
+        click_button(page, "Stop")
+    renewals[0].continue_()
     expect(get_card(page, "Tracking")).to_contain_text("At baseline")
     expect(second.locator("#notice")).to_contain_text("took control")
     second.close()

@@ -87,6 +87,20 @@ def test_late_retry_cannot_replace_a_newer_target_of_its_client():
     assert cluster.send_request(other_client, Report).target_mw == -0.3
 
 
+def test_renewal_cannot_replace_another_client_s_target_that_it_has_not_seen():
+    cluster = start_cluster()
+
+    def renew_target(seen_sequence):
+        request = replace(cluster.create_target(-0.2), seen_sequence=seen_sequence)
+        return cluster.send_request(request, Report)
+
+    first = renew_target(0)
+    assert renew_target(0).sequence == first.sequence + 1
+    stop = cluster.send_request(cluster.create_target(0, client_id="other"), Report)
+    assert renew_target(stop.sequence - 1).reason == "conflict"
+    assert renew_target(stop.sequence).sequence == stop.sequence + 1
+
+
 def test_targets_run_in_order_and_the_queue_is_bounded():
     cluster = start_cluster()
     responses = []

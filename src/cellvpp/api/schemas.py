@@ -32,6 +32,7 @@ class Target(Input, frozen=True):
     net_export_mw: TargetMw | None = None
     client_id: Annotated[str, Meta(max_length=128)] = ""
     client_sequence: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+    seen_sequence: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
 
     def __post_init__(self) -> None:
         if (self.export_change_mw is None) == (self.net_export_mw is None):

@@ -25,6 +25,7 @@ class PostTarget(BaseRequest, frozen=True):
     net_export_mw: float | None = None
     client_id: str = ""  # the scope of `client_sequence`
     client_sequence: int | None = None
+    seen_sequence: int | None = None  # another client's dispatch after this one is not replaced
 
 
 class GetReport(BaseRequest, frozen=True):

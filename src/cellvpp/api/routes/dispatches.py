@@ -29,8 +29,8 @@ async def post_dispatch(call: Call[Input, Target]) -> Response:
     """Dispatch a target and return its report.
 
     The same `request_id` returns the same dispatch, so a retry is safe. It is a 409 to reuse a
-    `request_id` with another target, or to post a `client_sequence` that is not the highest so
-    far for its `client_id`.
+    `request_id` with another target, to post a `client_sequence` that is not the highest so far
+    for its `client_id`, or to replace another client's dispatch that is after `seen_sequence`.
     """
     request = PostTarget(issued_at=datetime.now(UTC), **asdict(call.body))
     with call.services.metrics.dispatch_duration.time():

@@ -147,6 +147,10 @@ class Sequencer:
             self._context.commit(plan, execute_plan)
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
+        newest, seen = self._state.reported_plan, request.seen_sequence
+        is_foreign = newest and newest.request.client_id != request.client_id
+        if newest and is_foreign and seen is not None and newest.sequence > seen:
+            return Refusal("conflict", f"another client has posted dispatch {newest.sequence}")
         if request.client_sequence is None:
             return None
         last_sequence = self._state.client_sequences.get_sequence(request.client_id)

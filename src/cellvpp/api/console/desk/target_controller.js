@@ -1,5 +1,6 @@
 // Posts this console's target and renews it. The cluster follows whichever client posted last, so
-// a renewal first reads the newest report, and yields if another client has posted since.
+// a renewal first reads the newest report, and yields if another client has posted since. With
+// `seen_sequence`, the cluster refuses a renewal that another client's post has overtaken.
 
 import { describeFailure } from "../actions.js";
 import { sleep } from "../api.js";
@@ -176,7 +177,8 @@ export class TargetController {
         const time = formatTime(newest.issued_at);
         return this.#endRenewal(`${getClientName(newest)} took control at ${time}`);
       }
-      await this.#sendTarget(target);
+      const seenSequence = Math.max(newest?.sequence ?? 0, this.#supersededSequence);
+      await this.#sendTarget({ ...target, seen_sequence: seenSequence });
       this.#clearRenewalFailure();
     } catch (error) {
       if (target !== this.#getDueTarget()) return;
