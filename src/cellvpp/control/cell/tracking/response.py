@@ -21,7 +21,8 @@ _GAIN_DEVIATION: Final = 0.07  # at first, around 1 less this; about a tenth of 
 # By kind, the most likely half rise time. Measured home batteries have about 1 s of dead
 # time, and grid codes give inverters and chargers up to 15 s.
 _TYPICAL_HALF_RISE_TIMES_S: Final = np.array([1.5, 4, 4])
-_FORGETTING_RATE: Final = 0.002  # per reading, so the weights follow a change within minutes
+# Per reading, that the response is drawn again. A few readings can then revive any candidate.
+_CHANGE_PROBABILITY: Final = 1e-6
 _DEGREES_OF_FREEDOM: Final = 4  # of a t-distribution, so that one disturbance excludes no candidate
 _NORMAL_QUANTILE: Final = 3.29  # two-sided, for the 99.9% of a report's range
 
@@ -36,6 +37,8 @@ _HALF_RISE_TIMES_S, _STEEPNESSES = (
     )
 )
 _CURVES: Final = 1 / (1 + (_HALF_RISE_TIMES_S / KNOTS_S.clip(1e-3)) ** _STEEPNESSES)
+# Log-normal in the half rise time, with a floor for the instant candidates: (candidates, kinds).
+_PRIOR: Final = np.exp(-(np.log(_HALF_RISE_TIMES_S / _TYPICAL_HALF_RISE_TIMES_S).clip(-3) ** 2) / 2)
 
 
 def compute_knot_weights(
@@ -64,8 +67,7 @@ class ResponseModel:
         return self.values[:, -1]
 
     def assume_unknown_response(self) -> None:
-        log_ratios = np.log(_HALF_RISE_TIMES_S / _TYPICAL_HALF_RISE_TIMES_S)
-        self._reset_candidates(-(log_ratios.clip(-3) ** 2) / 2, 1 - _GAIN_DEVIATION)
+        self._reset_candidates(_PRIOR, 1 - _GAIN_DEVIATION)
 
     def assume_instant_response(self) -> None:
         self.restore_values(np.ones((KIND_COUNT, len(KNOTS_S))))
@@ -73,7 +75,8 @@ class ResponseModel:
     def restore_values(self, values: Float64Array) -> None:
         """Continue from `values`, with the candidates that are near them."""
         errors = _CURVES[:, None] * values[:, -1:] - values
-        self._reset_candidates(-((errors / _GAIN_DEVIATION) ** 2).sum(axis=2), values[:, -1])
+        distances = ((errors / _GAIN_DEVIATION) ** 2).sum(axis=2)
+        self._reset_candidates(np.exp(distances.min(axis=0) - distances), values[:, -1])
         self.values: Float64Array = values
 
     def compute_fractions(self, age_s: Float64Array) -> Float64Array:
@@ -90,11 +93,11 @@ class ResponseModel:
         """Return the standard deviation of each kind's power for `regressors_w` (kinds, knots)."""
         power_w, mean_w = _CURVES @ regressors_w.T, (self.values * regressors_w).sum(axis=1)
         variances = (self._gains * power_w - mean_w) ** 2 + self._variances * power_w**2
-        return np.asarray((np.exp(self._log_weights) * variances).sum(axis=0) ** 0.5)
+        return np.asarray((self._weights * variances).sum(axis=0) ** 0.5)
 
     def compute_spreads_w(self, regressors_w: Float64Array) -> Float64Array:
         """Return the bound on the candidates' disagreement about each kind's power."""
-        power_w, weights = self._gains * (_CURVES @ regressors_w.T), np.exp(self._log_weights)
+        power_w, weights = self._gains * (_CURVES @ regressors_w.T), self._weights
         errors_w = power_w - (weights * power_w).sum(axis=0)
         return np.asarray(_NORMAL_QUANTILE * (weights * errors_w**2).sum(axis=0) ** 0.5)
 
@@ -106,8 +109,8 @@ class ResponseModel:
         variances = self._variances * power_w**2 + noise_w**2
         errors_w = measured_w - self._gains * power_w
         ratios = 1 + errors_w**2 / (_DEGREES_OF_FREEDOM * variances)
-        self._log_weights *= 1 - _FORGETTING_RATE
-        self._log_weights -= np.log(variances * ratios ** (_DEGREES_OF_FREEDOM + 1)) / 2
+        self._weights += _CHANGE_PROBABILITY * _PRIOR / _PRIOR.sum(axis=0)
+        self._weights /= np.sqrt(variances * ratios ** (_DEGREES_OF_FREEDOM + 1))
         factors = self._variances * power_w / (variances * ratios)
         self._variances *= 1 - factors * power_w
         self._set_gains(self._gains + factors * errors_w)
@@ -119,14 +122,13 @@ class ResponseModel:
     def scale_gains(self, factors: Float64Array) -> None:
         self._set_gains(self._gains * factors)
 
-    def _reset_candidates(self, log_weights: Float64Array, gains: Float64Array | float) -> None:
+    def _reset_candidates(self, weights: Float64Array, gains: Float64Array | float) -> None:
         """The candidates' arrays have shape (candidates, kinds)."""
-        self._log_weights = log_weights
-        self._variances = np.full_like(log_weights, _GAIN_DEVIATION**2)
-        self._set_gains(np.ones_like(log_weights) * gains)
+        self._weights = weights
+        self._variances = np.full_like(weights, _GAIN_DEVIATION**2)
+        self._set_gains(np.ones_like(weights) * gains)
 
     def _set_gains(self, gains: Float64Array) -> None:
-        self._log_weights -= self._log_weights.max(axis=0)
-        self._log_weights -= np.log(np.exp(self._log_weights).sum(axis=0))
+        self._weights = self._weights / self._weights.sum(axis=0)
         self._gains = gains.clip(MIN_GAIN, 1)
-        self.values = (np.exp(self._log_weights) * self._gains).T @ _CURVES
+        self.values = (self._weights * self._gains).T @ _CURVES
