@@ -5,19 +5,29 @@ from typing import Final
 import numpy as np
 
 from cellvpp.market.devices import DeviceTable
-from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, Int32Array
+from cellvpp.market.flexibility import Flexibility
+from cellvpp.market.offers import DOWN
+from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, Float64Array, Int32Array, Int64Array
 
 MINIMUM_CHARGING_W: Final = 6 * 230
 ROTATION_PERIOD_S: Final = 300.0
 
 
 def rotate_setpoints(
-    table: DeviceTable, setpoints_w: Int32Array, baseline_w: Int32Array, now_s: float
+    table: DeviceTable, setpoints_w: Int32Array, flexibility: Flexibility, now_s: float
 ) -> Int32Array:
-    """Return setpoints that leave no charger between 0 and 6 A. Shapes are (devices,)."""
+    """Return setpoints that leave no charger between 0 and 6 A. Shapes are (devices,).
+
+    Additional charging goes to as few chargers as possible, each at its full offer.
+    """
     is_charger_band = np.arange(len(table.band_start) - 1) % KIND_COUNT == EV_CHARGER
-    demand_w = -baseline_w * np.repeat(is_charger_band, np.diff(table.band_start))
-    power_w = -(baseline_w + setpoints_w)
+    is_charger = np.repeat(is_charger_band, np.diff(table.band_start))
+    baseline_w = flexibility.device_baseline_w
+    demand_w, power_w = -baseline_w * is_charger, -(baseline_w + setpoints_w)
+    chargers = np.flatnonzero(is_charger & (setpoints_w < 0))
+    chargers = chargers[_compute_priorities(chargers, now_s).argsort()]
+    totals_w = flexibility.device_w[DOWN, chargers].cumsum().clip(max=-setpoints_w[chargers].sum())
+    power_w[chargers] = demand_w[chargers] + np.diff(totals_w, prepend=0)
     return -baseline_w - pool_charging_power(
         power_w, np.zeros_like(power_w), demand_w, table.band_start, now_s
     )
@@ -39,9 +49,8 @@ def pool_charging_power(
     chargers = np.flatnonzero(is_below_minimum & (demand_w >= MINIMUM_CHARGING_W))
     if not len(chargers):
         return power_w
-    priorities = np.random.default_rng(abs(int(now_s // ROTATION_PERIOD_S))).random(len(power_w))
     groups = np.searchsorted(group_start, chargers, side="right") - 1
-    chargers = chargers[np.lexsort((priorities[chargers], groups))]
+    chargers = chargers[np.lexsort((_compute_priorities(chargers, now_s), groups))]
     pool_w = np.bincount(groups, power_w[chargers] - floor_w[chargers])
     cost_w = MINIMUM_CHARGING_W - floor_w[chargers]
     cumulative_w = np.cumsum(cost_w)
@@ -54,3 +63,8 @@ def pool_charging_power(
         is_charging, np.minimum(level_w[groups], demand_w[chargers]), floor_w[chargers]
     )
     return result_w
+
+
+def _compute_priorities(chargers: Int64Array, now_s: float) -> Float64Array:
+    generator = np.random.default_rng(abs(int(now_s // ROTATION_PERIOD_S)))
+    return generator.random(chargers.max(initial=0) + 1)[chargers]

@@ -95,8 +95,7 @@ class CellOffering:
             band_w, self.offers.available_w, table.band_start, flexibility.device_w
         )
         if has_real_chargers and band_w[:, EV_CHARGER].any():
-            baseline_w = flexibility.device_baseline_w
-            setpoints_w = rotate_setpoints(table, setpoints_w, baseline_w, self.offered_s)
+            setpoints_w = rotate_setpoints(table, setpoints_w, flexibility, self.offered_s)
         self.compliance.add_test_setpoints(setpoints_w)
         self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
