@@ -177,3 +177,21 @@ def test_new_head_tests_and_readmits_devices_that_were_logged_as_unresponsive():
     assert len(compliance.unresponsive) == 20
     run.cluster.run_for(150)
     assert len(compliance.unresponsive) <= 17
+
+
+def test_instant_devices_with_a_gain_error_are_not_overdriven():
+    failure = UnresponsiveDevices(at_s=20, fraction=0.02)
+    run = start_run(60, events=[failure], model="ideal")
+    errors_kw = compute_errors_kw(run.play_to_end(), from_s=20)
+    assert errors_kw.max() < 1.2 * errors_kw[0]
+    assert errors_kw[-3:].max() < errors_kw[0] / 2
+
+
+def test_new_cell_head_divides_past_commands_like_its_predecessor():
+    run = start_run(40)
+    run.cluster.run_for(29)
+    old = get_cell_head(run)
+    run.cluster.kill_node(old.context.settings.node_id)
+    run.cluster.find_head_node(run.cluster.topology.shards[0].cell_group)
+    old_w, new_w = (head.tracker.observer.commands.band_w for head in (old, get_cell_head(run)))
+    assert np.abs(new_w - old_w).sum() < 0.1 * np.abs(old_w).sum()

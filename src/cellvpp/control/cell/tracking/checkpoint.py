@@ -9,7 +9,7 @@ from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
-from cellvpp.numerics.arrays import Int64Array
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.entries import OpenLoop, TrackingState, UnresponsiveDevices
 
 # `UnresponsiveDevices` has a byte per home, so a small change waits for this period.
@@ -51,8 +51,8 @@ class TrackingCheckpoints:
         self._commit_flags()
         self._context.commit(OpenLoop(), lambda: None)
 
-    def restore_state(self, home_counts: Int64Array) -> None:
-        """Continue from the log. Past commands are divided among the cells by `home_counts`."""
+    def restore_state(self, device_counts: Int32Array) -> None:
+        """Continue from the log. Past commands are divided among the cells like the newest one."""
         if self._state.unresponsive:
             self._compliance.restore_flags(self._state.unresponsive.home_flags)
             self._logged_devices = self._compliance.unresponsive
@@ -65,9 +65,12 @@ class TrackingCheckpoints:
         observer.model.link_delay_s = entry.link_delay_s
         observer.learns_from_s = self._context.now_s + 2 * interval_s
         observer.restore_residual(entry.residual_w, logged_s)
-        weights = home_counts / max(home_counts.sum(), 1)
+        weights = device_counts.astype(np.float64)  # for a kind whose newest command is zero
+        if (shares := self._state.shares) and shares.band_w is not None:
+            weights += np.abs(shares.band_w)
+        weights /= weights.sum(axis=0).clip(1)
         for age_s, kind_w in zip(entry.command_age_s, entry.commands_w, strict=True):
-            observer.commands.record_command(np.outer(weights, kind_w), logged_s - age_s)
+            observer.commands.record_command(weights * kind_w, logged_s - age_s)
         for age_s, share_w in entry.recent_shares:
             self._law.record_share(share_w, logged_s - age_s)
 

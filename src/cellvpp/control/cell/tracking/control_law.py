@@ -13,6 +13,7 @@ from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
 
+_SLOW_KINDS: Final = [EV_CHARGER, SOLAR]
 # By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
 _HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])
 _SHARE_WINDOW_S: Final = 120.0  # about one swing of a regulation signal
@@ -60,9 +61,12 @@ class ControlLaw:
             predicted_w = observer.predict_kinds_w(now_s + horizons_s[kind])
             predicted_w += fractions[kind] * (commands_w - previous_w)
             if kind == BATTERY:
+                if now_s < due_s < now_s + horizons_s[kind]:
+                    # Offsetting what the slow kinds add after `due_s` would miss the share then.
+                    predicted_w[_SLOW_KINDS] = observer.predict_kinds_w(due_s)[_SLOW_KINDS]
                 error_w = goal_w - predicted_w.sum()
             elif goals_w[SOLAR] < probe_w:
-                error_w = (goals_w - predicted_w)[[EV_CHARGER, SOLAR]].sum()
+                error_w = (goals_w - predicted_w)[_SLOW_KINDS].sum()
             else:
                 error_w = probe_w - predicted_w[SOLAR]
             step_w = error_w / max(fractions[kind, kind], _HORIZON_FRACTIONS[kind] / 2)

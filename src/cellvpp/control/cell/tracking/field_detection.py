@@ -26,17 +26,15 @@ class FieldDetector:
     def detect_mismatch(
         self, gateway: GatewayScope, frame: MeterReading, answers_w: Int32Array
     ) -> bool:
-        """Return whether most of `gateway` has missed its confirmed change in two dispatches."""
-        confirmed_w = sum_spans(answers_w * (answers_w != NO_ANSWER), gateway.home_start)
-        tolerance_w = compute_tolerance_w(confirmed_w, frame.home_count)
-        is_mismatch = np.abs(frame.change_w - confirmed_w) > tolerance_w
-        is_mismatch &= frame.home_count == sum_spans(
-            (answers_w != NO_ANSWER).astype(np.int32), gateway.home_start
-        )
-        is_mismatch &= ~self._has_polled_homes[gateway.cells]
+        """Return whether `gateway` has missed its confirmed change in two dispatches."""
+        has_answer = (answers_w != NO_ANSWER).astype(np.int32)
+        cells = frame.home_count == sum_spans(has_answer, gateway.home_start)
+        cells &= ~self._has_polled_homes[gateway.cells]
+        confirmed_w = sum_spans(answers_w * has_answer, gateway.home_start)[cells].sum()
+        error_w = frame.change_w[cells].sum() - confirmed_w
         was_mismatched = gateway.id in self._mismatched_gateways
         self._mismatched_gateways.discard(gateway.id)
-        if frame.home_count @ is_mismatch <= len(gateway.home_indices) / 2:
+        if abs(error_w) <= compute_tolerance_w(confirmed_w, len(gateway.home_indices)) / 2:
             return False
         self._mismatched_gateways.add(gateway.id)
         return was_mismatched

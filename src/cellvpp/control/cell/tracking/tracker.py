@@ -81,11 +81,11 @@ class Tracker:
         self._checkpoints = TrackingCheckpoints(
             context, state, self.observer, self._law, offering.compliance
         )
-        self._checkpoints.restore_state(home_counts)
+        self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
+        self._checkpoints.restore_state(self._device_counts)
         # Unresponsive devices are tested against the readings, which only learning asks for.
         self.is_learning = bool(state.tracking or len(offering.compliance.unresponsive))
         offering.record.link_delay_s = self.observer.model.link_delay_s
-        self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
         self._is_addressed: BoolArray = np.ones(len(home_counts), np.bool_)  # by the newest command
         self._request_readings()
         # (cells,) how far the readings that feedback cannot use are from the prediction.
@@ -119,7 +119,9 @@ class Tracker:
         if self.is_learning or not (reachable_count := answers.reachable_count.sum()):
             return
         if answers.unacknowledged_count.sum() > _MAX_LATE_FRACTION * reachable_count:
-            self._start_learning(is_response_known=self._has_prompt_answers)
+            if not self._has_prompt_answers:
+                self.observer.model.assume_unknown_response()
+            self._start_learning()
             self._set_link_delay(_TYPICAL_LINK_DELAY_S)
         self._has_prompt_answers = True
 
@@ -129,14 +131,14 @@ class Tracker:
         frame: MeterReading,
         list_answers_w: Callable[[Selection], Int32Array],
     ) -> None:
-        """Start to learn if most of a gateway's cells have not made the change they confirmed."""
+        """Start to learn if a gateway's homes have not made the change that they confirmed."""
         if self.is_learning:
             return
         answers_w = np.where(
             self._offering.is_offering[gateway.homes], list_answers_w(gateway.homes), NO_ANSWER
         )
         if self._detector.detect_mismatch(gateway, frame, answers_w):
-            self._start_learning(is_response_known=False)
+            self._start_learning()
 
     def record_share(self, share_w: int) -> None:
         self._law.record_share(share_w, self._context.now_s)
@@ -343,9 +345,7 @@ class Tracker:
     def _compute_response_s(self) -> float:
         return float(self.observer.model.compute_rise_times_s(0.5)[BATTERY])
 
-    def _start_learning(self, is_response_known: bool) -> None:
-        if not is_response_known:
-            self.observer.model.assume_unknown_response()
+    def _start_learning(self) -> None:
         self.is_learning, self._law.probe_end_s = True, np.inf
         self._sum_telemetry()
         self._request_readings()
