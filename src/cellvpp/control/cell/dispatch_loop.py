@@ -125,9 +125,12 @@ class DispatchLoop:
                 self._correct_setpoints(active, error_w)
 
     def handle_feedback(self) -> None:
-        """Correct after a reading, if the dispatcher's next target or correction is overdue."""
-        if self._context.now_s >= self._shares_due_s and (active := self.get_unexpired_dispatch()):
-            self._correct_setpoints(active)
+        """Correct after the last reading that can affect the interval, or if shares are overdue."""
+        if active := self.get_unexpired_dispatch():
+            period_index = (self._context.now_s - active.started_s) // CORRECTION_PERIOD_S
+            is_due = period_index == 1 and not active.shares.terms.is_absolute
+            if is_due or self._context.now_s >= self._shares_due_s:
+                self._correct_setpoints(active)
 
     def compare_reading(self, gateway: Gateway, frame: MeterReading) -> None:
         """Let the tracker compare the reading that concludes a dispatch with its answers."""
