@@ -67,4 +67,4 @@ def pool_charging_power(
 
 def _compute_priorities(chargers: Int64Array, now_s: float) -> Float64Array:
     generator = np.random.default_rng(abs(int(now_s // ROTATION_PERIOD_S)))
-    return generator.random(chargers.max(initial=0) + 1)[chargers]
+    return np.asarray(generator.random(chargers.max(initial=0) + 1)[chargers])
