@@ -35,7 +35,7 @@ class PolledHomes:
         self._due_s = np.full(len(self.indices), -np.inf)
         self._was_ever_leased = np.zeros(len(self.indices), np.bool_)
         self._terms_w = np.full((len(_TERMS), len(self.indices)), UNKNOWN, np.int32)
-        self._fetched_s, self._expiry_s, self._cap_expiry_s = np.full(
+        self.fetched_s, self._expiry_s, self._cap_expiry_s = np.full(
             (3, len(self.indices)), -np.inf
         )
         self._missed_poll_counts = np.zeros(len(self.indices), np.int32)
@@ -77,7 +77,7 @@ class PolledHomes:
     def record_fetches(self, is_served: BoolArray, now_s: float) -> None:
         """Call this after the served homes have been offered their lease."""
         has_fetched = is_served[self.indices] & self._was_ever_leased
-        self._fetched_s[has_fetched] = now_s
+        self.fetched_s[has_fetched] = now_s
         self._terms_w[_CAPS, has_fetched & (self._cap_expiry_s <= now_s)] = UNKNOWN
 
     def find_lapsed_homes(self, now_s: float) -> Int64Array:
@@ -87,8 +87,8 @@ class PolledHomes:
     def report_fetches(self, now_s: float) -> dict[str, Int32Array]:
         """Return the fields of `Telemetry` that describe each home's last fetch."""
         values = np.full((2 + len(_TERMS), len(self.is_polled)), UNKNOWN, np.int32)
-        known = np.flatnonzero(self._fetched_s > now_s - _MAX_FETCH_AGE_S)
-        fetched_s, homes = self._fetched_s[known], self.indices[known]
+        known = np.flatnonzero(self.fetched_s > now_s - _MAX_FETCH_AGE_S)
+        fetched_s, homes = self.fetched_s[known], self.indices[known]
         values[0, homes] = 1000 * (now_s - fetched_s)
         values[1, homes] = 1000 * (self._expiry_s[known] - fetched_s).clip(0)
         values[2:, homes] = self._terms_w[:, known]

@@ -4,13 +4,16 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.audit.deadlines import has_timely_report
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import DeskRecord, RunRecords
-from cellvpp.audit.scoring import IntervalScore
+from cellvpp.audit.scoring import IntervalScore, compute_feasible_w
+from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
+from cellvpp.numerics.arrays import EV_CHARGER, EXPORT, IMPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -38,13 +41,23 @@ class PendingLeaseMonitor:
         self._first_round_s: dict[tuple[int, int, int], float] = {}  # by shard, epoch and version
         self._pending_until_s = -np.inf
         self.post_indices: set[int] = set()
+        self.offline_cell_counts: dict[int, int] = {}  # by post
+        # By post, the part of the audit's feasible decrease that no cap could have made.
+        self.uncappable_w: dict[int, int] = {}
         cluster.network.add_observer(Envelopes, self._record_round)
 
     def record_post(self, post: DeskRecord) -> None:
+        self._record_pending_leases(post)
+        count = _count_offline_cells(self._cluster, post.index in self.post_indices)
+        self.offline_cell_counts[post.index] = count
+
+    def _record_pending_leases(self, post: DeskRecord) -> None:
         now_s, fleet = self._cluster.loop.now_s, self._cluster.fleet.machine
         timing = fleet.index.timing
         if not timing.polled:
             return
+        end_s = self._cluster.origin_s + (post.index + 1) * self._cluster.scenario.desk.interval_s
+        self._cluster.loop.call_later(max(end_s - now_s, 0), self._measure_uncappable, post.index)
         earlier_s = {} if post.index <= self._repair_index else self._lapsed_s
         self._lapsed_s, has_direct_lapse = {}, False
         for shard in fleet.simulations.values():
@@ -61,23 +74,40 @@ class PendingLeaseMonitor:
         if now_s <= self._pending_until_s:
             self.post_indices.add(post.index)
 
+    def _measure_uncappable(self, post_index: int) -> None:
+        """A cap starts no charging. A home gets none until it polls a head that has a dispatch."""
+        fleet, total_w = self._cluster.fleet.machine, 0
+        newest_head_s = max(self._first_round_s.values(), default=-np.inf)
+        first_caps_s = newest_head_s + fleet.index.timing.offer_validity_s
+        for homes in (shard.homes for shard in fleet.simulations.values()):
+            powers, state = homes.equipment.powers, homes.leases.state
+            capped_w = np.minimum(powers.actual_w, powers.preferred_w)[EV_CHARGER]
+            capped_w += powers.minimum_w[SOLAR]
+            has_caps = state.is_leased.copy()
+            has_caps[homes.polled.indices] &= homes.polled.fetched_s > first_caps_s
+            capped_w, lowest_w = np.clip(
+                [np.where(has_caps, capped_w, powers.actual_w.sum(0)), powers.minimum_w.sum(0)],
+                -state.applied_w[IMPORT],
+                np.maximum(state.applied_w[EXPORT] + powers.load_w, 0),
+            )
+            total_w += int((capped_w - lowest_w) @ homes.polled.is_polled)
+        self.uncappable_w[post_index] = total_w
+
     def _record_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
         key = frame.shard, frame.lease_id.epoch, frame.model_version
         self._first_round_s.setdefault(key, self._cluster.loop.now_s)
 
 
-def count_offline_cells(cluster: VirtualCluster) -> int:
-    """Count the cells whose homes have all been offline lately, by the field model's churn."""
-    return sum(
-        int(
-            np.logical_and.reduceat(
-                churn.find_recently_offline(), shard.grid.lv.connection_start[:-1]
-            ).sum()
-        )
-        for shard in cluster.fleet.machine.simulations.values()
-        if (churn := shard.homes.churn)
-    )
+def _count_offline_cells(cluster: VirtualCluster, has_pending_leases: bool) -> int:
+    """Count the cells in which each home was recently offline, or may await a polled lease."""
+    count = 0
+    for shard in cluster.fleet.machine.simulations.values():
+        is_absent = shard.homes.polled.is_polled & has_pending_leases
+        if churn := shard.homes.churn:
+            is_absent |= churn.find_recently_offline()
+        count += int(np.logical_and.reduceat(is_absent, shard.grid.lv.connection_start[:-1]).sum())
+    return count
 
 
 def find_recovery_failures(
@@ -87,12 +117,13 @@ def find_recovery_failures(
     pending_lease_posts: Container[int] = (),
     is_ideal_field: bool = True,
     offline_cell_counts: Mapping[int, int] | None = None,
+    uncappable_w: Mapping[int, int] | None = None,
 ) -> Iterator[str]:
     """Require full reports throughout the final period, and tracking in one of its intervals.
 
     On a grid of a few dozen homes, one appliance can move an interval off target. In the realistic
     field, some homes are always slow or offline, and so unconfirmed. `offline_cell_counts` has,
-    by post, the cells that no controller could reach.
+    by post, the cells that no controller could reach. `PendingLeaseMonitor` has `uncappable_w`.
     """
     interval_count = round(FINAL_PERIOD_S / records.interval_s)
     posts = sorted(records.desk, key=lambda post: post.index)[-interval_count:]
@@ -109,7 +140,8 @@ def find_recovery_failures(
                 f"{post.report.unavailable_cell_count}, "
                 f"unconfirmed_mw = {post.report.unconfirmed_mw}"
             )
-    tracking_posts = (post for post in posts if _is_tracking(scores[post.index], is_ideal_field))
+    indices = set(_list_tracking_posts(records, is_ideal_field, uncappable_w or {}))
+    tracking_posts = (post for post in posts if post.index in indices)
     if not any(_is_normal(records, post, scores[post.index]) for post in tracking_posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
     for group in status.groups:
@@ -120,11 +152,19 @@ def find_recovery_failures(
             yield f"every derate was lifted, but rating_factor is {record.rating_factor}"
 
 
-def _is_tracking(score: IntervalScore, is_ideal_field: bool) -> bool:
-    if is_ideal_field or score.true_mw is None or score.feasible_mw is None:
-        return score.feasible_target_met
-    tolerance_mw = max(_REALISTIC_ERROR_FRACTION * abs(score.feasible_mw), MINIMUM_CHARGING_W / 1e6)
-    return abs(score.true_mw - score.feasible_mw) <= tolerance_mw
+def _list_tracking_posts(
+    records: RunRecords, is_ideal_field: bool, uncappable_w: Mapping[int, int]
+) -> Iterator[int]:
+    for interval in list_true_intervals(records):
+        index, tracking = interval.post.index, interval.tracking
+        minimum_w = tracking.reachable_minimum_w + uncappable_w.get(index, 0)
+        tracking = replace(tracking, reachable_minimum_w=minimum_w)
+        feasible_w = compute_feasible_w(interval.target_w, tracking)
+        tolerance_w = compute_tolerance_w(feasible_w, records.home_count)
+        if not is_ideal_field:
+            tolerance_w = max(_REALISTIC_ERROR_FRACTION * abs(feasible_w), MINIMUM_CHARGING_W)
+        if abs(tracking.true_w - feasible_w) <= tolerance_w:
+            yield index
 
 
 def _is_normal(records: RunRecords, post: DeskRecord, score: IntervalScore) -> bool:

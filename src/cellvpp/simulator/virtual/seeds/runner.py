@@ -17,7 +17,6 @@ from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import (
     PendingLeaseMonitor,
-    count_offline_cells,
     find_recovery_failures,
 )
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -79,10 +78,6 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         desk.observers.append(shortfall_checker.check_report)
     pending_leases = PendingLeaseMonitor(cluster)
     run.desk.observers.append(pending_leases.record_post)
-    offline_counts: dict[int, int] = {}
-    run.desk.observers.append(
-        lambda post: offline_counts.update({post.index: count_offline_cells(cluster)})
-    )
     records = run.play_to_end()
     coverage.count_records(records)
     # The scenario does not list the faults that were drawn during the run.
@@ -99,7 +94,8 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
             cluster.get_status(),
             pending_leases.post_indices,
             cluster.scenario.field.model == "ideal",
-            offline_counts,
+            pending_leases.offline_cell_counts,
+            pending_leases.uncappable_w,
         ),
         *find_unfinished_changes(run),
     ]
