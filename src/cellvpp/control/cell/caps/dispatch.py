@@ -62,6 +62,7 @@ class CapDispatch:
         self._expiry_s = 0.0
         # As of the newest offers:
         self._powers: PolledPowers | None = None  # within the limits that were sent
+        self._is_offering = np.zeros(len(homes), np.bool_)
         self._offers_w = np.zeros((2, len(homes)))
         self._total_offers_w = np.zeros(2)
         self.device_change_w = np.zeros(len(table.home), np.int32)  # that the held caps ask for
@@ -125,7 +126,7 @@ class CapDispatch:
         # A lapsed home fetches its caps together with its next lease.
         is_offering = (telemetry.status[devices.homes] == LAPSED) | is_leased
         is_offering &= np.isfinite(estimator.fetched_s) & self._is_dispatchable
-        self._offers_w = sent.compute_offers_w() * is_offering
+        self._is_offering, self._offers_w = is_offering, sent.compute_offers_w() * is_offering
         offers.polled_w[:] = self._sum_by_cell(self._offers_w * estimator.gains).T
         self._total_offers_w = offers.polled_w.sum(axis=0)
         weather_w = powers.compute_totals_w() - reported.compute_totals_w()
@@ -172,15 +173,18 @@ class CapDispatch:
         if not (shares and fraction and self._powers):
             return
         direction = UP if fraction > 0 else DOWN
-        offers_w = self._offers_w[direction] * shares.addressed[self._devices.cells] * 1.0
+        is_eligible = self._is_offering & shares.addressed[self._devices.cells]
+        is_eligible &= self._powers.uncapped_w[direction] > self._powers.least_w[direction]
+        offers_w, parts = self._offers_w[direction] * is_eligible, np.zeros(len(is_eligible))
         order = np.roll(self._order, shares.sequence * len(self._order) // _ROTATION_LENGTH)
         # A device that ignores its cap adds nothing. It keeps the cap, so it can be verified again.
         expected_w = (offers_w * self.estimator.gains[direction])[order]
         goal_w = abs(fraction) * expected_w.sum() - max(np.sign(fraction) * self._lapsed_w, 0)
         remaining_w = goal_w - (expected_w.cumsum() - expected_w)
-        offers_w[order] *= (remaining_w / np.maximum(expected_w, 1)).clip(0, 1)
-        cap_w = self._powers.compute_cap_w(direction, np.copysign(offers_w, fraction))
-        np.copyto(self._sent_caps_w[direction], cap_w, where=offers_w >= 1)
+        parts[order] = ((remaining_w + 1) / (expected_w + 1)).clip(0, 1)
+        cap_w = self._powers.compute_cap_w(direction, np.copysign(parts * offers_w, fraction))
+        # A home whose offer is 0 gets a cap too, because this round may raise its limit.
+        np.copyto(self._sent_caps_w[direction], cap_w, where=is_eligible & (parts > 0))
 
     def _predict_lapses_w(self, due_s: Float64Array, time_s: float) -> float:
         """Return the change from polled homes' lapses at `time_s`. Caps cannot give way to it."""
