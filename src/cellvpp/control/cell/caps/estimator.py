@@ -15,7 +15,7 @@ from cellvpp.control.cell.caps.powers import CAPPED_KINDS, PolledDevices, Polled
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import map_fields, split_by_side, sum_spans
-from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate, compute_leads_s, create_estimate
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing
@@ -37,7 +37,7 @@ class _Steps(NamedTuple):
     cells: Int64Array
     start_s: Float64Array
     change_w: Float64Array
-    is_reported: BoolArray  # it counts in `Estimate.polled_w`
+    reported_w: Float64Array  # the part of that which counts in `Estimate.polled_w`
 
 
 class CapEstimator:
@@ -95,29 +95,26 @@ class CapEstimator:
         initial_w = np.where(now_s < fetched_s + self._ramp_s, previous_w, held_w)
         # The part of a held cap's change that the next one retains. The rest is not fetched yet.
         retained_w = next_w.clip(kept_w.clip(max=0), kept_w.clip(min=0))
-        parts = []
+        # Of a few unverified homes, all may ignore their caps. Of many, the mean gain holds.
+        is_unverified = np.isnan(self._responses[devices])
+        doubt_w = np.linalg.norm(retained_w * is_unverified)
+        weights, parts = is_online * (1 - doubt_w / max(np.abs(held_w).sum(), 1)), []
         for start_s, step_w, is_reported in (
             (fetched_s, held_w - initial_w, True),
             (expiry_s, kept_w - held_w, True),
             (due_s, retained_w - kept_w, True),
             (due_s, next_w - retained_w, False),
         ):
-            steps = _Steps(cells, start_s, step_w, is_online & is_reported)
+            steps = _Steps(cells, start_s, step_w, step_w * weights * is_reported)
             indices = np.flatnonzero((step_w != 0) & (start_s < now_s + horizon_s))
             parts.append(_Steps._make(values[indices] for values in steps))
         self._steps = map_fields(lambda *values: np.concatenate(values), *parts)
 
         estimate = self._estimate = create_estimate(len(self._estimate.expected_w))
-        is_unverified = np.isnan(self._responses[devices])
         errors = np.where(is_unverified, _UNVERIFIED_ERRORS, _VERIFIED_ERRORS)
         common_w, independent_w = errors * np.abs(changes_w[1])
         estimate.expected_w[:] = self._sum_by_cell(cells, initial_w)
-        estimate.polled_w[:] = self._sum_by_cell(cells, initial_w * is_online)
-        # Of a few unverified homes, all may ignore their caps. Of many, the mean gain holds.
-        doubt_w = (
-            np.square(changes_w[1] * (is_unverified & (retained_w != 0)), dtype=float).sum() ** 0.5
-        )
-        estimate.polled_w[:] *= 1 - doubt_w / max(np.abs(changes_w[1]).sum(), 1)
+        estimate.polled_w[:] = self._sum_by_cell(cells, initial_w * weights)
         estimate.saturation_w2[:] = self._sum_by_cell(cells, independent_w**2)
         # A home that has just started, or restarted, polls before it is due.
         early_w = (next_w - held_w) * (due_s >= now_s + horizon_s)
@@ -137,8 +134,9 @@ class CapEstimator:
                 cells, span_w * probabilities[homes]
             )
             estimate.independent_w[:, side] = self._sum_by_cell(cells, span_w) - common_w
-        spans_w = change_w[homes] * (1 - probabilities[homes])
-        estimate.squared_spans_w2[:] = self._sum_by_cell(cells, spans_w**2)
+        # A squared span stands for four times a variance.
+        variances = change_w[homes] ** 2.0 * probabilities[homes] * (1 - probabilities[homes])
+        estimate.squared_spans_w2[:] = self._sum_by_cell(cells, 4 * variances)
 
     def predict_change_w(self, time_s: float) -> Float64Array:
         """Return the change that caps make in each cell at `time_s`."""
@@ -154,9 +152,9 @@ class CapEstimator:
         """All steps may be early or late by one dispatch interval, and each one by any time."""
         steps, interval_s = self._steps, self._timing.dispatch_interval_s
         estimate = map_fields(np.copy, self._estimate)
-        made_w = self._compute_progress(time_s) * steps.change_w
+        made_w = self._compute_progress(time_s) * steps.reported_w
         estimate.expected_w[:] = expected_w = self.predict_change_w(time_s)
-        estimate.polled_w[:] += self._sum_by_cell(steps.cells, made_w * steps.is_reported)
+        estimate.polled_w[:] += self._sum_by_cell(steps.cells, made_w)
         span_w = steps.change_w * (steps.start_s < time_s + interval_s)
         estimate.saturation_w2[:] += self._sum_by_cell(steps.cells, span_w**2)
         early_w, late_w = map(self.predict_change_w, (time_s + interval_s, time_s - interval_s))

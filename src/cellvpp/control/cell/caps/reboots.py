@@ -21,7 +21,7 @@ class RebootEstimator:
         self._event_s = -np.inf  # when those last rose
 
     def update_probabilities(self, poll_interval_s: float, now_s: float) -> Float64Array:
-        """Return each polled home's probability of a reboot. It is 1 if it then misses a poll."""
+        """Return each polled home's probability of a reboot since its last poll."""
         record, telemetry = self._record, self._telemetry
         fetched_s = telemetry.fetched_s[self._homes]
         self._probabilities *= fetched_s < self._event_s
@@ -33,5 +33,10 @@ class RebootEstimator:
             fractions = (counts + counts.sum() / totals.sum()) / (totals + 1)
             cells, self._event_s = telemetry.find_cells(self._homes), now_s
             self._probabilities += (1 - self._probabilities) * fractions[cells]
-        self._was_leased, is_overdue = is_leased, now_s > fetched_s + poll_interval_s
-        return np.where(is_overdue, np.ceil(self._probabilities), self._probabilities)
+        self._was_leased, prior = is_leased, self._probabilities
+        if not prior.any():
+            return prior
+        # Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
+        churn = (~is_leased & ~record.evidence.is_common)[self._is_direct].mean()
+        posterior = prior / np.maximum(prior + (1 - prior) * churn, np.finfo(float).tiny)
+        return np.where(now_s > fetched_s + poll_interval_s, posterior, prior)
