@@ -151,6 +151,21 @@ A second reader put back each limit of 0.3.0 that is marked weaker above, and ra
 | a blocked model change names only removed homes after 25 s | it names others too | Accepted: those hold leases of up to 48 s, and so do block it |
 | telemetry shows whether unacknowledged setpoints arrived; the mutant `fast-round-ignores-slow-charges` | their code is gone | **Rejected** until each has a successor |
 
+## Seeds that pass because a check changed
+
+Of seeds 8,000,000 to 8,004,199 on e58cedf, 13 had a voltage or rating finding. We added only the audit's changes to that
+commit, one after another.
+
+| looser check | did zero limits fail the old one? | findings that it removes |
+| --- | --- | --- |
+| c676f1c, volt-var response to load | yes | 4: 8000437, 8000693, 8001078, 8001948 |
+| 0ef41b7, an overloaded feeder at a lower voltage | no | 0; its seed, 7201245, is from another range |
+| c751e95, the lag of that response | yes, once the export has stopped | 1: 8003384 |
+| 6e31819, the load before a model change | no | 1: 8001746 |
+| fe4fda3, no relief from a disobedient home | yes | 0: no seed draws such a home |
+
+The other 7 have no such finding on 92d8a25.
+
 ## Later changes
 
 A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline rule, and read these:
@@ -164,3 +179,4 @@ A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline
 | c751e95 | a volt-var response that outlasts its export is no violation | Accepted: zero limits cannot shorten it, and a lasting response still fails |
 | | it took commanded absorption for that response too | **Tightened:** the controller chose that. The eight seeds still pass |
 | 6e31819 | the load history survives a model change, and a new home had no load before it | Accepted: the rule names the load of that round's readings |
+| e9dfc8f | new scorecard rows for overload and flat memory | Accepted. We asked for a goal on tracking after the load, and for the share of skipped checks |
