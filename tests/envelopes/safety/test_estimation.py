@@ -131,6 +131,21 @@ def test_readings_of_different_ages_add_room_only_after_a_window_of_agreement():
     assert max((room_pu - rooms_pu[76]).max() for room_pu in rooms_pu.values()) < 0.0005
 
 
+def test_undervoltage_stops_the_homes_that_would_cover_a_load_rise_on_another_phase():
+    shard = Shard()
+    shard.measure_homes()
+    state, lv = shard.estimate_state(), shard.grid.lv
+    state.cells.voltage_room_pu[: lv.bus_start[1], 0, IMPORT] = -0.01
+    limits_w = np.int32([[-500], [0]]).repeat(HOME_COUNT, axis=1)  # no power at the present load
+
+    export_w, _ = shard.create_rows(state).reduce_limits(
+        Grant.create_unlimited(2, 3), [shard.no_power_w], limits_w
+    )
+
+    is_in_cell = np.arange(HOME_COUNT) < lv.connection_start[1]
+    np.testing.assert_array_equal(export_w < -500, is_in_cell & (lv.connection_phases & 1 == 0))
+
+
 def test_limit_does_not_return_to_its_charge_while_another_cell_has_no_room():
     shard = Shard()
     shard.measure_homes()

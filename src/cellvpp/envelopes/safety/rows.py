@@ -204,18 +204,20 @@ class CellRows:
         return np.minimum(limits_w, upper_w)
 
     def _stop_self_supply(self, lowest_w: Int32Array, limits_w: Int32Array) -> Int32Array:
-        """Under any other limit a home covers a rise of its load, which N above its limit needs.
+        """Under any other limit a home covers a rise of its load, which a row with no room needs.
 
-        That stops the homes of the cell that worsen such a row, and its feeder's partial suppliers.
+        That stops the homes of the cell that worsen such a row, which for a lower row are on other
+        phases. An upper row also stops its feeder's partial suppliers.
         """
-        has_room = self.state.cells.voltage_room_pu[..., EXPORT] >= 0
+        has_room = self.state.cells.voltage_room_pu >= 0
         if has_room.all():
             return limits_w
         values = np.ones((2, *self._voltage_room_pu.shape), np.float32)
-        values[VOLTAGE, ..., EXPORT] = has_room
+        values[VOLTAGE] = has_room
         is_stopped = minimise_over_rows(self.trees, values, self.trees.list_trees())[EXPORT] < 1
         cell_start = self.tiers.grid.mv.connection_start
-        is_outside = np.logical_or.reduceat(~has_room.all(axis=1), self._roots[cell_start[:-1]])
+        is_above = ~has_room[..., EXPORT].all(axis=1)
+        is_outside = np.logical_or.reduceat(is_above, self._roots[cell_start[:-1]])
         is_outside = is_outside.repeat(np.diff(self.trees.connection_start[cell_start]))
         is_stopped |= is_outside & (limits_w[EXPORT] < 0)
         return np.where(np.outer([1, 0], is_stopped), np.minimum(lowest_w, limits_w), limits_w)
