@@ -89,12 +89,16 @@ def compile_proposal(
 
 
 def check_withholding(active: ModelIndex, index: ModelIndex, store: ModelStore) -> None:
-    """Raise `InputError` if load alone can violate a limit in `index` where it could not before."""
+    """Raise `InputError` if load alone can violate a limit in `index` where it could not before.
+
+    A new home loses nothing, so it counts only if its cell had no withheld home.
+    """
     pairs = [
         (load_bundle(store, old.bundle_digest), load_bundle(store, new.bundle_digest))
         for old, new in zip(active.shards, index.shards, strict=True)
         if old.bundle_digest != new.bundle_digest
     ]
+    old_ids = np.concatenate([[], *(old.grid.ids.homes for old, _ in pairs)])
     for direction, direction_name in enumerate(("export", "import")):
         known_ids = [
             np.asarray(old.grid.ids.homes)[~old.withholding.is_allowed[direction]]
@@ -105,6 +109,10 @@ def check_withholding(active: ModelIndex, index: ModelIndex, store: ModelStore) 
             if not new.withholding.violations:
                 continue
             is_known = np.isin(new.grid.ids.homes, np.concatenate([[], *known_ids]))
+            home_start = new.grid.lv.connection_start
+            is_cell_known = np.logical_or.reduceat(is_known, home_start[:-1])
+            is_added = ~np.isin(new.grid.ids.homes, old_ids)
+            is_known |= is_added & is_cell_known.repeat(np.diff(home_start))
             if len(homes := np.flatnonzero(~new.withholding.is_allowed[direction] & ~is_known)):
                 violation = new.withholding.violations[new.withholding.cause[direction, homes[0]]]
                 raise InputError(
