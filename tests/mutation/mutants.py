@@ -237,6 +237,12 @@ MUTANTS = {
         "self.lifetimes.fast_s if",
         HORIZON_TESTS + "test_slow_lease_is_charged_for_its_own_lifetime",
     ),
+    "fast-round-ignores-slow-charges": Mutant(
+        "control.cell.leasing.issuer",
+        "masks.append(is_leased & ~self._is_polled)",
+        "pass",
+        CLASS_TESTS + "test_direct_homes_fit_a_reduced_grant_beside_the_charges_of_polled_homes",
+    ),
     "slow-charge-is-lost-in-a-failover": Mutant(
         "leases.ledger",
         "(Horizon.SLOW, image.slow_charges)",

@@ -75,6 +75,31 @@ def test_derate_reduces_direct_homes_at_once_and_polled_homes_when_they_poll():
     assert get_spare_export_mw(cluster) == 0
 
 
+def test_direct_homes_fit_a_reduced_grant_beside_the_charges_of_polled_homes():
+    cluster = start_cluster(field=FIELD)
+    cluster.run_for(70)
+    cluster.send_request(DerateFeeder(0, 0.3), FeederView)
+    cluster.run_for(9)
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    issuer, now_s, is_polled = (
+        head.envelopes.issuer,
+        head.context.now_s,
+        head.model.register.is_polled,
+    )
+    ledger, first_homes = issuer.ledger, head.telemetry.table.home_start[:-1]
+
+    floor_w, live_w = (
+        np.add.reduceat(
+            np.where(is_polled, ledger.compute_charges(now_s), direct_w), first_homes, 1
+        )
+        for direct_w in (ledger.defaults, ledger.limits)
+    )
+
+    total_w = issuer.grants.get_planned_grant(now_s).total_w
+    assert (floor_w > 0.9 * total_w).any()
+    assert (live_w <= np.maximum(total_w, floor_w)).all()
+
+
 def test_recovery_waits_for_the_longest_lease_of_any_class():
     assert Timing().lease_expiry_s < 22 + 1.03 * EXTENSION_S
     assert Timing(polled=LeaseClass()).lease_expiry_s > 20 + 660 + 400 + 60
