@@ -23,6 +23,10 @@ class DispatchObserver:
     def set_impaired_homes(self, is_impaired: BoolArray) -> None:
         self._is_cell_impaired = self._find_whole_cells(is_impaired)
 
+    def find_unaddressed_homes(self) -> BoolArray:
+        """Mark the homes of the cells for which no gateway has received the newest dispatch."""
+        return ~self._is_addressed.repeat(np.diff(self._devices.home_start))
+
     def record_confirmation(self, frame: Setpoints) -> None:
         epoch, sequence = frame.lease_id
         is_addressed = frame.addressed != 0

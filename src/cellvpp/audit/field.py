@@ -150,7 +150,9 @@ class FieldAudit:
         header = self._recorder.create_header()
         sequence = self.dispatches.sequence
         is_dispatched = self.leases.find_dispatched_homes(sequence) | self.network.is_polled
-        tracking = self._tracking.measure_interval(~is_dispatched)
+        tracking = self._tracking.measure_interval(
+            ~is_dispatched, self.dispatches.find_unaddressed_homes()
+        )
         range_pu = self._steps.pop_interval_range_pu()
         self._recorder.append(
             records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu)

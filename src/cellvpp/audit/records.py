@@ -104,7 +104,7 @@ class Tracking(msgspec.Struct, frozen=True):
     reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
     reachable_maximum_w: int
     cut_off_home_count: int
-    undispatched_w: int = 0  # of the direct homes that are cut off and lack the newest setpoints
+    undispatched_w: int = 0  # of the direct homes out of reach that lack the newest setpoints
     lapsed_w: int = 0  # of the other homes that have no lease
 
 

@@ -28,12 +28,14 @@ class TrackingMeter:
         """Return the true change from baseline and the net export."""
         return _sum_true_power(self._powers, self._state)
 
-    def measure_interval(self, lacks_setpoints: BoolArray | bool = False) -> Tracking:
+    def measure_interval(
+        self, lacks_setpoints: BoolArray | bool = False, is_unaddressed: BoolArray | bool = False
+    ) -> Tracking:
         """`lacks_setpoints` marks the direct homes that the newest dispatch has not reached."""
         powers, state, homes = self._powers, self._state, self._cut_off_homes
         true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
         cut_off_w, cut_off_minimum_w, cut_off_maximum_w = _sum_homes(powers, state, homes).tolist()
-        is_undispatched = self._is_cut_off & lacks_setpoints
+        is_undispatched = (self._is_cut_off | is_unaddressed) & lacks_setpoints
         undispatched_w, lapsed_w = (
             int(_sum_homes(powers, state, np.flatnonzero(mask))[0])
             for mask in (is_undispatched, ~(is_undispatched | state.is_leased))

@@ -63,7 +63,7 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
         TrueInterval(
             post,
             max(sample.sequence for sample in parts),
-            _sum_fields([sample.tracking for sample in parts]),
+            _sum_tracking(list(parts), post.report.sequence if post.report else 0),
             _sum_fields([sample.devices for sample in parts]),
             min(sample.voltage_min_pu for sample in parts),
             max(sample.voltage_max_pu for sample in parts),
@@ -72,6 +72,18 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
         for post in sorted(records.desk, key=lambda post: post.index)
         if len(parts := samples[post.index].values()) == len(shards)
     ]
+
+
+def _sum_tracking(samples: Sequence[IntervalSample], sequence: int) -> Tracking:
+    """The whole change of a shard that the newest dispatch has not reached is undispatched."""
+    sequence = max(sequence, *(sample.sequence for sample in samples))
+    parts = [sample.tracking for sample in samples if sample.sequence == sequence]
+    parts += [
+        msgspec.structs.replace(sample.tracking, undispatched_w=sample.tracking.true_w, lapsed_w=0)
+        for sample in samples
+        if sample.sequence < sequence
+    ]
+    return _sum_fields(parts)
 
 
 def _sum_fields(parts: Sequence[SumsT]) -> SumsT:
