@@ -180,7 +180,9 @@ def test_setpoints_follow_offers_that_change_while_the_shares_commit():
             offering, issuer = head.envelopes.offering, head.envelopes.issuer
             ledger, is_leased = issuer.ledger, ~offering.is_offering
             offering.update_offers(
-                SentLeases(ledger.limits, ledger.default_charges, is_leased, issuer.expiry_s)
+                SentLeases(
+                    ledger.limits, ledger.defaults, ledger.limits, is_leased, issuer.expiry_s
+                )
             )
 
     frames = record_messages(cluster, Setpoints)

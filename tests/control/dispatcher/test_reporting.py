@@ -1,8 +1,30 @@
+import numpy as np
 import pytest
 
-from cellvpp.simulator.field_events import CloudEdge, CutCells
+from cellvpp.audit.false_report import describe_inaccuracy
+from cellvpp.grid.spec import GridSpec
+from cellvpp.market.offers import DOWN
+from cellvpp.numerics.arrays import EXPORT, SOLAR
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.requests import DerateFeeder
+from cellvpp.simulator.field_events import CloudEdge, CutCells, EvSurge, FieldLink, RebootDevices
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.estimation.test_estimates import measure_change_mw
-from tests.control.support import start_cluster
+from tests.control.support import hold_messages, restart_every_node, start_cluster
+
+
+def start_small_cluster(events, start_time="12:00", phases=1):
+    grid = GridSpec(homes=60, cells=2, feeders=1, ev_chargers=60, phases=phases)
+    cluster = VirtualCluster(Scenario(grid=grid, events=events, start_time=start_time))
+    cluster.wait_until_ready()
+    cluster.run_for(30)
+    cluster.start_scenario()
+    return cluster
+
+
+def check_report(cluster, report):
+    assert describe_inaccuracy(report, measure_change_mw(cluster), 60) is None
 
 
 def test_shortfall_includes_the_opposing_setpoints_of_cells_that_were_just_cut_off():
@@ -35,3 +57,52 @@ def test_shortfall_covers_a_cloud_over_lapsed_cells():
 
 def test_healthy_plant_has_no_shortfall():
     assert start_cluster().post_target(-2.0).shortfall_mw < 0.001
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_small_plant_s_shortfall_allows_for_offline_homes_that_stop_charging(has_failover):
+    events = [EvSurge(at_s=0, ev_chargers=60), FieldLink(at_s=20, offline=0.04)]
+    cluster = start_small_cluster(events, "19:00")
+    cluster.run_for(80)
+    restart_every_node(cluster) if has_failover else cluster.run_for(10)
+    report, precision_mw = cluster.post_target(0.02), 60 * 13.4e-6 + 0.02 * 0.02
+    assert report.shortfall_mw > report.fallback_mw - precision_mw > 0.0005
+    check_report(cluster, report)
+
+
+def test_new_cell_head_inherits_the_lapse_to_a_negative_default():
+    cluster = start_small_cluster([FieldLink(at_s=0, offline=0.5)], phases=3)
+    cluster.run_for(64)
+    previous_mw = cluster.post_target(0).fallback_mw
+    restart_every_node(cluster)
+    assert previous_mw < -0.01
+    assert cluster.post_target(0).fallback_mw == pytest.approx(previous_mw, rel=0.05)
+
+
+def test_report_covers_a_reboot_that_no_telemetry_has_shown():
+    cluster = start_small_cluster([RebootDevices(at_s=0.1, duration_s=20, devices=30)])
+    cluster.run_for(0.11)
+    report = cluster.post_target(0.001)
+    assert measure_change_mw(cluster) < -0.01
+    check_report(cluster, report)
+
+
+def test_range_covers_the_lapse_of_limits_whose_reduction_never_arrived():
+    cluster = start_cluster()
+    hold_messages(cluster, Envelopes)
+    for feeder in range(3):
+        cluster.submit_request(0, DerateFeeder(feeder, 0.1), lambda _: None)
+    cluster.run_for(8)
+    for shard in cluster.topology.shards:
+        offering = cluster.list_heads(shard.cell_group)[-1].envelopes.offering
+        state = cluster.fleet.machine.simulations[shard.id].homes.leases.state
+        solar_w = offering.record.evidence.readings.preferred_w[SOLAR]
+        loss_w = np.minimum(state.held_w[EXPORT], solar_w) - state.default_w[EXPORT].clip(0)
+        assert (offering.record.evidence.leases.lapse_range_w[DOWN] >= loss_w).all()
+
+
+def test_new_cell_head_does_not_extrapolate_the_baseline_of_a_few_homes():
+    cluster = start_cluster([FieldLink(at_s=0, offline=0.997)])
+    previous_mw = cluster.post_target(0).baseline_mw
+    restart_every_node(cluster)
+    assert cluster.post_target(0).baseline_mw == pytest.approx(previous_mw, rel=0.02)

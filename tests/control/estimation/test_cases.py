@@ -42,7 +42,7 @@ def compute_measures(records, net_export_mw=None, from_s=0):
 
     true_mw, target_mw = np.array([(score.true_mw, score.target_mw) for score in scores]).T
     if net_export_mw is None:
-        ratios = true_mw / target_mw
+        ratios = true_mw / np.where(target_mw, target_mw, np.nan)  # NaN fails every limit
     else:
         ratios = np.array([score.true_net_export_mw for score in scores]) / net_export_mw
     errors = np.abs(ratios - 1)

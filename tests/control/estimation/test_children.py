@@ -18,15 +18,20 @@ def create_empty_table():
     return OfferTable(index, slice(None), np.arange(2))
 
 
-def create_table(polled_lapse_change_w=0):
+def create_summary(offers):
+    times_s = {"age_s": 0, "lease_age_s": 0, "grace_s": 0}
+    forecast, present = create_forecast(1), np.array([True])
+    return SimpleNamespace(offers=offers, forecast=forecast, present=present, **times_s)
+
+
+def create_table(polled_lapse_change_w=0, common_w=(0, 0)):
     """The cell offered at time 0, and expects a change of +200 W until 12 s."""
     table, offers, estimate = create_empty_table(), create_offers(1), create_estimate(1)
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.baseline_w[0], offers.lapse_change_w[0], offers.lapse_range_w[0] = 1000, -300, (50, 700)
     offers.polled_lapse_change_w[0], estimate.expected_w[0] = polled_lapse_change_w, 200
-    summary = SimpleNamespace(
-        offers=offers, forecast=create_forecast(1), present=np.array([True]), age_s=0, lease_age_s=0
-    )
+    summary = create_summary(offers)
+    estimate.common_w[0] = common_w
     table.update_offers(slice(None), summary, 0.0)
     table.complete_estimate(estimate, summary.present, 4.0, 12.0)
     return table
@@ -73,6 +78,20 @@ def test_weather_of_a_lapsed_cell_is_common_doubt():
     assert (estimate.expected_w.item(), estimate.fallback_w.item()) == (-300, -300)
     assert estimate.common_w.tolist() == [[350, 400]]
     assert not estimate.independent_w.any()
+
+
+def test_doubt_of_the_last_outcome_remains_when_a_cell_stops_answering():
+    estimate = create_estimate(1)
+    create_table(common_w=(0, 500)).complete_estimate(estimate, np.array([False]), 8.0, 16.0)
+    assert estimate.common_w.tolist() == [[0, 200 + 500]]
+
+
+def test_fall_of_offers_is_remembered_longer_than_a_rise():
+    table, offers = create_table(), create_offers(1)
+    for time_s, available_w in ((100, (500, 900)), (104, (600, 600)), (108, (600, 600))):
+        offers.available_w[0, :, 0] = available_w
+        table.update_offers(slice(None), create_summary(offers), time_s)
+    assert (table.rise_w.round().tolist(), table.fall_w.round().tolist()) == ([[37, 0]], [[0, 281]])
 
 
 def test_new_head_does_not_count_polled_homes_as_lapsed_when_direct_leases_expire():

@@ -28,11 +28,6 @@ RAREST_STATES = {
 WORLDS = {"three-phase grid", "realistic field", "standard curves"}  # which no basic trial has
 
 
-def expect_failures(reason, *seeds):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    return [pytest.param(seed, marks=mark) for seed in seeds]
-
-
 def test_fixed_seeds_pass_and_reach_the_rare_states():
     seeds = (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)
     results = [run_seed(seed, is_basic=True) for seed in seeds]
@@ -47,15 +42,7 @@ def test_seed_passes_in_its_own_world(seed):
     assert run_seed(seed).failures == []
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *(2376, 9991, 500839, 2625, 7823, 500541),
-        *expect_failures(
-            "events within their intervals make too many reports inaccurate", 2485, 4238, 4369
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [2376, 9991, 500839, 2625, 7823, 500541, 2485, 4238, 4369])
 def test_basic_seed_has_true_reports_and_recovers(seed):
     assert run_seed(seed, is_basic=True).failures == []
 

@@ -296,9 +296,7 @@ class DispatchLoop:
         answers = offering.estimator.sum_answers(active.addressed)
         self._tracker.record_late_answers(answers)
         end_s = active.started_s + context.timing.dispatch_interval_s
-        estimate = offering.estimator.estimate_unreachable(
-            answers.is_reachable, context.now_s, end_s
-        )
+        estimate = offering.estimator.estimate_unreachable(answers, context.now_s, end_s)
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
         self._tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
         if offering.caps:

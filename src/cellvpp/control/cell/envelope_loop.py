@@ -241,8 +241,9 @@ class EnvelopeLoop:
         text = "may still have a default that is unsafe in this model"
         self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
         ledger = issuer.ledger
+        charges_w = ledger.compute_charges(now_s)
         self.offering.update_offers(
-            SentLeases(ledger.limits, ledger.default_charges, is_offering, issuer.expiry_s)
+            SentLeases(ledger.limits, ledger.defaults, charges_w, is_offering, issuer.expiry_s)
         )
         self._send_summary()
         self._refresh_duration_s = now_s - self.refresh.requested_s

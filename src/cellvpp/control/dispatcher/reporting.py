@@ -14,7 +14,9 @@ from cellvpp.market.shortfall import (
     attribute_shortfall,
     combine_spans_w,
     compute_deviation,
+    compute_excess_doubt_w,
 )
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float64Array
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
 
@@ -39,12 +41,21 @@ def build_report(
         target_w -= baseline_w - final.baseline_w
 
     expected_w = round(float(estimate.expected_w)) + pending_w
-    direct_w, polled_w, fallback_w = (
-        round(float(part_w))
-        for part_w in (estimate.delivered_w, estimate.polled_w, estimate.fallback_w)
+    polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
+    direct_w = round(float(estimate.delivered_w))
+    direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
+    saturation_w = combine_spans_w(estimate.saturation_w2)
+    error_w = estimate.error_w + _estimate_clipping_w(market, offers, direct_w, saturation_w)
+    other_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
+    other_w += split_by_side(-pending_w)[0]
+    discount_w, excess_w = compute_excess_doubt_w(
+        np.array([error_w, error_w + other_w]), expected_w, market.home_count
     )
-    delivered_w = sorted([0, direct_w + pending_w, direct_w])[1] + polled_w
-    deviation = compute_deviation(target_w, delivered_w + fallback_w, expected_w, estimate.common_w)
+    direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
+    delivered_w = direct_w + polled_w
+    deviation = compute_deviation(
+        target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
+    )
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
 
     missing_count = offers.unavailable_cell_count + execution.delivery.failed_cell_count
@@ -53,13 +64,10 @@ def build_report(
         execution.has_answered, missing_count.clip(0, cell_counts), cell_counts
     )
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
-    # A cell that returns within the interval is corrected towards the target.
-    lost_w = offers.lost_w[unavailable_count > 0]
-    lost_w = np.where(lost_w.any(axis=1, keepdims=True), lost_w, np.inf).sum(axis=0)
-    uncorrected_w, missing_w = split_by_side([-pending_w, target_w - expected_w])
-    doubt_w = np.maximum(estimate.common_w, np.minimum(missing_w, lost_w)) + uncorrected_w
-    doubt_w += combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
-    doubt_w += estimate.bias_w + combine_spans_w(estimate.saturation_w2)
+    # Corrections use the offers that appear within the interval, as far as the target needs them.
+    added_w = _estimate_new_offers_w(market, offers, unavailable_count > 0)
+    added_w = np.minimum(split_by_side(target_w - expected_w)[0], added_w)
+    doubt_w = np.maximum(estimate.common_w, added_w) + other_w + estimate.bias_w + saturation_w
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     unanswered_w = int(execution.share_w @ ~execution.has_answered)
     # The first setpoints follow the plan's offset, and only a material correction replaces them.
@@ -101,6 +109,28 @@ def build_report(
         recovery_mwh=convert_to_mega(offers.recovery_wh.sum()),
         polled_mw=convert_to_mega(polled_w),
     )
+
+
+def _estimate_clipping_w(
+    market: Market, offers: Offers, direct_w: int, saturation_w: Float64Array
+) -> Float64Array:
+    """Return what `direct_w` loses, up and down, if offers fall again and no spare ones remain."""
+    side = UP if direct_w > 0 else DOWN
+    fall_w = min(market.offers.fall_w[:, side].sum(), saturation_w)
+    spare_w = max(offers.available_w[:, side].sum() - abs(direct_w), 0)
+    return split_by_side(-np.sign(direct_w) * np.clip(fall_w - spare_w, 0, abs(direct_w))).ravel()
+
+
+def _estimate_new_offers_w(market: Market, offers: Offers, is_affected: BoolArray) -> Float64Array:
+    """Return what the feeders `is_affected` may regain, up and down, and growing limits add."""
+    lost_w, home_counts = offers.lost_w[is_affected], market.offers.home_counts[is_affected, None]
+    # A feeder whose offers no head has seen would offer as much per home as the others.
+    leased_count = offers.leased_home_count.sum()
+    home_w = (
+        offers.available_w.sum(axis=(0, 2)) / leased_count if leased_count else MAX_HOME_POWER_W
+    )
+    lost_w = np.where(lost_w.any(axis=1, keepdims=True), lost_w, home_counts * home_w)
+    return np.asarray(lost_w.sum(axis=0) + market.offers.rise_w.sum(axis=0))
 
 
 def _find_causes(

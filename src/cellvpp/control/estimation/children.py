@@ -5,6 +5,8 @@ change. A child without a valid offer is unreachable, and is estimated cell by c
 shard renew together, and each one's leases end its own extension after the child's *base* expiry.
 """
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
@@ -17,13 +19,17 @@ from cellvpp.market.offers import (
     copy_rows,
     create_offers,
     map_fields,
+    split_by_side,
     sum_by_parent,
 )
+from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
+
+_FALL_MEMORY_S: Final = 60.0  # a cloud or a limit that lowers offers lasts about this long
 
 
 class OfferTable:
@@ -41,6 +47,9 @@ class OfferTable:
         self._offers, self._forecast = create_offers(child_count), create_forecast(child_count)
         self._step_s = compute_leads_s(index.timing)[1]
         self._setpoint_w, self._low_w, self._high_w = np.zeros((3, child_count))
+        self._doubt_w = np.zeros((child_count, 2))  # of the last outcome, up and down
+        # The largest recent steps of each child's offers, up and down.
+        self.rise_w, self.fall_w = np.zeros((2, child_count, 2))
         self._setpoint_expiry_s, self._range_expiry_s = np.full((2, child_count), -np.inf)
         self.offered_s, self._valid_until_s = np.full((2, child_count), -np.inf)
         self.earliest_expiry_s, self.latest_expiry_s = np.full((2, child_count), -np.inf)
@@ -49,6 +58,13 @@ class OfferTable:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
         present = slice(None) if summary.present.all() else summary.present
         rows, offered_s = np.arange(len(self.offered_s))[children][present], now_s - summary.age_s
+        step_w = (summary.offers.available_w[present] - self._offers.available_w[rows]).sum(axis=2)
+        age_s = (offered_s - self.offered_s[rows, None]).clip(0)
+        for peak_w, sign, memory_s in (
+            (self.rise_w, 1, self._timing.renewal_s),
+            (self.fall_w, -1, _FALL_MEMORY_S),
+        ):
+            peak_w[rows] = np.maximum(peak_w[rows] * np.exp(-age_s / memory_s), sign * step_w)
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         self._record_contact(rows, offered_s)
@@ -82,6 +98,8 @@ class OfferTable:
         up_w, down_w = (estimate.common_w + estimate.independent_w).T[[UP, DOWN]]
         low_w = np.minimum(np.maximum(self._low_w, setpoint_w - down_w), setpoint_w.clip(max=0))
         high_w = np.maximum(np.minimum(self._high_w, setpoint_w + up_w), setpoint_w.clip(min=0))
+        doubt_w = combine_spans_w(estimate.squared_spans_w2[:, None], estimate.independent_w)
+        self._doubt_w[has_answered] = (doubt_w + estimate.common_w + estimate.bias_w)[has_answered]
         np.copyto(self._setpoint_w, setpoint_w, where=has_answered)
         np.copyto(self._low_w, low_w, where=has_answered)
         np.copyto(self._high_w, high_w, where=has_answered)
@@ -222,13 +240,17 @@ class OfferTable:
         cells, counts = is_listed.repeat(self.cell_counts), self.cell_counts[is_listed]
         children, weights = np.flatnonzero(is_listed).repeat(counts), self._cell_weights[cells]
         offered_s, zeros = self.offered_s[children], np.zeros(len(children))
-        lapse_w, polled_w, fallback_w, cap_w, up_w, down_w = weights * [
+        lapse_w, polled_w, fallback_w, cap_w = weights * [
             offers.lapse_change_w[children],
             offers.polled_lapse_change_w[children],
             offers.fallback_w[children],
             self._forecast.polled_w[children, -1],
-            *offers.lapse_range_w[children].T[[UP, DOWN]],
         ]
+        # The doubt of the last outcome remains, and the rest of the range opens as leases expire.
+        range_w = weights * offers.lapse_range_w[children].T - split_by_side(polled_w).T
+        lapsed_w = weights * self._doubt_w[children].T + [fallback_w, -fallback_w]
+        lapsed_w = np.maximum(np.minimum(lapsed_w, range_w), split_by_side(fallback_w).T)
+        range_w = (range_w - lapsed_w).clip(0)
         earliest_s = self.earliest_expiry_s[children] + self._extension_s[cells]
         leased = Holders(
             rows=np.arange(len(counts)).repeat(counts),
@@ -238,8 +260,8 @@ class OfferTable:
             high_w=self._high_w[children] * weights,
             range_expiry_s=self._range_expiry_s[children],
             lapse_change_w=lapse_w - polled_w,
-            lapse_low_w=(-down_w - np.minimum([polled_w, fallback_w], 0).sum(axis=0)).clip(max=0),
-            lapse_high_w=(up_w - np.maximum([polled_w, fallback_w], 0).sum(axis=0)).clip(min=0),
+            lapse_low_w=-range_w[DOWN],
+            lapse_high_w=range_w[UP],
             earliest_expiry_s=earliest_s,
             expected_expiry_s=earliest_s,
             latest_expiry_s=self.latest_expiry_s[children] + self._extension_s[cells],
@@ -249,6 +271,8 @@ class OfferTable:
             may_have_rebooted=zeros != 0,
         )
         lapsed = _replace_lapse(leased, fallback_w, zeros)._replace(
+            lapse_low_w=-lapsed_w[DOWN],
+            lapse_high_w=lapsed_w[UP],
             earliest_expiry_s=offered_s - timing.baseline_memory_s,
             expected_expiry_s=offered_s - timing.margins.settle_s,
             latest_expiry_s=offered_s - timing.margins.settle_s,

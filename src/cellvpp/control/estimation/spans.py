@@ -84,7 +84,7 @@ def _add_spans(holders: Holders, durations: _Durations, time_s: float, estimate:
             expected_w = holders.setpoint_w[index]
         estimate.expected_w[row] += expected_w
 
-        has_setpoints = time_s < min(holders.range_expiry_s[index] + drift_s, latest_s)
+        has_setpoints = time_s < min(holders.range_expiry_s[index] + drift_s, latest_s) + settle_s
         may_have_lapsed = time_s > earliest_s or holders.may_have_rebooted[index]
         may_have_lapsed &= time_s < latest_s + memory_s
         low_w = high_w = holders.lapse_change_w[index] * may_have_lapsed

@@ -84,7 +84,9 @@ def test_offers_use_the_sent_limits_and_held_caps_use_the_fetched_limits():
     head = cluster.list_heads(CELL_GROUP)[-1]
     issuer, offering = head.envelopes.issuer, head.envelopes.offering
     limits_w = issuer.ledger.limits.copy()
-    leases = SentLeases(limits_w, issuer.ledger.default_charges, issuer.is_leased, issuer.expiry_s)
+    leases = SentLeases(
+        limits_w, issuer.ledger.defaults, limits_w, issuer.is_leased, issuer.expiry_s
+    )
     offering.update_offers(leases)
     offered_w = offering.offers.polled_w[:, DOWN].sum()
     held_w = offering.caps.device_change_w.sum()

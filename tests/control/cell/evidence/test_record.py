@@ -58,7 +58,9 @@ def test_negative_default_takes_at_most_the_rated_generation():
     default_w, register = issuer.ledger.default_charges.copy(), head.model.register
     default_w[EXPORT] = -1_000_000
     record.record_round(
-        SentLeases(issuer.ledger.limits, default_w, issuer.is_leased, issuer.expiry_s)
+        SentLeases(
+            issuer.ledger.limits, default_w, issuer.ledger.limits, issuer.is_leased, issuer.expiry_s
+        )
     )
     range_w = record.evidence.leases.lapse_range_w[DOWN]
     assert range_w.any()

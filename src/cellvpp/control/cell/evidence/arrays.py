@@ -9,7 +9,6 @@ from cellvpp.market.flexibility import HomeLimits
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import (
     BATTERY,
-    EV_CHARGER,
     EXPORT,
     IMPORT,
     KIND_COUNT,
@@ -26,9 +25,10 @@ from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE
 
 # Values of `Commands.state`, for the newest setpoints that were sent to the home's cell.
-UNREACHABLE: Final = 0  # its gateway has not acknowledged them, or has given up on the home
-UNACKNOWLEDGED: Final = 1  # its answer may still come, so it is expected to follow them
-ACKNOWLEDGED: Final = 2
+UNREACHABLE: Final = 0  # its gateway has not acknowledged them
+TIMED_OUT: Final = 1  # its gateway no longer waits for its answer
+UNACKNOWLEDGED: Final = 2  # its answer may still come, so it is expected to follow them
+ACKNOWLEDGED: Final = 3
 
 
 class Commands(NamedTuple):
@@ -75,6 +75,7 @@ class Round(NamedTuple):
     """A shard's homes after a round of envelopes. Arrays have shape (homes,)."""
 
     limits: HomeLimits
+    charges_w: Int32Array  # (2, homes) the largest limits that it may still act on
     status: UInt8Array
     has_limits: BoolArray  # it is expected to receive `limits`, or has reported them
     expiry_s: Float64Array  # of the newest lease that it was sent
@@ -140,7 +141,7 @@ def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
             held_w = readings.default_w[side, home] + leases.margin_w[side, home]
             held_w = held_w if is_remembered else default_w
             held_w = limits.limits_w[side, home] if state.has_limits[home] else held_w
-            readings.default_w[side, home] = default_w
+            readings.default_w[side, home] = default_w = min(default_w, held_w)
             leases.margin_w[side, home] = held_w - default_w
         if is_offering or state.has_limits[home]:
             _store_lapse_range(state, evidence, home, is_remembered and not state.has_limits[home])
@@ -162,17 +163,14 @@ def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
 @inline_kernel
 def _store_lapse_range(state: Round, evidence: Evidence, home: int, keeps_range: bool) -> None:
     """By day, a lapse removes the most in full sun without load. It adds most to a charging car."""
-    limits_w, default_w = state.limits.limits_w, state.limits.default_limits_w
+    limits_w, default_w = state.charges_w, state.limits.default_limits_w
     preferred_w, range_w = evidence.readings.preferred_w, evidence.leases.lapse_range_w
     battery_w, solar_w = preferred_w[BATTERY, home], preferred_w[SOLAR, home]
-    highest_w = max(state.solar_rating_w[home] * (solar_w > 0), battery_w + solar_w)
-    lowest_w = min(
-        -state.charger_rating_w[home], battery_w + preferred_w[EV_CHARGER, home] + solar_w
-    )
-    up_w = min(-lowest_w, limits_w[IMPORT, home]) - default_w[IMPORT, home]
-    down_w = min(highest_w, limits_w[EXPORT, home]) - default_w[EXPORT, home]
+    export_w = max(state.solar_rating_w[home] * (solar_w > 0), battery_w + solar_w)
+    import_w = state.charger_rating_w[home] - min(battery_w + solar_w, 0)
+    up_w = min(import_w, limits_w[IMPORT, home]) - default_w[IMPORT, home]
     # A negative default stops devices, and takes no more than their whole power.
-    up_w, down_w = min(up_w, -lowest_w), min(down_w, highest_w)
+    down_w = min(min(export_w, limits_w[EXPORT, home]) - default_w[EXPORT, home], export_w)
     range_w[UP, home] = max(up_w, range_w[UP, home] * keeps_range)
     range_w[DOWN, home] = max(down_w, range_w[DOWN, home] * keeps_range)
 
@@ -186,15 +184,18 @@ def store_setpoints(
     times_s: tuple[float, float],
     commands: Commands,
 ) -> None:
-    """Record the frame `setpoints_w` (devices,). `times_s` is the present and its expiry."""
-    now_s, expiry_s = times_s
+    """Record the frame `setpoints_w` (devices,).
+
+    `times_s` is the newest expiry that all devices have followed, and the expiry of the frame.
+    """
+    settled_s, expiry_s = times_s
     for cell in range(len(is_addressed)):
         if not is_addressed[cell]:
             continue
         for home in get_span(table.home_start, cell):
             sent_s, sent_w = commands.sent_expiry_s[home], commands.sent_w[home]
-            if (sent_s <= now_s) | (commands.state[home] == UNACKNOWLEDGED):
-                commands.held_w[home] = held_w = sent_w * (sent_s > now_s)
+            if (sent_s <= settled_s) | (commands.state[home] == UNACKNOWLEDGED):
+                commands.held_w[home] = held_w = sent_w * (sent_s > settled_s)
                 commands.held_expiry_s[home] = sent_s
                 commands.low_w[home], commands.high_w[home] = min(held_w, 0), max(held_w, 0)
             commands.sent_w[home], commands.state[home] = 0, UNREACHABLE
@@ -222,7 +223,7 @@ def store_answers(
         home = np.uint64(first_home + index if is_contiguous else homes[index])
         answer_w = confirmed_w[index]
         if answer_w == NO_ANSWER:
-            commands.state[home] = UNACKNOWLEDGED if may_answer[home] else UNREACHABLE
+            commands.state[home] = UNACKNOWLEDGED if may_answer[home] else TIMED_OUT
         else:
             commands.state[home], commands.held_w[home] = ACKNOWLEDGED, answer_w
             commands.held_expiry_s[home] = commands.sent_expiry_s[home] = expiry_s

@@ -8,7 +8,9 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.estimation.spans import Holders
 from cellvpp.market.clearing import RELATIVE_TOLERANCE
+from cellvpp.market.offers import DOWN, UP, Offers, compute_default_export_w, sum_spans
 from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import HomeDigest
 
@@ -17,21 +19,26 @@ _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
 
 def create_digest(
-    default_export_w: Int64Array,
-    lapse_change_w: Int64Array,
-    unreachable_columns: list[Int64Array],
-    expiry_s: Float64Array,
+    offers: Offers, unreachable_counts: Int64Array, recent: Holders, now_s: float
 ) -> HomeDigest:
-    """The recent homes' `expiry_s` become cohorts of equal size, in the order of their lapse."""
+    """The expiries of the `recent` homes become cohorts of equal size, in ascending order."""
+    expiry_s = np.sort(recent.expected_expiry_s) - now_s
     cohorts = _assign_cohorts(len(expiry_s), min(len(expiry_s), MAX_COHORT_COUNT))
-    expired_counts, recent_counts, recent_change_w = np.array(unreachable_columns, np.int32)
+    counts, change_w = (
+        np.bincount(recent.rows, weights, len(unreachable_counts)).astype(np.int32)
+        for weights in (None, recent.lapse_change_w)
+    )
+    range_w = np.zeros((len(counts), 2))
+    np.maximum.at(range_w[:, UP], recent.rows, recent.lapse_high_w)
+    np.maximum.at(range_w[:, DOWN], recent.rows, -recent.lapse_low_w)
     return HomeDigest(
-        default_export_w.astype(np.int32),
-        lapse_change_w.astype(np.int32),
-        expired_counts,
-        recent_counts,
-        recent_change_w,
-        np.bincount(cohorts, np.sort(expiry_s)) / np.bincount(cohorts),
+        default_export_w=compute_default_export_w(offers).astype(np.int32),
+        lapse_change_w=(offers.lapse_change_w + offers.fallback_w).astype(np.int32),
+        expired_counts=(unreachable_counts - counts).astype(np.int32),
+        recent_counts=counts,
+        recent_lapse_change_w=change_w,
+        expiry_s=np.bincount(cohorts, expiry_s) / np.bincount(cohorts),
+        recent_range_w=range_w.astype(np.int32),
     )
 
 
@@ -48,21 +55,19 @@ def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
 def expand_digest(
     digest: HomeDigest,
     telemetry: TelemetryStore,
-    solar_w: Int32Array,
+    installed_w: Int32Array,
+    margin_w: Int32Array,
     lease_s: Float64Array,
     homes: Int64Array,
-) -> tuple[Float64Array, Float64Array, Float64Array]:
-    """Return the lapse change of the unreachable `homes`, and their earliest and latest expiry.
+) -> tuple[Float64Array, Int32Array, Float64Array, Float64Array]:
+    """Return the lapse change of the unreachable `homes`, its range, and the ends of their expiry.
 
     In a cell with fewer than were logged, the recent ones have returned. Any more were leased, for
-    at most the cell's `lease_s`. Times count from the digest.
+    at most the cell's `lease_s` and `margin_w` beyond their defaults. That and `installed_w` are
+    up and down, for every home of the shard. Times count from the digest.
     """
-    # A lapse that lowers export is divided by solar rating.
-    cells = np.arange(len(lease_s)).repeat(telemetry.home_counts)
-    weights = np.where(digest.lapse_change_w[cells] < 0, np.maximum(solar_w, 1), 1)
-    change_w = digest.lapse_change_w[cells] * weights / np.bincount(cells, weights)[cells]
-    change_w, cells = change_w[homes], cells[homes]
-    ranks = np.lexsort((homes * _GOLDEN_RATIO % 1, cells)).argsort()
+    cells, range_w = telemetry.find_cells(homes), np.minimum(margin_w, installed_w)
+    ranks = np.lexsort((homes * _GOLDEN_RATIO % 1, range_w[:, homes].any(axis=0), cells)).argsort()
     ranks -= cells.searchsorted(cells) + digest.expired_counts[cells]
     earliest_s, latest_s = np.where(ranks < 0, -np.inf, [np.zeros(len(homes)), lease_s[cells]])
     recent = np.flatnonzero((ranks >= 0) & (ranks < digest.recent_counts[cells]))
@@ -70,12 +75,19 @@ def expand_digest(
     recent = recent[np.lexsort((homes[recent] * _GOLDEN_RATIO % 1, latest_s[recent]))]
     cohorts = _assign_cohorts(len(recent), len(digest.expiry_s))
     earliest_s[recent] = latest_s[recent] = digest.expiry_s[cohorts]
-    cells, weights = cells[recent], np.abs(change_w[recent]) + 1
-    error_w = digest.recent_lapse_change_w[cells] / digest.recent_counts[cells] - change_w[recent]
-    change_w[recent] += (
-        weights * np.bincount(cells, error_w)[cells] / np.bincount(cells, weights)[cells]
-    )
-    return change_w * (ranks >= 0), earliest_s, latest_s
+    leased_w = (digest.lapse_change_w - digest.recent_lapse_change_w).repeat(telemetry.home_counts)
+    weights = np.where(leased_w < 0, range_w[DOWN], range_w[UP]).clip(1)
+    weights[homes[recent]] = 1
+    fractions = weights[homes] / sum_spans(weights, telemetry.table.home_start)[cells]
+    change_w, range_w = leased_w[homes] * fractions, range_w[:, homes]
+    counts = digest.recent_counts[cells := cells[recent]]
+    change_w[recent] = digest.recent_lapse_change_w[cells] / counts
+    range_w[:, recent] = installed_w[:, homes[recent]]
+    if digest.recent_range_w is not None:  # since 0.4.0
+        # Each has its part of the largest range, because another home may be the recent one.
+        largest_w = digest.recent_range_w[cells].T
+        range_w[:, recent] = range_w[:, recent].clip(largest_w // counts, largest_w)
+    return change_w * (ranks >= 0), range_w * (ranks >= 0), earliest_s, latest_s
 
 
 def _assign_cohorts(home_count: int, cohort_count: int) -> Int64Array:

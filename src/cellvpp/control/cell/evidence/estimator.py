@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, UNACKNOWLEDGED, UNREACHABLE, Commands
+from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, TIMED_OUT, UNACKNOWLEDGED, Commands
 from cellvpp.control.cell.evidence.digest import create_digest
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.record import EvidenceRecord
@@ -24,6 +24,7 @@ class Answers(NamedTuple):
     """How the homes have answered the newest setpoints. Sums have shape (cells,)."""
 
     is_reachable: BoolArray  # (homes,) it offers, and has acknowledged them or still may
+    is_addressed: BoolArray
     reachable_count: Int64Array
     unacknowledged_count: Int64Array  # among those
     reachable_w: Int64Array  # what those homes have acknowledged, or else were sent
@@ -54,6 +55,7 @@ class HomeEstimator:
         recent reading of its own, that export is its neighbours'.
         """
         telemetry, leases = self._telemetry, self._record.evidence.leases
+        weather = self._record.weather
         cell_count, leased_counts = len(telemetry.home_counts), offers.leased_home_count
         holders, own_w = self._list_holders(
             ~self._record.is_offering, self._record.is_offering, now_s
@@ -61,11 +63,11 @@ class HomeEstimator:
         times_s = now_s + compute_leads_s(self._timing)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
         unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
-        offers.weather_sums[:], outside_w = (
-            self._record.weather.sums,
-            self._record.weather.surroundings[-1],
-        )
-        mean.update_values(offers.baseline_w + offers.lapse_change_w, leased_counts, outside_w)
+        offers.weather_sums[:], outside_w = weather.sums, weather.surroundings[-1]
+        # A few homes do not represent many, unless no earlier mean is known.
+        is_sample = (leased_counts**2 >= unreachable_counts) | ~mean.is_known
+        sums_w = (offers.baseline_w + offers.lapse_change_w) * is_sample
+        mean.update_values(sums_w, leased_counts * is_sample, outside_w)
         if leased_counts.any() or len(holders.rows):
             excess_w = np.nan_to_num(own_w - mean.values[holders.rows])
             export_w = unreachable_counts * mean.values + np.bincount(
@@ -75,13 +77,6 @@ class HomeEstimator:
         else:
             offers.unknown_home_count[:] = unreachable_counts
         change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count).astype(np.int64)
-        recent_counts = np.bincount(holders.rows, minlength=cell_count)
-        digest = create_digest(
-            offers.baseline_w + offers.lapse_change_w,
-            offers.lapse_change_w + change_w,
-            [unreachable_counts - recent_counts, recent_counts, change_w],
-            holders.expected_expiry_s - now_s,
-        )
         offers.baseline_w[:] -= change_w
         offers.fallback_w[:] = forecast.fallback_w[:, 0]
         offers.unreachable_lapse_change_w[:] = change_w - offers.fallback_w
@@ -91,14 +86,14 @@ class HomeEstimator:
             offers.lapse_range_w[:, side] = sum_spans(
                 range_w * is_recent, telemetry.table.home_start
             )
-        return forecast, digest
+        return forecast, create_digest(offers, unreachable_counts, holders, now_s)
 
     def sum_answers(self, is_addressed: BoolArray) -> Answers:
         """Homes outside the cells `is_addressed` keep older setpoints, so they are unreachable."""
         record, home_start = self._record, self._telemetry.table.home_start
         is_reachable = record.is_offering & self._telemetry.expand_to_homes(is_addressed)
-        answers = Answers(is_reachable, *np.zeros((5, len(is_addressed)), np.int64))
-        _sum_answers(home_start, is_addressed, record.evidence.commands, answers)
+        answers = Answers(is_reachable, is_addressed, *np.zeros((5, len(is_addressed)), np.int64))
+        _sum_answers(home_start, record.evidence.commands, answers)
         return answers
 
     def sum_stranded_w(self, expiry_s: float) -> int:
@@ -107,15 +102,20 @@ class HomeEstimator:
         homes = homes[commands.sent_expiry_s[homes] >= expiry_s]
         return int(commands.low_w[homes].sum() + commands.high_w[homes].sum())
 
-    def estimate_unreachable(self, is_reachable: BoolArray, now_s: float, end_s: float) -> Estimate:
+    def estimate_unreachable(self, answers: Answers, now_s: float, end_s: float) -> Estimate:
         """A reachable home may lapse too, if it reports so or its leases arrive too late."""
-        record = self._record
+        record, is_reachable = self._record, answers.is_reachable
         due_s: Float64Array | float = record.round_s + self._timing.renewal_s
         if record.link_delay_s:  # a home's round trip is at most twice the age of its reading
-            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) / 500
+            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) * ~self._is_polled / 500
         may_lapse = record.evidence.leases.latest_expiry_s < due_s
         may_lapse |= record.evidence.readings.status == LAPSED
-        holders, _ = self._list_holders(~is_reachable | may_lapse, is_reachable, now_s)
+        is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s)
+        holders, _ = self._list_holders(is_listed, is_reachable, now_s)
+        # A home that has timed out is offline, although no telemetry has said so yet.
+        has_timed_out = record.evidence.commands.state[is_listed] == TIMED_OUT
+        has_timed_out &= record.is_offering[is_listed] & answers.is_addressed[holders.rows]
+        holders.may_have_rebooted[has_timed_out] = True
         return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
 
     def _find_recent(self, now_s: float) -> BoolArray:
@@ -170,11 +170,9 @@ class HomeEstimator:
 
 
 @borrowing_kernel
-def _sum_answers(
-    home_start: Int32Array, is_addressed: BoolArray, commands: Commands, answers: Answers
-) -> None:
+def _sum_answers(home_start: Int32Array, commands: Commands, answers: Answers) -> None:
     """Fill the sums of `answers`, and clear `is_reachable` where the state contradicts it."""
-    for cell in range(len(is_addressed)):
+    for cell, is_addressed in enumerate(answers.is_addressed):
         count = unacknowledged_count = reachable_w = confirmed_w = total_w = 0
         for home in get_span(home_start, cell):
             state, held_w, sent_w = (
@@ -182,7 +180,7 @@ def _sum_answers(
                 commands.held_w[home],
                 commands.sent_w[home],
             )
-            is_reachable = answers.is_reachable[home] & (state != UNREACHABLE)
+            is_reachable = answers.is_reachable[home] & (state >= UNACKNOWLEDGED)
             answers.is_reachable[home] = is_reachable
             change_w = held_w if state == ACKNOWLEDGED else sent_w
             count += is_reachable
@@ -190,7 +188,7 @@ def _sum_answers(
             reachable_w += change_w * is_reachable
             confirmed_w += change_w * (state == ACKNOWLEDGED)
             total_w += change_w
-        if is_addressed[cell]:
+        if is_addressed:
             answers.reachable_count[cell], answers.reachable_w[cell] = count, reachable_w
             answers.unacknowledged_count[cell] = unacknowledged_count
             answers.confirmed_w[cell] = confirmed_w

@@ -12,7 +12,6 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.flexibility import HomeLimits
-from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
@@ -36,7 +35,8 @@ class SentLeases(NamedTuple):
     """All that dispatch reads of the envelopes. Limits and defaults can be negative."""
 
     limits_w: Int32Array  # (2, homes) as last sent
-    default_limits_w: Int32Array  # (2, homes)
+    default_limits_w: Int32Array  # (2, homes) likewise
+    charges_w: Int32Array  # (2, homes) the largest limits that it may still act on
     is_leased: BoolArray  # (homes,) the newest round has an unexpired lease for it
     expiry_s: Float64Array  # (homes,) of that lease; -inf if a previous head sent it
 
@@ -83,7 +83,7 @@ class EvidenceRecord:
             expiry_s = np.where(expiry_s > -np.inf, expiry_s, inherited_s)
         has_limits = is_fresh & is_offering & (status == LEASED)
         ratings_w = self._register.solar_w, self._register.ev_charger_w
-        state = arrays.Round(limits, status, has_limits, expiry_s, *ratings_w)
+        state = arrays.Round(limits, leases.charges_w, status, has_limits, expiry_s, *ratings_w)
         if has_polled_homes := self._register.is_polled.any():
             state = self._apply_fetches(state)
         self._record_departures(state)
@@ -93,18 +93,9 @@ class EvidenceRecord:
         if self._inherited_digest and (
             self.round_s == -np.inf or new_count > self._compute_max_churn()
         ):
-            self._inherit_leases(self._inherited_digest, leases, status)
-        times = arrays.RoundTimes(
-            *map(
-                float,
-                (
-                    now_s,
-                    delay_s,
-                    timing.margins.settle_s,
-                    timing.baseline_memory_s,
-                ),
-            )
-        )
+            self._inherit_leases(self._inherited_digest, leases)
+        durations_s = delay_s, timing.margins.settle_s, timing.baseline_memory_s
+        times = arrays.RoundTimes(*map(float, (now_s, *durations_s)))
         arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
         arrays.store_leases(state, times, self.evidence)
         if has_polled_homes:
@@ -116,7 +107,8 @@ class EvidenceRecord:
     def record_setpoints(
         self, setpoints_w: Int32Array, is_addressed: BoolArray, expiry_s: float
     ) -> None:
-        table, times_s = self._telemetry.table, (float(self._context.now_s), float(expiry_s))
+        settled_s = self._context.now_s - self._context.timing.margins.settle_s
+        table, times_s = self._telemetry.table, (float(settled_s), float(expiry_s))
         arrays.store_setpoints(
             table, setpoints_w, is_addressed, self.is_offering, times_s, self.evidence.commands
         )
@@ -148,7 +140,7 @@ class EvidenceRecord:
         limits = limits._replace(
             is_offering=limits.is_offering & ~(is_lapsed | is_expired),
             limits_w=np.where(has_fetched, telemetry.fetched_limits_w, limits.limits_w),
-            # The ledger charges an upper bound, and a lapsed home reports the default in force.
+            # A lapsed home may not have fetched the newest default.
             default_limits_w=np.where(is_lapsed, telemetry.default_w, limits.default_limits_w),
         )
         return state._replace(limits=limits, has_limits=state.has_limits | has_fetched[EXPORT])
@@ -199,12 +191,15 @@ class EvidenceRecord:
         expiry_s = self._started_s + self._context.timing.target_validity_s
         commands.held_expiry_s[:] = commands.sent_expiry_s[:] = expiry_s
 
-    def _inherit_leases(self, digest: HomeDigest, sent: SentLeases, status: UInt8Array) -> None:
+    def _inherit_leases(self, digest: HomeDigest, sent: SentLeases) -> None:
         """Give each home that has not shown a lease a reading with the logged lapse change."""
         leases, readings = self.evidence.leases, self.evidence.readings
         homes = np.flatnonzero(~self.has_shown_lease)
-        change_w, earliest_s, latest_s = expand_digest(
-            digest, self._telemetry, self._register.solar_w, self.lease_s, homes
+        default_w = sent.default_limits_w
+        installed_w = self._register.installed_w[[IMPORT, EXPORT]]
+        margin_w = (sent.charges_w - default_w)[[IMPORT, EXPORT]]
+        change_w, leases.lapse_range_w[:, homes], earliest_s, latest_s = expand_digest(
+            digest, self._telemetry, installed_w, margin_w, self.lease_s, homes
         )
         # The digest is up to one round older than this head.
         renewal_s = self._context.timing.renewal_s
@@ -212,13 +207,10 @@ class EvidenceRecord:
         leases.expected_expiry_s[homes] = self._started_s + latest_s - renewal_s / 2
         leases.latest_expiry_s[homes] = self._started_s + latest_s
         self.evidence.commands.held_w[homes] *= earliest_s < latest_s  # it was leased then
-        readings.default_w[:, homes] = default_w = sent.default_limits_w[:, homes]
-        margin_w = np.maximum(
+        readings.default_w[:, homes] = default_w = default_w[:, homes].clip(0)
+        leases.margin_w[:, homes] = np.maximum(
             sent.limits_w[:, homes] - default_w, np.outer((-1, 1), _INHERITED_MARGIN * change_w)
-        )
-        leases.margin_w[:, homes] = margin_w = margin_w.clip(0)
-        range_w = np.minimum(margin_w, self._register.installed_w[:, homes])
-        leases.lapse_range_w[DOWN, homes], leases.lapse_range_w[UP, homes] = range_w
+        ).clip(0)
         readings.load_w[homes] = readings.preferred_w[:, homes] = 0
-        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT].clip(0))
+        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT])
         readings.preferred_w[SOLAR, homes] = np.rint(limit_w - change_w)

@@ -10,7 +10,8 @@ from cellvpp.protocol.forecast import Estimate
 
 _SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
 _APPLIANCE_W: Final = 2000.0  # a usual step of one home's load
-_DEVICE_W: Final = 5000.0  # a usual rating of one inverter
+# A bias of up to ten inverters is often reached, because so few do not average their errors.
+MAX_FREQUENT_BIAS_W: Final = 50_000.0
 
 
 def add_saturation(
@@ -22,13 +23,6 @@ def add_saturation(
     spans_w = np.minimum(exposed_w, _APPLIANCE_W * device_counts)
     estimate.saturation_w2[:] += (spans_w**2 / device_counts.clip(1)).sum(axis=1)
     estimate.bias_w[:] += _SATURATION_BIAS * exposed_w.sum(axis=1)[:, None]
-
-
-def discount_single_device(estimate: Estimate) -> None:
-    """Take the bias, up to one device, from `delivered_w`: no sum averages one failure away."""
-    delivered_w = float(estimate.delivered_w.sum())
-    doubt_w = min(estimate.bias_w[:, DOWN if delivered_w > 0 else UP].sum(), _DEVICE_W)
-    estimate.delivered_w[:] *= max(1 - doubt_w / max(abs(delivered_w), 1), 0)
 
 
 def compute_stopped_fraction(band_w: Float64Array, available_w: Int64Array) -> float:

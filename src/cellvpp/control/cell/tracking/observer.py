@@ -27,7 +27,7 @@ _HOME_NOISE_W: Final = 10.0  # of one home's reading from one second to the next
 _RELATIVE_NOISE: Final = 0.005  # of a kind's change, by which no candidate fits the true response
 _GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error, so a gain follows in five readings
 _SMALL_CHANGE_HOME_W: Final = 30.0  # a smaller change says little about the response
-_HOME_ERROR_W: Final = 50.0  # independent; a meter's 2% of a few kilowatts
+_HOME_ERROR_W: Final = 150.0  # independent; a meter's 2% and an inverter's 5% of 5 kW, uniform
 
 
 class _Sample(NamedTuple):

@@ -242,8 +242,6 @@ class Tracker:
         else:
             estimate.delivered_w[:] = answers.reachable_w
         estimate.expected_w[:] += estimate.delivered_w
-        if self.is_learning:
-            doubt.discount_single_device(estimate)
         band_w = commands.band_w * fractions[:, None]
         doubt.add_saturation(estimate, band_w, offers.available_w, self._device_counts)
         if reading := self._get_fresh_reading():
@@ -275,16 +273,18 @@ class Tracker:
         loss_w = -stopped * self._trend.predict_step_w(end_s)
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
         delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
-        bias_w = observer.compute_bias_w(end_s, home_count) + abs(loss_w)
-        bias_w += max(stopped, follows_baseline) * self._trend.compute_error_w(end_s)
-        estimate.delivered_w[:] = delivered_w
-        estimate.bias_w[:] += np.outer(weights, bias_w) + split_by_side(
-            self._unexplained_w * fractions
-        )
+        bias_w = np.outer(weights, observer.compute_bias_w(end_s, home_count) + abs(loss_w))
+        bias_w += split_by_side(self._unexplained_w * fractions)
         if not self._link_delays_s and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
             late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
-            estimate.bias_w[:] += split_by_side(late_w - delivered_w)
+            bias_w += split_by_side(late_w - delivered_w)
+        drift_w = weights * max(stopped, follows_baseline) * self._trend.compute_error_w(end_s)
+        home_w = doubt.MAX_FREQUENT_BIAS_W / self._context.topology.layout.home_start[-1]
+        estimate.delivered_w[:] = delivered_w
+        estimate.bias_w[:] += bias_w + drift_w[:, None]
+        error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
+        estimate.error_w[:] = error_w / len(weights) + drift_w[:, None]
 
     def _get_fresh_reading(self) -> ShardReading | None:
         oldest_s = self._context.now_s - 2 * CORRECTION_PERIOD_S
