@@ -26,3 +26,12 @@ def test_damaged_file_is_refused_until_it_is_stored_again(tmp_path, content):
 def test_unknown_digest_is_refused(tmp_path, digest):
     with pytest.raises(MissingObjectError, match=digest):
         DirectoryStore(tmp_path).read(digest)
+
+
+def test_overlay_of_a_relative_path_reads_its_files_and_leaves_it_unchanged(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path.parent)
+    store = DirectoryStore(tmp_path.relative_to(tmp_path.parent))
+    digest = store.put(b"stored")
+    with store.open_overlay() as overlay:
+        assert overlay.read(digest) == b"stored"
+        assert overlay.put(b"added") not in store

@@ -90,7 +90,8 @@ async def _play_desk(
     scenario: Scenario, data_directory: Path, origin_s: float | None, output: Path | None
 ) -> Path:
     config = read_client_config(data_directory)
-    index = ClusterDirectory(data_directory).load_index()
+    directory = ClusterDirectory(data_directory)
+    index, store = directory.load_index(), directory.store
     layout = index.layout
     _check_scenario(scenario, layout, index.timing)
     async with Client(config) as client:
@@ -111,7 +112,7 @@ async def _play_desk(
                     post_derates(client, writer, scenario, layout, origin_s)
                 )
                 changes = tasks.create_task(
-                    play_model_events(client, writer.clock, scenario, origin_s, typer.echo)
+                    play_model_events(client, store, writer.clock, scenario, origin_s, typer.echo)
                 )
                 limits = tasks.create_task(play_limits(client, writer, scenario, origin_s))
                 await desk.play_targets(scenario, origin_s)

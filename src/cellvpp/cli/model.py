@@ -1,6 +1,5 @@
 """`cellvpp model`: export, compare and change the model of a running cluster."""
 
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
@@ -165,10 +164,7 @@ def abort_change(data_directory: DataDirectory) -> None:
 @contextmanager
 def _fetch_active_model(data_directory: Path) -> Iterator[tuple[ModelIndex, DirectoryStore]]:
     """Yield a temporary store, into which only the files that this host lacks are downloaded."""
-    with tempfile.TemporaryDirectory() as directory:
-        store = DirectoryStore(Path(directory))
-        for path in ClusterDirectory(data_directory).store.path.glob("*"):
-            (store.path / path.name).symlink_to(path)
+    with ClusterDirectory(data_directory).store.open_overlay() as store:
         yield (
             run_with_client(data_directory, partial(model_changes.fetch_model, store=store)),
             store,

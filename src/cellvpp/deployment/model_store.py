@@ -2,7 +2,9 @@
 
 import mmap
 import re
-from collections.abc import Iterable
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
@@ -52,6 +54,14 @@ class DirectoryStore:
                 return file.read(length), path.stat().st_size
         except OSError as error:
             raise MissingObjectError(f"cannot read model file {path}: {error}") from error
+
+    @contextmanager
+    def open_overlay(self) -> Iterator["DirectoryStore"]:
+        """Yield a temporary store that starts with links to this one's files."""
+        with tempfile.TemporaryDirectory() as directory:
+            for path in self.path.glob("*"):
+                Path(directory, path.name).symlink_to(path.absolute())
+            yield DirectoryStore(Path(directory))
 
     def link_files(self, source: "DirectoryStore", digests: Iterable[str]) -> None:
         """Add files of `source`, which must be on the same file system."""

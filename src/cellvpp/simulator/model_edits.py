@@ -30,6 +30,7 @@ def compile_event(
     grid = changed.source.grid if changed.source else load_whole_grid(active, store)
     tables = edit_tables(tabulate_grid(grid), event, seed, active.version + 1)
     changed = changed._replace(source=StoredGrid(assemble_grid(tables)))
+    del grid, tables  # with three phases, they take 500 bytes a home
     return proposal.compile_proposal(active, changed, active.gateways, store)
 
 

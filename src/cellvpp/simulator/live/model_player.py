@@ -2,11 +2,9 @@
 
 import asyncio
 import multiprocessing
-import tempfile
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from pathlib import Path
 
 from cellvpp.api import model_changes
 from cellvpp.api.client import Client
@@ -21,6 +19,7 @@ from cellvpp.simulator.scenario import Scenario
 
 async def play_model_events(
     client: Client,
+    local_store: DirectoryStore,
     clock: AuditClock,
     scenario: Scenario,
     origin_s: float,
@@ -31,8 +30,7 @@ async def play_model_events(
 
     for event in sorted(scenario.model_events, key=lambda event: event.at_s):
         await sleep_until(clock, origin_s + event.at_s)
-        with tempfile.TemporaryDirectory() as directory:
-            store = DirectoryStore(Path(directory))
+        with local_store.open_overlay() as store:
             active = await retry_request(partial(model_changes.fetch_model, client, store))
             # The desk shares this event loop, so another process compiles.
             pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))

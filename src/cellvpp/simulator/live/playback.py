@@ -62,6 +62,7 @@ class Playback:
             self._start_task(
                 play_model_events(
                     cluster.client,
+                    cluster.directory.store,
                     cluster.clock,
                     cluster.scenario,
                     self.origin_s,
