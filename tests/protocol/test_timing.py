@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from cellvpp.errors import InputError
@@ -47,8 +48,12 @@ def test_contradictory_timing_is_refused(values, message):
 
 
 def test_no_model_is_compiled_with_timeouts_of_milliseconds():
-    timing = Timing(
-        request_timeout_s=35e-4, report_cutoff_s=2e-3, retry_s=5e-4, report_grace_s=1e-5
-    )
+    timing = Timing(request_timeout_s=35e-4, report_cutoff_s=2e-3, retry_s=5e-4)
     with pytest.raises(InputError, match=r"request_timeout_s must be at least 1 .* not 0\.0035"):
         VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))
+
+
+def test_report_grace_of_an_earlier_release_is_read_and_no_new_file_has_it():
+    timing = msgspec.convert({"report_grace_s": 0.01}, Timing)
+    assert msgspec.to_builtins(timing)["report_grace_s"] == 0.01  # a model's digest covers it
+    assert "report_grace_s" not in msgspec.to_builtins(Timing())

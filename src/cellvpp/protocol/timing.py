@@ -43,14 +43,15 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dispatch_interval_s: float = 4.0
     request_timeout_s: float = 3.5
     report_cutoff_s: float = 2.0
-    report_grace_s: float = 0.01  # unused; the models of earlier versions store it
+    report_grace_s: float | msgspec.UnsetType = msgspec.UNSET  # ignored; files of 0.3.0 have it
     baseline_memory_s: float = 300.0  # how long a lapsed home's baseline keeps its last envelope
     margins: LeaseMargins = LeaseMargins()
     polled: LeaseClass | msgspec.UnsetType = msgspec.UNSET  # without it, no polled home is leased
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
-            if name not in ("margins", "polled", "lease_extension_s") and not 0 < value <= 86_400:
+            is_checked = isinstance(value, int | float) and name != "lease_extension_s"
+            if is_checked and not 0 < value <= 86_400:
                 raise InputError(f"{name} must be above 0 and at most 86400, not {value}")
         if not 0 <= self.lease_extension_s <= 3600:
             raise InputError(
