@@ -64,6 +64,18 @@ cluster.wait_until(lambda: cluster.fleet.machine.index.version == 2, 60)
 cluster.run_for(8)
 """
 
+MISSED_KERNEL_SCRIPT = """
+import logging, sys, numba
+from cellvpp.runtime.process.tuning import tune_interpreter
+
+def compute_zero():
+    return 0
+
+logging.basicConfig(stream=sys.stdout, format="%(kernel)s")
+tune_interpreter()
+numba.njit(compute_zero)()
+"""
+
 
 def run_script(script, *arguments):
     command = [sys.executable, "-c", script, *arguments]
@@ -77,3 +89,7 @@ def test_warm_up_reaches_both_loops_in_a_new_process(phase_count):
 
 def test_no_kernel_is_loaded_after_the_warm_up():
     assert run_script(LATE_KERNEL_SCRIPT).split() == []
+
+
+def test_running_process_logs_the_name_of_a_kernel_that_the_warm_up_missed():
+    assert run_script(MISSED_KERNEL_SCRIPT) == "compute_zero\n"

@@ -5,8 +5,10 @@
 
 import ctypes
 import gc
+import logging
 import resource
 import sys
+import threading
 from typing import Final
 
 # Libraries read these when they load, so the parent process must set them.
@@ -23,6 +25,8 @@ TUNED_ENVIRONMENT: Final = {
 _SWITCH_INTERVAL_S: Final = 50e-6
 _DESCRIPTOR_LIMIT: Final = 8192
 
+_logger = logging.getLogger(__name__)
+
 
 def release_memory() -> None:
     """Free unreachable reference cycles, and return the free heap pages to the system.
@@ -34,8 +38,25 @@ def release_memory() -> None:
         malloc_trim(0)
 
 
+def log_late_compilations() -> None:
+    """Name each kernel that the main thread compiles from now on. It needs a warm-up call."""
+    from numba.core import event  # Numba loads slowly, and launchers do not need it
+
+    class Listener(event.Listener):  # type: ignore[misc]
+        def on_start(self, compilation: event.Event) -> None:
+            if threading.current_thread() is threading.main_thread():
+                name = compilation.data["dispatcher"].__name__
+                _logger.warning("kernel compiled after the warm-up", extra={"kernel": name})
+
+        def on_end(self, compilation: event.Event) -> None:
+            pass
+
+    event.register("numba:compile", Listener())
+
+
 def tune_interpreter() -> None:
     """Prepare this process for low latency. Call it once its long-lived objects exist."""
+    log_late_compilations()
     gc.collect()
     gc.freeze()  # a full collection would otherwise traverse every object of Numba
     sys.setswitchinterval(_SWITCH_INTERVAL_S)  # bounds the log writer's wait for the GIL
