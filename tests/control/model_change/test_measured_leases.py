@@ -96,3 +96,28 @@ def test_defaults_fit_the_next_model_although_load_alone_leaves_no_room():
     rating_factor = np.ones(len(feeders), np.float32)
     assert bounds.evaluate_fit(rating_factor, defaults_w, feeders).all()
     assert not bounds.evaluate_fit(rating_factor, defaults_w + 1000, feeders).any()
+
+
+def test_leases_tolerate_more_noise_the_longer_a_preparation_lasts():
+    """With a fixed margin, the noisiest of many feeders would never be ready."""
+    cluster = start_cluster(grid=GridSpec(homes=600, cells=6, feeders=2))
+    head = cluster.list_heads(cluster.topology.shards[1].cell_group)[-1]
+    model, sample, feeders = head.model, head.envelopes.sample, np.zeros(1, np.int32)
+    homes, rating_factor = np.arange(model.grid.home_count, dtype=np.int32), np.ones(1, np.float32)
+    bounds, defaults_w = MeasuredBounds(model, model, homes), model.cells.signed_defaults_w
+
+    def run_round(rise_pu):
+        residual_pu = np.full(len(homes), 0.01 + rise_pu, np.float32)
+        observation = Observation(sample.readings, residual_pu, sample.rows)
+        list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool)))
+        return bounds.reduce_leases(rating_factor, defaults_w, model.register.installed_w)
+
+    def find_tolerated_rise_pu(limits_w):
+        for rise_pu in np.arange(0, 0.03, 0.0005):
+            run_round(rise_pu)
+            if not bounds.evaluate_fit(rating_factor, limits_w, feeders).item():
+                return rise_pu
+        raise AssertionError("the leases fit every rise")
+
+    first_w, *_, last_w = (run_round(0.0) for _ in range(40))
+    assert 0 < find_tolerated_rise_pu(first_w) < find_tolerated_rise_pu(last_w) - 0.003
