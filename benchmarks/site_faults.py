@@ -1,6 +1,6 @@
 """The intervals that each fault costs in three lossy sites, in the realistic field.
 
-Run `python -m benchmarks.site_faults [--seeds N ...] [--faults NAME ...] [--nodes N]`.
+Run `python -m benchmarks.site_faults [--seeds N ...] [--faults NAME ...] [--phases 3]`.
 Each seed plays every fault once, in virtual time, and then the same targets without faults.
 """
 
@@ -82,7 +82,9 @@ def create_run(options: argparse.Namespace, seed: int, has_faults: bool) -> Virt
     scenario = Scenario(
         seed=seed,
         duration_s=duration_s,
-        grid=GridSpec(homes=HOME_COUNT, cells=HOME_COUNT // 200, feeders=node_count),
+        grid=GridSpec(
+            homes=HOME_COUNT, cells=HOME_COUNT // 200, feeders=node_count, phases=options.phases
+        ),
         cluster=ClusterTable(nodes=node_count, sites=SITE_COUNT, replicas=options.replicas),
         field=field,
         desk=DeskTable(regulation_mw=REGULATION_MW),
@@ -113,6 +115,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULT_PERIODS_S, default=[*FAULT_PERIODS_S])
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--replicas", type=int, default=3)
+    parser.add_argument("--phases", type=int, choices=[1, 3], default=1)
     options = parser.parse_args()
     cases = list(itertools.product(options.seeds, (True, False)))
     periods_s = list(itertools.pairwise(list_start_times_s(options.faults)))

@@ -69,9 +69,12 @@ def measure_overload(part, runner: Runner):
     yield Figure("unanswered targets", result["total"]["unanswered_count"], maximum=0)
     yield Figure("nodes that shed 30 s after the load", result["shedding_node_count"], maximum=0)
     yield Figure("missed deadlines from then", result["after"]["missed_deadline_count"], maximum=0)
+    share = result["before"]["on_target_count"] / result["before"]["interval_count"]
+    minima = {"after": share * result["after"]["interval_count"] - 1}
     for name in ("before", "during", "after"):
         label = f"intervals on target {name} the load, of {result[name]['interval_count']}"
-        yield Figure(label, result[name]["on_target_count"])
+        yield Figure(label, result[name]["on_target_count"], minimum=minima.get(name, -np.inf))
+    yield Figure("skipped steps or checks", 100 * result["skipped_fraction"], "%")
     finding_count = sum(result["violations"].values()) + len(result["failures"])
     yield Figure("audit violations and failures", finding_count, maximum=0)
 
@@ -86,6 +89,7 @@ def measure_growth(runner: Runner):
         table = load_bundled_table("ruvela") | {"duration_s": 3600}
     path = write_scenario(runner.directory / "growth.toml", table | {"seed": runner.seed})
     peaks_mb = runner.run_benchmark(2, "benchmarks.growth", path, runner.directory / "growth")
+    yield Figure("peak private memory, with history processes", max(peaks_mb["memory"]), "MB")
     for name in ("memory", "logs"):
         growth = 100 * (peaks_mb[name][3] / peaks_mb[name][1] - 1)
         yield Figure(f"growth of {name}, second to last quarter", growth, "%", maximum=2)

@@ -87,7 +87,8 @@ class Checkout:
     def run_module(self, *arguments, cpus=(), **environment) -> str:
         """Return the output. Exit code 1 is a result, unless a traceback comes with it."""
         affinity = ["taskset", "--cpu-list", ",".join(map(str, cpus))] if cpus else []
-        environment |= {"PYTHONPATH": str(self.root / "src"), "OPENBLAS_NUM_THREADS": "1"}
+        paths = filter(None, [str(self.root / "src"), os.environ.get("PYTHONPATH")])
+        environment |= {"PYTHONPATH": os.pathsep.join(paths), "OPENBLAS_NUM_THREADS": "1"}
         command = [*affinity, sys.executable, "-m", *map(str, arguments)]
         result = subprocess.run(
             command, cwd=REPOSITORY, env=os.environ | environment, capture_output=True, text=True
