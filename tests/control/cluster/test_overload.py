@@ -7,7 +7,7 @@ from cellvpp.control.host.shedding import LoadShedder
 from cellvpp.control.warm_up import create_node
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import Acknowledgement, MeterReading
+from cellvpp.protocol.gateway_frames import Acknowledgement, Envelopes, MeterReading
 from cellvpp.protocol.requests import GetCapacity, GetCell
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
@@ -199,3 +199,26 @@ def test_busy_node_reads_meters_at_once_and_queues_only_a_flood(monkeypatch):
         node.receive_from_gateway(0, MeterReading(0, 0, 1, None, *np.zeros((4, 1), "i4")), now_s)
         queued_counts.append(node.frame_queue.queued_count)
     assert queued_counts == [0, 0, 1, 2]
+
+
+def test_leases_of_late_rounds_have_their_full_duration(monkeypatch):
+    monkeypatch.setattr("cellvpp.control.cell.polling._SHED_PERIOD_FACTORS", (2.5, 2.5))
+    cluster, frames = start_cluster(), []
+    head = shed_all_work(cluster, monkeypatch)
+    cluster.run_for(10)
+    cluster.network.drop_rules.append(lambda packet: frames.append(packet.message))
+    cluster.run_for(10)
+    (frame,) = (each for each in frames if isinstance(each, Envelopes) and each.shard == 0)
+    np.testing.assert_allclose(frame.duration_s, head.envelopes.issuer.direct_lease_s, rtol=1e-6)
+
+
+def test_large_heads_return_to_a_restarted_node_one_at_a_time(monkeypatch):
+    monkeypatch.setattr("cellvpp.control.node._TAKEOVER_S_PER_HOME", 0.01)
+    cluster = start_twelve_shards("ideal")
+    cluster.kill_node(1)
+    cluster.run_for(2)
+    cluster.restart_node(1)
+    cluster.wait_until(lambda: list_cell_head_groups(cluster, 1))
+    cluster.run_for(0.9)
+    assert len(list_cell_head_groups(cluster, 1)) <= 2  # one from each other node
+    cluster.wait_until(lambda: len(list_cell_head_groups(cluster, 1)) == 4)

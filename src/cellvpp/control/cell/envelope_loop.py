@@ -256,7 +256,7 @@ class EnvelopeLoop:
 
     def _send_summary(self) -> None:
         context = self._context
-        if context.now_s > self._requested_s + context.timing.envelope_lease_s:
+        if context.now_s > (expiry_s := self._requested_s + context.timing.envelope_lease_s):
             self.refresh.request()
             return
         context.send_to_head(
@@ -281,4 +281,11 @@ class EnvelopeLoop:
             if self._granted_token_s < sent_s == self._summary_sent_s:
                 self._send_summary()
 
+        def renew_grants() -> None:
+            """A lease ends with its grant, so an old grant would shorten a late round's leases."""
+            if sent_s == self._summary_sent_s and context.now_s < expiry_s:
+                self._send_summary()
+
         context.call_later(context.compute_backoff_s(1), resend_unless_answered)
+        if context.is_shed(Priority.RENEWAL):
+            context.call_later(context.timing.renewal_s, renew_grants)

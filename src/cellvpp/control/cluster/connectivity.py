@@ -98,8 +98,9 @@ class Connectivity:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
             peers, load = self._replicas.peers, self._scheduler.load
             peers.hub_node = self._replicas.get_leader(DISPATCHER_GROUP)
-            node_load = NodeLoad(load.has_spare_capacity, load.shed_count)
-            peers.announce_load(node_load, load.longest_stall_s)
+            # A large takeover counts before its load is measured, so heads return one at a time.
+            has_spare_capacity = load.has_spare_capacity and peers.takeover_ticks <= 1
+            peers.announce_load(NodeLoad(has_spare_capacity, load.shed_count), load.longest_stall_s)
             costs = self._find_unserved_groups(now_s)
             for group in self._find_overloaded_groups(now_s):
                 # Both heads move, because a new cell head cannot renew without a new grant.

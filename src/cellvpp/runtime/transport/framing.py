@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import Any, Final
 
 import msgspec
+import numpy as np
 
 from cellvpp.codec import ENCODER, NARROWING_ENCODER
 from cellvpp.errors import ProtocolError
@@ -59,7 +60,7 @@ class FrameReader:
             if capacity > _RETAINED_BUFFER_BYTES:
                 self._buffer = memoryview(bytearray(_RETAINED_BUFFER_BYTES))
         elif self._required_bytes > capacity:
-            self._move_input(memoryview(bytearray(self._required_bytes * 3 // 2)))
+            self._move_input(np.empty(self._required_bytes * 3 // 2, np.uint8).data)  # not zeroed
         elif self._start + self._required_bytes > capacity:
             self._move_input(self._buffer)
         return self._buffer[self._end :]
