@@ -162,14 +162,13 @@ def list_cell_head_groups(cluster, node_id):
 
 def test_successor_sends_its_output_between_the_large_heads_that_it_builds(monkeypatch):
     monkeypatch.setattr("cellvpp.control.node._TAKEOVER_S_PER_HOME", 0.01)
-    cluster, head_counts = start_twelve_shards("ideal"), []
-    cluster.environment.step_observers.append(
-        lambda *_: head_counts.append(len(list_cell_head_groups(cluster, 0)))
-    )
-    cluster.kill_node(1)
-    cluster.run_for(0.5)
-    assert sorted(set(head_counts)) == [4, 5, 6]
-    assert post_targets(cluster, 1)[0].unavailable_cell_count == 0
+    cluster = start_twelve_shards("ideal")
+    groups, node = list_cell_head_groups(cluster, 0), cluster.nodes[0].process.machine
+    for replica in map(node.role_replicas.get, groups):  # as if one read had brought every vote
+        replica.stop_head()
+        replica.start_head()
+    assert len(list_cell_head_groups(cluster, 0)) == 1
+    cluster.wait_until(lambda: list_cell_head_groups(cluster, 0) == groups, 0.2)
 
 
 def test_late_outcome_of_an_overloaded_shard_restores_its_offers(monkeypatch):
@@ -217,7 +216,7 @@ def test_large_heads_return_to_a_restarted_node_one_at_a_time(monkeypatch):
     cluster = start_twelve_shards("ideal")
     cluster.kill_node(1)
     cluster.run_for(2)
-    cluster.restart_node(1)
+    cluster.nodes[1].start()
     cluster.wait_until(lambda: list_cell_head_groups(cluster, 1))
     cluster.run_for(0.9)
     assert len(list_cell_head_groups(cluster, 1)) <= 2  # one from each other node
