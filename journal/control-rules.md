@@ -150,29 +150,29 @@ around each dispatch. One slice in 16 ignores the priorities, so nothing starves
 
 For each row below, a node measures its *scheduling delay*: the time for which that or more urgent work was due and
 not yet done. If that exceeds 80% of a 4 s window, it sheds the rows above, and in the next window that row. Below 50%
-it restores one row in each window, and below 80% in every second one. A node with nothing shed and every delay below 50% has *spare capacity*.
+it restores one row in each window, and below 80% in every second one, but none beyond `replanning` while plans are behind. A node with nothing shed and every delay below 50% has *spare capacity*.
 
 | work, in the order of shedding | while it is shed | cost |
 | --- | --- | --- |
 | `history_and_views` | history is sampled less often | history shows lower coverage |
-| `replanning` | cells and feeders are planned at most every fourth period, and there are no extra polls or rounds | more curtailment |
-| `meter_feedback` | meters are read a quarter as often, and setpoints are corrected only if the next target is overdue | a larger tracking error |
-| `renewal` | gateways are polled every 1.5 periods | less time to repeat a lost renewal |
+| `replanning` | cells and feeders are planned at most every fourth period, limits grow only after a plan, and there are no extra polls or rounds | more curtailment |
+| `meter_feedback` | setpoints are corrected only if the next target is overdue | a larger tracking error |
+| `renewal` | gateways are polled every 1.5 to 2 periods, as fast as the node reads the answers | less time to repeat a lost renewal |
 
 Every round is still checked in full against its newest readings, and no lease gets longer. If a shard's rounds are
-over 7 s apart, its offers expire between them, and reports show a shortfall.
+over 11 s apart, its offers expire between them, and reports show a shortfall.
 
 ## Overload makes no work
 
 - A change in the field triggers no work by itself. If a quarter of a shard's homes have changed, the shard is polled
   at most once more in that period.
-- Telemetry, periodic meter readings and offers each have one slot, and the newest wins. A busy node finishes the rounds
-  that it has begun before it reads more telemetry.
+- Telemetry, periodic meter readings and offers each have one slot, and the newest wins. A busy node finishes one round
+  before the next, and before it reads more telemetry.
 - The delay before a poll or a read is sent again doubles each time. Shares and setpoints are repeated half as often
   while any node is busy.
 - A node that stalls announces a failure timeout of four times its longest recent stall, up to 2 s.
 - A working head moves only to a node with spare capacity, unless its own node is stopping or drained. It leaves for
-  60 s if one step of a renewal takes over 4 s.
+  60 s if one step of a renewal takes over 4 s. Large heads leave, return and are built one at a time.
 - A gateway that is connected but silent is taken for slow. It is lost only when its connection closes, after 3 s of silence.
 
 ## History storage
