@@ -1,8 +1,12 @@
 """Polls that one core of the CSIP-AUS gateway serves: `python -m benchmarks.csip_aus_polls`.
 
-A poll fetches the program list, the default and the controls, and gets a new control each time.
-A report is the two responses to that control, and one list of readings. Client processes keep the
-server saturated, and the rate is divided by the server's CPU time.
+Each poll gets a new control. Client processes keep the server saturated, and the rate is divided by
+the server's CPU time. The workloads are named by their requests per poll:
+
+    3   the program list, the default and the controls, as py20305 fetches them
+    6   also two responses to the control, and one list of readings
+    43  those fetches and responses, all of discovery, the settings, and 31 separate readings.
+        open-dynamic-export makes as many requests
 """
 
 import asyncio
@@ -12,6 +16,7 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
+from itertools import product
 from multiprocessing import get_context
 from pathlib import Path
 from typing import Final
@@ -25,21 +30,31 @@ from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
-from checks.harness.csip_aus import Gateway, encode_readings, encode_response
+from checks.harness.csip_aus import (
+    Gateway,
+    encode_readings,
+    encode_response,
+    encode_settings,
+    encode_single_reading,
+    encode_site_meter,
+)
 
 HOME_COUNT: Final = 90_000
 PROCESS_COUNT: Final = 3
 CONNECTIONS_PER_PROCESS: Final = 16
 DURATION_S: Final = 3.0
+REQUEST_COUNTS: Final = (3, 6, 43)
+READING_UNITS: Final = (38, 63, 29) * 3 + (33,) * 22  # the gateway uses only the first nine
 
 
-async def _run_client(port: int, key_file: Path, reconnects: bool, reports: bool) -> int:
+async def _run_client(port: int, key_file: Path, reconnects: bool, request_count: int) -> int:
     tls = ssl.create_default_context(cafile=key_file.with_name("ca.pem"))
     tls.set_ciphers("ECDHE-ECDSA-AES128-CCM8:@SECLEVEL=0")
     tls.load_cert_chain(key_file)
 
-    async def send_request(resource: str, body: bytes = b"") -> bytes:
-        line = f"{'POST' if body else 'GET'} /edev/{lfdi}/{resource} HTTP/1.1"
+    async def send_request(resource: str, body: bytes = b"", method: str = "POST") -> bytes:
+        path = resource if resource.startswith("/") else f"/edev/{lfdi}/{resource}"
+        line = f"{method if body else 'GET'} {path} HTTP/1.1"
         writer.write(f"{line}\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
         head = await reader.readuntil(b"\r\n\r\n")
         if not head.startswith(b"HTTP/1.1 20"):
@@ -53,10 +68,17 @@ async def _run_client(port: int, key_file: Path, reconnects: bool, reports: bool
         await send_request("derp?l=9")
         await send_request("dderc")
         mrid = re.findall(rb"<mRID>(\w+)", await send_request("derc?l=9"))[0].decode()
-        if reports:
+        if request_count > 3:
             await send_request("rsp", encode_response(lfdi, mrid, status=1))
             await send_request("rsp", encode_response(lfdi, mrid, status=2))
+        if request_count == 6:
             await send_request("mup/01", encode_readings(lfdi, export_w=1000))
+        if request_count == 43:
+            for resource in ("/dcap", "/tm", "/edev", "/mup", "ders", "fsa"):
+                await send_request(resource)
+            await send_request("der/settings", encode_settings(5000), "PUT")
+            for channel in range(len(READING_UNITS)):
+                await send_request("mup/01", encode_single_reading(lfdi, channel, 240))
         poll_count += 1
         if reconnects and time.monotonic() < deadline_s:
             writer.close()
@@ -97,6 +119,9 @@ async def measure_polls(directory: Path, pool: ProcessPoolExecutor) -> None:
         key_files.append(directory / f"{lfdi}.pem")
         key_files[-1].write_bytes(pem)
     gateway = Gateway(directory, [path.stem for path in key_files], home_count=HOME_COUNT)
+    for path in key_files:
+        gateway.send_request("POST", "/mup", encode_site_meter(path.stem, READING_UNITS), path.stem)
+    print(ssl.OPENSSL_VERSION)
     started_s = time.process_time()
     gateway.send_lease(1, export_w=4000)
     print(f"telemetry and leases of {HOME_COUNT:,} homes: {time.process_time() - started_s:.3f} s")
@@ -106,18 +131,18 @@ async def measure_polls(directory: Path, pool: ProcessPoolExecutor) -> None:
     tune_interpreter()
     with closing(await http.listen(LOOPBACK_ADDRESS, 0, tls)) as server:
         port = server.sockets[0].getsockname()[1]
-        for reconnects, reports in [(True, False), (False, False), (True, True), (False, True)]:
+        for reconnects, request_count in product((True, False), REQUEST_COUNTS):
             started_s = time.process_time()
             jobs = [
                 pool.submit(
-                    _run_clients, port, key_files[index::PROCESS_COUNT], reconnects, reports
+                    _run_clients, port, key_files[index::PROCESS_COUNT], reconnects, request_count
                 )
                 for index in range(PROCESS_COUNT)
             ]
             poll_count = sum(await asyncio.gather(*map(asyncio.wrap_future, jobs)))
             print(
                 f"{'full handshake' if reconnects else 'open connection'}"
-                f"{', with a report' if reports else ''}: {poll_count / DURATION_S:,.0f} polls/s, "
+                f", {request_count} requests: {poll_count / DURATION_S:,.0f} polls/s, "
                 f"{poll_count / (time.process_time() - started_s):,.0f} per CPU-second"
             )
 

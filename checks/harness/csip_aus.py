@@ -36,14 +36,14 @@ def encode_response(lfdi, mrid, status):
 
 def _encode_channels(lfdi, contents):
     return "".join(
-        f"<MirrorMeterReading><mRID>{lfdi[:30]}0{index}</mRID>{content}</MirrorMeterReading>"
+        f"<MirrorMeterReading><mRID>{lfdi[:30]}{index:02}</mRID>{content}</MirrorMeterReading>"
         for index, content in enumerate(contents)
     )
 
 
-def encode_site_meter(lfdi):
-    """Its channels are active power, reactive power and voltage."""
-    types = [f"<ReadingType><uom>{unit}</uom></ReadingType>" for unit in (38, 63, 29)]
+def encode_site_meter(lfdi, units=(38, 63, 29)):
+    """The default channels are active power, reactive power and voltage."""
+    types = [f"<ReadingType><uom>{unit}</uom></ReadingType>" for unit in units]
     return encode_document(
         "MirrorUsagePoint",
         "<mRID>01</mRID><roleFlags>03</roleFlags><serviceCategoryKind>0</serviceCategoryKind>"
@@ -54,6 +54,11 @@ def encode_site_meter(lfdi):
 def encode_readings(lfdi, export_w, period=""):
     values = [f"<Reading>{period}<value>{value}</value></Reading>" for value in (-export_w, 0, 253)]
     return encode_document("MirrorMeterReadingList", _encode_channels(lfdi, values))
+
+
+def encode_single_reading(lfdi, channel, value):
+    reading = f"<Reading><value>{value}</value></Reading>"
+    return encode_document("MirrorMeterReading", f"<mRID>{lfdi[:30]}{channel:02}</mRID>{reading}")
 
 
 def create_register(header, names, initial_export_w=None):

@@ -1,3 +1,5 @@
+from contextlib import nullcontext
+
 import pytest
 
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
@@ -107,3 +109,14 @@ def test_home_that_is_only_in_the_client_table_is_refused_and_logged(tmp_path, c
         gateway.send_request("POST", "/edev", encode_device(DEVICE), DEVICE)
     assert [record.home for record in caplog.records] == ["misspelt"]
     assert not gateway.registry.devices[DEVICE]
+
+
+@pytest.mark.parametrize(("phase", "is_accepted"), [("", False), ("<phase>128</phase>", True)])
+def test_mrid_of_another_device_may_add_a_reading_but_not_redefine_it(tmp_path, phase, is_accepted):
+    gateway = Gateway(tmp_path)
+    body = encode_site_meter(OTHER_CLIENT).decode().replace(OTHER_CLIENT, CLIENT)
+    body = body.replace("<uom>", f"{phase}<uom>").encode()
+    with nullcontext() if is_accepted else pytest.raises(RequestError, match="another EndDevice"):
+        gateway.send_request("POST", "/mup", body)
+    point = gateway.registry.get_device(CLIENT, CLIENT).get_usage_point("01")
+    assert len(point.channels) == (6 if is_accepted else 3)

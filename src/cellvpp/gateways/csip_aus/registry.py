@@ -28,6 +28,11 @@ class Registration(msgspec.Struct, frozen=True):
     usage_points: dict[str, UsagePoint] = {}  # by mRID
     rating_w: int | None = None  # `setMaxW`
 
+    def list_reading_ids(self) -> list[str]:
+        """Return the mRIDs of the readings that the gateway uses."""
+        points = self.usage_points.values()
+        return [mrid for point in points for mrid, channel in point.channels.items() if channel]
+
 
 @dataclass(slots=True, eq=False)
 class Device:
@@ -55,6 +60,7 @@ class Registry:
         self.access = access  # replace it when the client table changes
         self.devices = defaultdict[str, dict[str, Device]](dict)  # by client, then by LFDI
         self.devices_by_home: dict[str, Device] = {}
+        self._devices_by_reading: dict[str, Device] = {}  # one of those that use each mRID
         try:
             self._database = sqlite3.connect(path, isolation_level=None)
             self._database.executescript(
@@ -123,8 +129,15 @@ class Registry:
             self._store_registration(device, replace(device.registration, rating_w=rating_w))
 
     def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
-        if device.registration.usage_points.get(mrid) == point:
+        """Devices may share reading mRIDs, but none may redefine a reading under another's mRID."""
+        if (previous := device.registration.usage_points.get(mrid)) == point:
             return
+        channels = previous.channels if previous else {}
+        for reading_id in point.channels.keys() - channels:
+            is_foreign = self._devices_by_reading.get(reading_id, device) is not device
+            if is_foreign and point.channels[reading_id] in filter(None, channels.values()):
+                message = f"reading {reading_id} belongs to another EndDevice"
+                raise RequestError(message, HTTPStatus.FORBIDDEN)
         points = device.registration.usage_points | {mrid: point}
         if len(points) > MAX_USAGE_POINT_COUNT:
             raise RequestError(f"an EndDevice has at most {MAX_USAGE_POINT_COUNT} usage points")
@@ -146,7 +159,11 @@ class Registry:
         self.devices[registration.client][registration.lfdi] = device
         if registration.home_name:
             self.devices_by_home[registration.home_name] = device
+        self._devices_by_reading |= dict.fromkeys(registration.list_reading_ids(), device)
 
     def _unindex_device(self, device: Device) -> None:
         if device.registration.home_name:
             del self.devices_by_home[device.registration.home_name]
+        for reading_id in device.registration.list_reading_ids():
+            if self._devices_by_reading.get(reading_id) is device:
+                del self._devices_by_reading[reading_id]
