@@ -119,9 +119,9 @@ class CapDispatch:
         sent = self._powers = powers._replace(envelope_w=envelope_w)
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
         estimator.record_telemetry(reported, gains[CAPPED_KINDS])
-        estimator.update_estimate(
-            reported, powers, sent.compute_changes_w(self._sent_caps_w), now_s
-        )
+        sent_w = sent.compute_changes_w(self._sent_caps_w)
+        estimator.update_estimate(reported, powers, sent_w, now_s)
+
         is_leased = limits.is_offering[devices.homes]
         # A lapsed home fetches its caps together with its next lease.
         is_offering = (telemetry.status[devices.homes] == LAPSED) | is_leased
@@ -135,12 +135,14 @@ class CapDispatch:
             np.stack([weather_w * is_leased, lapse_change_w])
         )
         offers.baseline_w[:] += weather_w
+
         held_w = powers.compute_changes_w(estimator.held_caps_w)
         probabilities = self._reboots.update_probabilities(self._terms.renewal_s, now_s)
         estimator.add_reboots(lapse_change_w - held_w, np.where(is_leased, probabilities, 1))
         capped, self.device_change_w[:] = np.flatnonzero(held_w), 0
         kinds = np.where(held_w[capped] > 0, *CAPPED_KINDS)
         self.device_change_w[devices.indices[kinds, capped]] = held_w[capped]
+
         due_s = self._timing.predict_polls_s(estimator.fetched_s, now_s)
         is_due = is_offering & (due_s < now_s + compute_leads_s(self._timing)[-1])
         range_w = (self._offers_w + np.stack([-held_w, held_w])).clip(0)
@@ -151,9 +153,8 @@ class CapDispatch:
         """Move `preferred_w`, (homes of the shard,), as the caps that the homes hold do."""
         if self._powers:
             shift_w = self._powers.compute_shifts_w(self.estimator.held_caps_w)
-            preferred_w[self._devices.homes] += shift_w * np.where(
-                shift_w > 0, *self.estimator.gains
-            )
+            gains = np.where(shift_w > 0, *self.estimator.gains)
+            preferred_w[self._devices.homes] += gains * shift_w
 
     def add_estimate(self, estimate: Estimate, time_s: float) -> None:
         """Add the change that caps make at `time_s` to the cells' `estimate`."""

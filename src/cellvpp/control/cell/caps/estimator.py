@@ -65,7 +65,7 @@ class CapEstimator:
         if (self.held_caps_w != UNKNOWN).any():
             self._verify_responses(reported)
         is_verified = np.isfinite(self._responses)
-        mean_gains = np.nansum(self._responses, axis=1) + _PRIOR_HOME_COUNT * direct_gains
+        mean_gains = (self._responses == 1).sum(axis=1) + _PRIOR_HOME_COUNT * direct_gains
         mean_gains /= is_verified.sum(axis=1) + _PRIOR_HOME_COUNT
         self.gains = np.where(is_verified, self._responses, mean_gains[:, None])
         caps_w = np.where(status == LAPSED, UNKNOWN, telemetry.caps_w.take(homes, axis=1))
@@ -86,7 +86,7 @@ class CapEstimator:
         changes_w = np.stack([*map(present.compute_changes_w, stages_w), sent_w])
         weather_w = reported.compute_changes_w(self.held_caps_w) - changes_w[1]
         homes = np.flatnonzero(changes_w.any(axis=0))
-        changes_w, cells = changes_w[:, homes], self._devices.cells[homes]
+        changes_w, cells = changes_w.take(homes, axis=1), self._devices.cells[homes]
         devices, is_online = ((changes_w.sum(axis=0) <= 0) * 1, homes), self._is_online[homes]
         previous_w, held_w, next_w = changes_w * self.gains[devices]
         fetched_s, expiry_s = self.fetched_s[homes], self._expiry_s[homes]
@@ -129,13 +129,12 @@ class CapEstimator:
         """Widen the range by each home's `change_w` on a reboot. Its mean is common doubt."""
         homes = np.flatnonzero(change_w * probabilities)
         cells, estimate = self._devices.cells[homes], self._estimate
-        for side, span_w in enumerate(split_by_side(change_w[homes]).T):
-            estimate.common_w[:, side] = common_w = self._sum_by_cell(
-                cells, span_w * probabilities[homes]
-            )
-            estimate.independent_w[:, side] = self._sum_by_cell(cells, span_w) - common_w
+        change_w, probabilities = change_w[homes], probabilities[homes]
+        for side, span_w in enumerate(split_by_side(change_w).T):
+            estimate.common_w[:, side] = self._sum_by_cell(cells, span_w * probabilities)
+            estimate.independent_w[:, side] = self._sum_by_cell(cells, span_w * (1 - probabilities))
         # A squared span stands for four times a variance.
-        variances = change_w[homes] ** 2.0 * probabilities[homes] * (1 - probabilities[homes])
+        variances = change_w**2.0 * probabilities * (1 - probabilities)
         estimate.squared_spans_w2[:] = self._sum_by_cell(cells, 4 * variances)
 
     def predict_change_w(self, time_s: float) -> Float64Array:

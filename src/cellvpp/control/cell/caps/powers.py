@@ -38,6 +38,8 @@ class PolledPowers(NamedTuple):
 
     def compute_shifts_w(self, caps_w: Int32Array) -> Int32Array:
         """Return how far `caps_w` move `total_w`. `UNKNOWN` is no cap."""
+        if caps_w.max() == UNKNOWN:
+            return np.zeros_like(self.total_w)
         removed_w = (self.uncapped_w - np.maximum(caps_w, self.least_w)) * (caps_w != UNKNOWN)
         load_w, generation_w = np.maximum(removed_w, 0)
         return np.asarray(load_w - generation_w)
@@ -48,8 +50,9 @@ class PolledPowers(NamedTuple):
 
     def compute_offers_w(self) -> Int32Array:
         """Return the magnitude of the change that each cap makes at 0, in shape (2, homes)."""
-        single_caps_w = np.array([[[0], [UNKNOWN]], [[UNKNOWN], [0]]], np.int32)
-        return np.abs([self.compute_changes_w(caps_w) for caps_w in single_caps_w])
+        shifts_w = np.maximum(self.uncapped_w - self.least_w, 0)
+        shifts_w[DOWN] *= -1
+        return np.asarray(np.abs(self.compute_totals_w(shifts_w) - self.compute_totals_w()))
 
     def compute_cap_w(self, direction: int, change_w: Float64Array) -> Int32Array:
         """Return the cap of `direction` that makes the signed `change_w`."""
