@@ -135,7 +135,8 @@ class Registry:
         channels = previous.channels if previous else {}
         for reading_id in point.channels.keys() - channels:
             is_foreign = self._devices_by_reading.get(reading_id, device) is not device
-            if is_foreign and point.channels[reading_id] in filter(None, channels.values()):
+            channel = point.channels[reading_id]
+            if is_foreign and channel and channel in channels.values():
                 message = f"reading {reading_id} belongs to another EndDevice"
                 raise RequestError(message, HTTPStatus.FORBIDDEN)
         points = device.registration.usage_points | {mrid: point}
