@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.network import build_network, get_branches
-from cellvpp.envelopes.safety.paths import mark_ancestors
+from cellvpp.envelopes.safety.network import build_network, get_branches, sum_subtrees
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -17,7 +16,7 @@ def measure_sensitivities(lv, cell):
     assert set(lv.connection_phases[homes]) == {1, 2, 4}
     branches = get_branches(network, cell)
     is_on_path = np.equal.outer(np.arange(len(branches)), lv.connection_bus[homes])
-    mark_ancestors(branches["parent"].astype(np.int32), is_on_path)
+    sum_subtrees(np.int32([0, len(branches)]), np.int32(branches["parent"]), is_on_path[None])
     phases = lv.connection_phases[homes] // 2
     resistance_pu = branches["resistance_pu"][:, phases[:, None], network.connection_set[homes]]
     rise_v_per_kw = 230e3 * np.einsum("bi,bj,bij->ij", is_on_path, is_on_path, resistance_pu)

@@ -11,8 +11,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, get_branches
-from cellvpp.envelopes.safety.paths import mark_ancestors, mark_descendants
+from cellvpp.envelopes.safety.network import (
+    PHASE_SHARE,
+    Network,
+    get_branches,
+    sum_paths,
+    sum_subtrees,
+)
 from cellvpp.envelopes.violations import THERMAL, VOLTAGE, TreeCheck, Violation
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 
@@ -111,14 +116,15 @@ def _assign_cause(
     is_opposed = resistance_pu - swing_pu < -threshold_pu
 
     is_on_path = is_violated[:, VOLTAGE, :, None].copy()  # (buses, P, 1, 2)
-    mark_ancestors(parent, is_on_path.reshape(len(parent), -1))
+    bus_start = np.array([0, len(parent)], np.int32)
+    sum_subtrees(bus_start, parent, is_on_path.reshape(1, len(parent), -1))
     is_harmful = is_aligned[..., None] & is_on_path  # (buses, P, K, 2)
     is_harmful |= is_opposed[..., None] & is_on_path[..., ::-1]
     is_coupled = branches["imbalance_pu"].any(axis=1) & is_on_path.any(axis=(1, 2, 3))
     is_harmful[is_coupled] = True
     is_harmful |= is_on_phase[..., None] & is_violated[:, THERMAL, :, None]
     is_withheld = np.ascontiguousarray(is_harmful.any(axis=1))
-    mark_descendants(parent, is_withheld.reshape(len(parent), -1))
+    sum_paths(bus_start, parent, is_withheld)
 
     is_cause = is_withheld[network.connection_bus[connections], network.connection_set[connections]]
     cause[:, connections][is_cause.T & (cause[:, connections] < 0)] = index

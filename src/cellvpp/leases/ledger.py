@@ -140,7 +140,7 @@ class Ledger:
             upper = np.maximum(defaults, self.default_charges)
             parents = self._scaler.find_parents(np.logical_or.reduce(defaults > self.defaults))
             fits = evaluate_defaults(self.default_charges, parents)
-            scale = self._scaler.scale_directions_to_fit
+            scale = self._scaler.scale_to_fit
             list(scale(self.default_charges, upper, parents[fits], evaluate_defaults))
             upper = select_limits(self._scaler.mark_holders(parents[fits]), upper, self.defaults)
             defaults = np.minimum(defaults, upper)

@@ -92,25 +92,13 @@ def plan_transition(
     parents = scaler.parents[is_feasible]
 
     defaults = np.maximum(fixed, np.where(is_reachable, desired.defaults, fixed))
-    yield from _scale_unfit(scaler, fixed, defaults, parents, evaluate_fit)
+    yield from scaler.scale_to_fit(fixed, defaults, parents, evaluate_fit)
     limits = np.maximum(defaults, np.where(is_reachable, desired.limits, fixed))
-    yield from _scale_unfit(scaler, defaults, limits, parents, evaluate_fit)
+    yield from scaler.scale_to_fit(defaults, limits, parents, evaluate_fit)
 
     upper = np.maximum(charges, limits)
-    yield from _scale_unfit(scaler, charges, upper, scaler.parents[fits], evaluate_fit)
+    yield from scaler.scale_to_fit(charges, upper, scaler.parents[fits], evaluate_fit)
     previous = image.limits if image.defaults is None else np.maximum(image.limits, image.defaults)
     np.copyto(upper, previous, where=scaler.mark_holders(scaler.parents[~fits]))
     caps = Caps(np.minimum.reduce([defaults, desired.defaults, upper]), np.minimum(limits, upper))
     return TransitionPlan(caps, fits, is_feasible)
-
-
-def _scale_unfit(
-    scaler: LimitScaler,
-    lower: Int32Array,
-    upper: Int32Array,
-    parents: Int32Array,
-    evaluate_fit: BoundCheck,
-) -> Generator[None, None, None]:
-    yield
-    if len(unfit := parents[~evaluate_fit(upper, parents)]):
-        yield from scaler.scale_directions_to_fit(lower, upper, unfit, evaluate_fit)

@@ -230,9 +230,7 @@ class NextModel:
         yield
         cells = self._planned.list_cells(self._changed)
         cells = cells[evaluate_fit(fixed_w, cells) & ~evaluate_fit(reserved_w, cells)]
-        yield from self._homes_by_cell.scale_directions_to_fit(
-            fixed_w, reserved_w, cells, evaluate_fit
-        )
+        yield from self._homes_by_cell.scale_to_fit(fixed_w, reserved_w, cells, evaluate_fit)
         return np.asarray(np.minimum(defaults_w, reserved_w))
 
     def _convert_caps(self, caps: Caps, image: LedgerImage, requested: MovedHomes) -> Caps:

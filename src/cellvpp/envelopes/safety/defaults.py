@@ -1,8 +1,8 @@
 """The check of defaults at the planning bounds: a cell's against a grant, and a feeder's grants."""
 
+import math
 from typing import NamedTuple
 
-from cellvpp.envelopes.safety.bands import round_band_down
 from cellvpp.envelopes.safety.bounds import (
     Tree,
     compute_bounds,
@@ -10,7 +10,7 @@ from cellvpp.envelopes.safety.bounds import (
     get_total_w,
     load_tree,
 )
-from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import UNLIMITED, Network
 from cellvpp.numerics.arrays import IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
@@ -56,7 +56,7 @@ def compute_least_grants(
             grants[direction, index] = get_total_w(tree, direction)
             square = (voltage_limits[direction] + headroom[direction]) / arrays.squared_ratio[cell]
             square = max(square, 0.0) if direction == IMPORT else square
-            grants[BAND + direction, index] = -round_band_down(-square)
+            grants[BAND + direction, index] = -_round_band_down(-square)
 
 
 @borrowing_kernel
@@ -88,4 +88,11 @@ def _get_narrowest_band(tree: Tree, bus: int, direction: int, source_square: flo
         deviation = max(deviation, tree.buses[bus].deviation[phase, direction])
     if direction == IMPORT and deviation > source_square:
         return 0  # the bound admits a voltage collapse
-    return round_band_down(source_square - deviation)
+    return _round_band_down(source_square - deviation)
+
+
+@inner_kernel
+def _round_band_down(signed_square: float) -> int:
+    """Convert -V_max^2 or V_min^2 to a band row, rounding toward the wider band."""
+    voltage_pu = math.copysign(math.sqrt(min(abs(signed_square), 4.0)), signed_square)
+    return math.floor(voltage_pu / BAND_UNIT_PU)

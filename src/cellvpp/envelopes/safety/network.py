@@ -136,7 +136,7 @@ def build_network(
     path_pu = branches["resistance_pu"][..., -1].sum(axis=1)
     sum_paths(forest.bus_start, forest.parent, path_pu)
     branches["path_resistance_pu"] = path_pu
-    _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
+    _add_home_load(branches, count_homes(forest, connection_set, home_counts), planning)
     unmetered_power = forest.fixed_power
     if forest.metered_power.size:
         _add_fixed_power(branches, forest, forest.metered_power)
@@ -169,7 +169,7 @@ def compute_phase_rating_va(forest: Forest) -> Float32Array:
     rating_va = np.minimum(forest.rating_va, _MAX_NEUTRAL_GAIN / zero_pu.clip(1 / UNLIMITED))
     if not forest.neutral_rating_va.size:
         return np.asarray(rating_va)
-    home_counts = _count_homes(forest, forest.connection_phases - 1, None)
+    home_counts = count_homes(forest, forest.connection_phases - 1, None)
     is_unbalanced = home_counts[:, :-1] @ PHASE_SHARE[:-1] > 0
     neutral_va = forest.neutral_rating_va
     if forest.unbalanced_power.size:
@@ -204,12 +204,11 @@ def _rotate_impedances(forest: Forest) -> tuple[Float32Array, Float32Array]:
     return impedance_pu.real.astype(np.float32), impedance_pu.imag.astype(np.float32)
 
 
-def _count_homes(
+def count_homes(
     forest: Forest, connection_set: UInt8Array, home_counts: Int32Array | None
 ) -> Float32Array:
     """Return the number of homes below each branch, of shape (buses, K)."""
-    bus_count, phase_count, _ = forest.resistance_pu.shape
-    set_count = 2**phase_count - 1
+    bus_count, set_count = len(forest.parent), 2 ** forest.resistance_pu.shape[1] - 1
     slots = get_connection_buses(forest) * set_count + connection_set
     counts = np.bincount(slots, home_counts, bus_count * set_count).astype(np.float32)
     sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
@@ -272,16 +271,18 @@ def _add_fixed_power(branches: RecordArray, forest: Forest, power: Float32Array)
 
 
 @kernel
-def sum_paths(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
-    """Add to each bus's value those of the buses above it."""
+def sum_paths(bus_start: Int32Array, parent: Int32Array, values: NDArray[Any]) -> None:
+    """Add to each bus's `values`, of shape (buses, ...), those of the buses above it."""
+    columns = values.reshape(len(values), -1)
     for tree in range(len(bus_start) - 1):
         root = bus_start[tree]
         for bus in range(root + 1, bus_start[tree + 1]):
-            values[bus] += values[root + parent[bus]]
+            for column in range(columns.shape[1]):
+                columns[bus, column] += columns[root + parent[bus], column]
 
 
 @kernel
-def sum_subtrees(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
+def sum_subtrees(bus_start: Int32Array, parent: Int32Array, values: NDArray[Any]) -> None:
     """Add to each bus's `values`, of shape (rows, buses, K), those of the buses below it."""
     for row in range(len(values)):
         for tree in range(len(bus_start) - 1):

@@ -4,8 +4,7 @@ import numpy as np
 
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.extremes import compute_extremes
-from cellvpp.envelopes.safety.network import Network, get_connection_buses
-from cellvpp.envelopes.safety.paths import trace_path
+from cellvpp.envelopes.safety.network import Network, get_connection_buses, sum_subtrees
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import COLUMN_COUNT, SIDE_SIGNS, Tier
 from cellvpp.envelopes.safety.zones import compute_swing_per_w
@@ -49,12 +48,9 @@ def cover_tap_changes(tiers: Tiers, mv: Network) -> None:
     trees, per_w = tiers.feeders.trees, np.zeros((len(tiers.feeder_prior_pu), COLUMN_COUNT, 2))
     compensation_per_w = np.zeros_like(per_w)
     for bus in np.flatnonzero(mv.zones["is_regulated"]):
-        start = mv.bus_start[mv.bus_start.searchsorted(bus, side="right") - 1]
-        zone, (path, _) = (
-            mv.zones[bus],
-            trace_path(tiers.grid.mv.parent[start : bus + 1], bus - start),
-        )
-        for above in start + path:
+        zone, is_above = mv.zones[bus], (np.arange(len(mv.zones)) == bus).astype(np.float32)
+        sum_subtrees(mv.bus_start, tiers.grid.mv.parent, is_above.reshape(1, -1, 1))
+        for above in np.flatnonzero(is_above):
             swing_per_w = compute_swing_per_w(mv.branches[above], zone) / 2
             per_w[tiers.mv_buses[above]] = per_w[tiers.mv_buses[above]].clip(swing_per_w)
         by_side = zone["compensation_per_w"] / 2

@@ -17,6 +17,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
     RecordArray,
+    count_homes,
     get_connection_buses,
     sum_paths,
     sum_subtrees,
@@ -156,12 +157,9 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
 
 def accumulate_paths(forest: Forest, values: Any) -> Any:
     """Return the sums of `values`, of shape (buses, ...), from each bus to its source."""
-    if np.iscomplexobj(values):
-        return accumulate_paths(forest, values.real) + 1j * accumulate_paths(forest, values.imag)
-    columns = np.array(values.reshape(len(values), -1).T, np.float32, order="C")
-    for column in columns:
-        sum_paths(forest.bus_start, forest.parent, column)
-    return np.ascontiguousarray(columns.T).reshape(values.shape)
+    sums = np.array(values, np.complex64 if np.iscomplexobj(values) else np.float32, order="C")
+    sum_paths(forest.bus_start, forest.parent, sums.view(np.float32).reshape(len(sums), -1))
+    return sums
 
 
 def _add_port_buses(grid: Grid, port_phases: Int64Array) -> tuple[Forest, Int64Array, Int64Array]:
@@ -213,11 +211,9 @@ def _build_tier(
     parents = forest.bus_start[:-1].repeat(np.diff(forest.bus_start)) + forest.parent.clip(0)
     branches["parent"], branches["impedance_pu"] = parents, impedance_pu.mT
 
-    connection_set = (forest.connection_phases.astype(np.int32) - 1) * (phase_count > 1)
+    connection_set = (forest.connection_phases - 1) * np.uint8(phase_count > 1)
     connection_keys = get_connection_buses(forest) * set_count + connection_set
-    counts = np.bincount(connection_keys, minlength=bus_count * set_count).astype(np.float32)
-    sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
-    keys = np.flatnonzero(counts)
+    keys = np.flatnonzero(count_homes(forest, connection_set, None))
     buses, sets = np.divmod(keys, set_count)
     slots = np.zeros(len(keys), slot_dtype)
     slots["bus"], slots["parent"] = buses, keys.searchsorted(parents[buses] * set_count + sets)
@@ -246,7 +242,7 @@ def _build_tier(
         forest.connection_start,
         keys.searchsorted(connection_keys).astype(np.int32),
         forest.connection_bus,
-        connection_set.astype(np.uint8),
+        connection_set,
         branches,
         slots,
         np.full(len(connection_set), EXPORT, np.uint8),
