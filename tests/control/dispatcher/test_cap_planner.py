@@ -31,7 +31,7 @@ def plan_targets(steps, direct_up_w=900):
         pytest.param([(-300, 400), (950, 4), (-300, 200)], 0, id="reversal"),
         pytest.param([(-300, 400), (None, 16), (-300, 200)], 0, id="expired target"),
         pytest.param([(-750, 4)], -0.5, id="beyond the direct homes"),
-        pytest.param([(5000, 4)], 1, id="infeasible"),
+        pytest.param([(5000, 4)], 41, id="infeasible"),
     ],
 )
 def test_cap_fraction(steps, expected_fraction):

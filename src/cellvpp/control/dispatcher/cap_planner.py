@@ -19,6 +19,8 @@ class CapPlanner:
     - the part of the newest target that direct homes cannot deliver;
     - their pro rata part, in merit order, of the least target of the last poll interval. Direct
       homes must be able to offset that part if the target ends, so it is limited by their offers.
+
+    The fraction can exceed 1, because each cell head subtracts its polled homes' lapses from it.
     """
 
     def __init__(self, timing: Timing) -> None:
@@ -42,7 +44,7 @@ class CapPlanner:
         offset_w = _MAX_OFFSET_FRACTION * int(totals.available_w.sum() - direct_w.sum())
         sustained = min(abs(self._fractions[0][1]), offset_w / max(polled_w, 1))
         uncovered = (abs(target_w) - _MAX_DIRECT_FRACTION * int(direct_w.sum())) / max(polled_w, 1)
-        return sign * min(max(sustained, uncovered), 1.0) if polled_w else 0.0
+        return sign * max(sustained, uncovered) if polled_w else 0.0
 
     def _record_fraction(self, fraction: float, now_s: float) -> None:
         fractions = self._fractions

@@ -144,7 +144,8 @@ def _find_causes(
     plan, has_answered = execution.plan, execution.has_answered
     sign, side = (1, UP) if plan.target_w > 0 else (-1, DOWN)
     # Caps that homes have yet to fetch will cover a part of the rest.
-    capped_w = max(abs(plan.cap_fraction) * offers.polled_w[:, side].sum(), sign * plan.polled_w)
+    capped_w = min(abs(plan.cap_fraction), 1) * offers.polled_w[:, side].sum()
+    capped_w = max(capped_w, sign * plan.polled_w)
     uncleared_w = sign * (plan.target_w - plan.offset_w - int(execution.share_w.sum()))
     uncleared_w = max(uncleared_w - round(capped_w), 0)
     # What unreachable homes, cells and shards would have offered.

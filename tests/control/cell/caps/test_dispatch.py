@@ -11,7 +11,7 @@ from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import EXPORT, SOLAR
+from cellvpp.numerics.arrays import EV_CHARGER, EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import LAPSED, Envelopes
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
@@ -148,6 +148,16 @@ def test_range_covers_polled_homes_that_reboot_with_their_direct_neighbours():
     assert true_mw[12] < -0.1
     assert ((low_mw <= true_mw) & (true_mw <= high_mw))[12:].all()
     assert high_mw[9] - low_mw[9] < 0.001
+
+
+def test_infeasible_target_caps_every_online_home_although_others_have_lapsed():
+    cluster = start_run({0: -9}, 120, FieldLink(at_s=0, offline=0.3)).cluster
+    cluster.run_for(120)
+    homes = cluster.fleet.machine.simulations[0].homes
+    power_w = homes.equipment.powers.actual_w
+    is_selected = homes.polled.is_polled & homes.leases.state.is_leased & (power_w[EV_CHARGER] == 0)
+    assert is_selected.sum() > 150
+    assert power_w[SOLAR, is_selected].max() == 0
 
 
 def test_poll_that_finds_no_lease_does_not_postpone_the_time_of_a_lapse():
