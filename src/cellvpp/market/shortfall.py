@@ -33,8 +33,8 @@ class PlanTerms(NamedTuple):
     correction: int = 0  # orders the plans of one dispatch
     cap_fraction: float = 0.0  # see `Plan`
     retired_deferred_w: int = 0
-    # The other shards' irradiance, fraction of active chargers, and default export per home.
-    surroundings: tuple[float, float, float] | None = None
+    # The other shards' irradiance, active chargers, default export, and spread of irradiance.
+    surroundings: tuple[float, ...] | None = None
 
 
 def compute_offset_w(target_w: int, fallback_w: int, low_w: int, high_w: int) -> int:

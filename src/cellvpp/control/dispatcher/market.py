@@ -15,8 +15,6 @@ from cellvpp.market.offers import (
     BAND_NAMES,
     DOWN,
     UP,
-    compute_default_export_w,
-    map_fields,
     sum_rows,
 )
 from cellvpp.market.ramp import Ramp
@@ -144,7 +142,7 @@ class Market:
                 is_absolute=plan.request.net_export_mw is not None,
                 correction=correction,
                 cap_fraction=plan.cap_fraction,
-                surroundings=self._describe_surroundings(feeders),
+                surroundings=self.offers.describe_surroundings(feeders, context.now_s),
             )
             present = np.ones_like(share_w[feeders], np.bool_)
             self.links[shard].send_shares(
@@ -214,19 +212,6 @@ class Market:
             alarms=health.alarms,
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
-
-    def _describe_surroundings(self, feeders: slice) -> tuple[float, float, float] | None:
-        """Return the weather of the other feeders, if `feeders` have none of their own."""
-        is_observed = self.offers.find_observed(self._context.now_s)
-        if is_observed[feeders].any() or not is_observed.any():
-            return None
-        offers = self.offers.get_offers(self._context.now_s)
-        totals = map_fields(lambda values: values[is_observed].sum(axis=0), offers)
-        irradiance, charging = (
-            totals.weather_sums[:, 0] / totals.weather_sums[:, 1].clip(1)
-        ).tolist()
-        home_count = self.offers.home_counts[is_observed].sum()
-        return irradiance, charging, float(compute_default_export_w(totals) / home_count)
 
     def _list_metered_baselines(self) -> list[tuple[MeteredBaseline, float]]:
         """Return the valid ones of available shards, each with its age."""

@@ -69,10 +69,7 @@ def build_report(
     added_w = np.minimum(split_by_side(target_w - expected_w)[0], added_w)
     doubt_w = np.maximum(estimate.common_w, added_w) + other_w + estimate.bias_w + saturation_w
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
-    unanswered_w = int(execution.share_w @ ~execution.has_answered)
-    # The first setpoints follow the plan's offset, and only a material correction replaces them.
-    offset_w = max(plan.offset_w, final.offset_w * bool(pending_w), key=abs)
-    assumed_w = plan.offset_w + unanswered_w if unanswered_w else offset_w
+    assumed_w = plan.offset_w + int(execution.share_w @ ~execution.has_answered)
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,

@@ -117,9 +117,19 @@ class OfferTable:
         """Mark the reachable children that have a cell with a leased home."""
         return self.find_reachable(now_s) & (self._offers.unavailable_cell_count < self.cell_counts)
 
-    def find_observed(self, now_s: float) -> BoolArray:
-        """Mark the reachable children in which a home reports its solar power."""
-        return self.find_reachable(now_s) & self._offers.weather_sums[:, 0].any(axis=1)
+    def describe_surroundings(self, children: slice, now_s: float) -> tuple[float, ...] | None:
+        """Return the weather of the other children, if no home of `children` reports any."""
+        sums = self._offers.weather_sums
+        is_observed = self.find_reachable(now_s) & sums[:, 0].any(axis=1)
+        if is_observed[children].any() or not is_observed.any():
+            return None
+        values, counts = sums[is_observed].T  # each of shape (2, children)
+        export_w = compute_default_export_w(self._offers) @ is_observed
+        return (
+            *(values.sum(axis=1) / counts.sum(axis=1).clip(1)).tolist(),
+            float(export_w / (self.home_counts @ is_observed)),
+            float((values[0] / counts[0].clip(1)).std()),
+        )
 
     def get_available_w(self, now_s: float) -> Int64Array:
         return self._offers.available_w * self.find_reachable(now_s)[:, None, None]

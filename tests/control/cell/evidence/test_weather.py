@@ -30,3 +30,17 @@ def test_shard_without_its_gateway_follows_a_cloud_over_the_other_shards():
         report = cluster.post_target(0)
     assert report.baseline_mw == pytest.approx(measure_net_export_mw(cluster), abs=0.1)
     assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.05)
+
+
+@pytest.mark.parametrize("shard_id", range(3))
+def test_shard_that_was_cut_off_under_partial_cloud_follows_a_clear_sky(shard_id):
+    cloud = CloudEdge(at_s=0, duration_s=20, solar_systems=900, ramp_s=0, irradiance=0.2)
+    cluster = start_cluster([cloud])
+    cluster.run_for(10)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, GatewayFrame) and packet.message.shard == shard_id
+    )
+    for _ in range(15):
+        cluster.run_for(4)
+        report = cluster.post_target(0)
+    assert report.expected_mw == pytest.approx(measure_change_mw(cluster), rel=0.2, abs=0.1)

@@ -8,6 +8,7 @@ from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, TIMED_OUT, UNACKN
 from cellvpp.control.cell.evidence.digest import create_digest
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.record import EvidenceRecord
+from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
@@ -63,7 +64,7 @@ class HomeEstimator:
         times_s = now_s + compute_leads_s(self._timing)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
         unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
-        offers.weather_sums[:], outside_w = weather.sums, weather.surroundings[-1]
+        offers.weather_sums[:], outside_w = weather.sums, weather.surroundings[DEFAULT_EXPORT]
         # A few homes do not represent many, unless no earlier mean is known.
         is_sample = (leased_counts**2 >= unreachable_counts) | ~mean.is_known
         sums_w = (offers.baseline_w + offers.lapse_change_w) * is_sample
@@ -138,12 +139,8 @@ class HomeEstimator:
         online_counts = telemetry.home_counts - telemetry.count_homes(readings.status == OFFLINE)
         # An online home can accept a lease at any time, even if it has refused the last one.
         return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
-        if timing.polled and len(polled := np.flatnonzero(self._is_polled[homes])):
-            interval_s = timing.polled.renewal_s
-            age_s = np.nan_to_num(now_s - telemetry.fetched_s[homes[polled]], posinf=0)
-            # A poll that is less than a round overdue is still expected.
-            poll_counts = np.ceil((age_s - timing.renewal_s) / interval_s).clip(1)
-            return_s[polled] = now_s - age_s + poll_counts * interval_s
+        if len(polled := np.flatnonzero(self._is_polled[homes])):
+            return_s[polled] = timing.predict_polls_s(telemetry.fetched_s[homes[polled]], now_s)
         leased_w, default_w = record.weather.estimate_powers_w(evidence, homes, cells)
         holders = Holders(
             rows=cells,

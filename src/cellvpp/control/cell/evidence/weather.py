@@ -27,6 +27,9 @@ from cellvpp.protocol.gateway_frames import OFFLINE
 # Rows of the weather.
 IRRADIANCE: Final = 0  # the available fraction of the solar rating
 CHARGING: Final = 1  # the fraction of the chargers that are active
+# The other elements of the surroundings.
+DEFAULT_EXPORT: Final = 2  # per home, in W
+SPREAD: Final = 3  # the standard deviation of the irradiance
 
 
 class Weather:
@@ -38,20 +41,31 @@ class Weather:
         self._is_counted = ~register.is_polled | register.is_polled.all()
         self._means = NeighbourMean(cell_count), NeighbourMean(cell_count)
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
-        self.surroundings = np.full(3, np.nan)  # see `PlanTerms`
+        self.surroundings = np.full(4, np.nan)  # see `PlanTerms`
+        self._was_observed, self._spread = np.zeros(cell_count, np.bool_), np.nan
 
     def record_readings(self, readings: Readings) -> None:
         sums = _sum_readings(self._home_start, self._ratings_w, self._is_counted, readings)
         self.sums = sums.transpose(2, 0, 1)
         for row, mean in enumerate(self._means):
             mean.update_values(sums[row, 0], sums[row, 1], self.surroundings[row])
-            self.values[row] = np.where(mean.is_known, mean.values.clip(0, 1), np.nan)
+        self._reduce_deviations(self._means[IRRADIANCE].values, sums[IRRADIANCE, 1] > 0)
+        self.values[:] = [np.where(m.is_known, m.values.clip(0, 1), np.nan) for m in self._means]
 
     def estimate_powers_w(
         self, evidence: Evidence, homes: Int64Array, cells: Int64Array
     ) -> Float64Array:
         """Return the net export of `homes`, in `cells`, leased and on defaults: (2, homes)."""
         return _estimate_powers_w(evidence, self._ratings_w, self.values, homes, cells)
+
+    def _reduce_deviations(self, irradiance: Float64Array, is_observed: BoolArray) -> None:
+        """As the observed cells become more uniform, the others approach their mean too."""
+        mean, spread = self.surroundings[[IRRADIANCE, SPREAD]]
+        if is_observed.any():
+            mean, spread = irradiance[is_observed].mean(), irradiance[is_observed].std()
+        if spread < self._spread and (is_observed == self._was_observed).all():
+            irradiance += ~is_observed * (mean - irradiance) * (1 - spread / self._spread)
+        self._was_observed[:], self._spread = is_observed, spread
 
 
 @kernel
