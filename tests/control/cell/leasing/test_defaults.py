@@ -32,6 +32,14 @@ def start_moving_defaults_from_cut_cell():
     return cluster, is_cut, original_w
 
 
+def disconnect_home(cluster, home):
+    """Make the simulated home powerless, as the confirmation states, and return its view."""
+    state = cluster.fleet.machine.simulations[0].homes.leases.state
+    for limits_w in (state.default_w, state.held_w, state.applied_w):
+        limits_w[:, home] = 0
+    return cluster.send_request(ConfirmDisconnection(home), HomeView)
+
+
 def test_settled_defaults_are_not_sent():
     cluster = start_cluster()
     frames = record_messages(cluster, Envelopes)
@@ -44,7 +52,7 @@ def test_default_moves_to_another_cell_only_after_a_confirmed_disconnection():
     assert get_stored_w(cluster)[EXPORT].sum() <= 1.001 * original_w[EXPORT].sum()
 
     for home in np.flatnonzero(is_cut).tolist():
-        view = cluster.send_request(ConfirmDisconnection(home), HomeView)
+        view = disconnect_home(cluster, home)
         assert view.default.export_limit_w == 0
     cluster.run_for(16)
 
@@ -55,7 +63,7 @@ def test_default_moves_to_another_cell_only_after_a_confirmed_disconnection():
 def test_failover_keeps_an_offline_homes_default_and_a_confirmed_disconnection():
     cluster, is_cut, original_w = start_moving_defaults_from_cut_cell()
     confirmed, other = np.flatnonzero(is_cut & (original_w[EXPORT] > 0))[:2].tolist()
-    cluster.send_request(ConfirmDisconnection(confirmed), HomeView)
+    disconnect_home(cluster, confirmed)
     cluster.kill_node(cluster.find_head_node(CELL_GROUP))
     cluster.run_for(60)
     views = [cluster.send_request(GetHome(home), HomeView) for home in (confirmed, other)]
