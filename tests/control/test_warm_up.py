@@ -8,12 +8,12 @@ SCRIPT = """
 import sys
 from cellvpp.control.cell.evidence.arrays import store_answers
 from cellvpp.control.warm_up import compile_kernels
-from cellvpp.envelopes.plans.solver import allocate_claims
+from cellvpp.envelopes.plans.solver import solve_slice
 from cellvpp.envelopes.safety.flows import calibrate_gains, solve_flows
 from cellvpp.market.setpoints import divide_bands
 
 compile_kernels(int(sys.argv[1]))
-kernels = allocate_claims, calibrate_gains, solve_flows, divide_bands, store_answers
+kernels = solve_slice, calibrate_gains, solve_flows, divide_bands, store_answers
 print([len(kernel.signatures) for kernel in kernels])
 """
 

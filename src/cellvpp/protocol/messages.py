@@ -82,8 +82,7 @@ class Grants(HeadMessage, frozen=True):
     present: BoolArray
     grants: Int32Array  # (LEASED_ROW_COUNT, cells)
     default_grants: Int32Array  # (GRANT_ROW_COUNT, cells) they never expire
-    is_below_defaults: BoolArray  # (2, ports) the homes' defaults must fall to fit the budget
-    unused_pu: Float32Array  # (cells, P, 2) of the allowances, by the powers that are expected
+    rating_factor: Float32Array  # (feeders,) the derates that the next plan should fit
     slow_duration_s: float = 0.0  # of the same grants, for the leases of polled homes
 
 

@@ -116,9 +116,12 @@ class _NominalNeighbourRows(FeederRows):
 
 class _NominalNeighbourCellRows(CellRows):
     def limit_ports(
-        self, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+        self, held_w: tuple[Int32Array, Int32Array], limits_w: Int32Array, margin_pu: Float32Array
     ) -> Float32Array:
         return np.full((1, 1), np.inf, np.float32)
+
+    def compute_coupling(self) -> Float32Array:
+        return 0 * super().compute_coupling()
 
     def compute_terminal_effect_pu(self, limits_w: Int32Array) -> Float32Array:
         return 0 * super().compute_terminal_effect_pu(limits_w)

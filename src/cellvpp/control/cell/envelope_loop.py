@@ -34,7 +34,7 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.model_change.next_bounds import Observation
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.plans.planner import Requests
+from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.safety.planned_state import restrict_state
@@ -116,6 +116,7 @@ class EnvelopeLoop:
         was_valid = grants.is_valid_at(deadline_s)
         previous_w = grants.get_grants(self._context.now_s)[:BAND]
         grants.accept(message)
+        self.planner.cells.derate_feeders(message.rating_factor)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
         # A second round in one period is not worth its cost to a slow node, or with slow devices.

@@ -173,7 +173,7 @@ class CellInspector:
         request_w = np.where(request_w > cap_w, request_w, sample.requests.request_w)
         constraints = describe_binding_constraints(
             sample.rows,
-            envelopes.planner.cells.get_prices(cell),
+            envelopes.planner.cells.compute_binding_prices(),
             cell,
             (request_w, self._envelopes.issuer.ledger.limits),
             {

@@ -1,9 +1,8 @@
 """The envelope loop of a shard's feeders. Each summary from the cells asks for one round:
 
-summary -> release -> plan -> commit a round -> publish the headroom -> grants to cells
+summary -> release -> commit a round -> publish the headroom -> grants to cells
 """
 
-import math
 from typing import Final
 
 import numpy as np
@@ -12,9 +11,8 @@ from cellvpp.control.feeder.state import FeederState, widen_image
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
-from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.plans.feeders import FeederPlanner
+from cellvpp.envelopes.plans.grants import create_grant
 from cellvpp.envelopes.safety.estimation import TierState
 from cellvpp.envelopes.safety.grants import (
     BAND,
@@ -45,7 +43,6 @@ class GrantLoop:
         self._tree_start = model.tiers.grid.mv.connection_start  # of each MV tree's cells
         self._newest: tuple[Summary, GrantRequest] | None = None
         self._rounds = CoalescingTask(context, self._run_round)
-        self._planned_s = -math.inf
         # The grant of a cell with polled homes bounds their leases too, so it is charged as long.
         self._is_slow: BoolArray = bool(timing.polled) & np.logical_or.reduceat(
             model.register.is_polled, model.grid.lv.connection_start[:-1]
@@ -55,7 +52,6 @@ class GrantLoop:
             timing.margins.compute_expiry_s(0.0, timing.longest_grant_lease_s),
         )
         self.row_type = FeederRows
-        self.planner = FeederPlanner(model.tiers)
         self.target_defaults = model.feeders.default_grants  # replace the array to change it
         defaults = add_leased_rows(self.target_defaults)
         self.ledger = Ledger(defaults, self._tree_start, lifetimes, context.epoch)
@@ -98,14 +94,11 @@ class GrantLoop:
         return np.where(is_fitting, charged.total_w, rows.reduce_grant(newest).total_w)
 
     def _run_round(self) -> Task:
-        context, rows = self._context, self.create_rows()
+        rows = self.create_rows()
         if not (self._newest and rows):
             return
         summary, request = self._newest
-        period_s = context.scale_period_s(context.timing.renewal_s, Priority.REPLANNING)
-        if not context.is_shed(Priority.REPLANNING) or context.now_s >= self._planned_s + period_s:
-            self._planned_s = context.now_s
-            yield from self.planner.plan_feeders(rows, request.demand)
+        yield
         self._commit_round(summary, rows, self._issue_round(summary.present, request, rows))
 
     def _issue_round(self, present: BoolArray, request: GrantRequest, rows: FeederRows) -> Round:
@@ -114,7 +107,9 @@ class GrantLoop:
         ledger.release(request.held_ids * present, residuals=residuals)
         ledger.charge_reported_defaults(add_leased_rows(request.default_grants))
         bands = self.target_defaults[BAND:]
-        desired = np.maximum(self.planner.create_grant(rows).to_rows(bands), ledger.default_charges)
+        desired = np.maximum(
+            create_grant(rows, request.demand).to_rows(bands), ledger.default_charges
+        )
         target = add_leased_rows(self.target_defaults), desired
         proposal = ledger.start_round(target, present, self._evaluate_defaults, now_s)
         held = np.maximum(proposal.charges, residuals), proposal.previous
@@ -156,9 +151,7 @@ class GrantLoop:
             summary.present,
             ledger.limits,
             ledger.defaults[:GRANT_ROW_COUNT],
-            self.planner.find_lowered_ports(),
-            Grant.from_rows(ledger.limits, self._phase_count).allowance_pu
-            - self.planner.expected_pu,
+            self._state.rating_factor.copy(),
             context.timing.slow_grant_lease_s * bool(self._is_slow.any()),
         )
 

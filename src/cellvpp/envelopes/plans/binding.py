@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.envelopes.plans.solver import STEP
+from cellvpp.envelopes.plans.joint_sweeps import STEP
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows
@@ -40,13 +40,9 @@ def describe_binding_constraints(
     prices = prices[:, slice(*rows.trees.bus_start[cell : cell + 2])]
     names = [cause or _BUDGET_NAME for cause in budget_causes]
     costs = [1e-30 * np.outer(mask, np.ones(limits_w.shape[1])) for mask in np.eye(2)]
-    power_w = rows.reach.compute_power_w(curtailment[1])
-    flow_w = compute_usage(rows.trees, power_w, np.array([cell], np.int32))[FLOW]
-    is_full = rows.find_full_transformers(flow_w / _FULL_USAGE)[cell]
     for index in np.argsort(-prices, axis=None)[: min(np.count_nonzero(prices), _MAX_ROW_COUNT)]:
-        kind, bus, phase, side = row = tuple(map(int, np.unravel_index(index, prices.shape)))
-        is_budget = (kind, bus) == (FLOW, 0) and not is_full[phase, side]
-        names.append(names[side] if is_budget else _name_row(rows, cell, row))
+        row = tuple(map(int, np.unravel_index(index, prices.shape)))
+        names.append(_name_row(rows, cell, row))
         costs.append(prices[row] * _compute_coefficients(rows.trees, cell, row))
     binding = np.argmax(costs, axis=0)
     for name, ceiling_w in ceilings_w.items():

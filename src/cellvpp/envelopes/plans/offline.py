@@ -5,16 +5,16 @@ from typing import Final, NamedTuple, TypeVar, cast
 
 import numpy as np
 
-from cellvpp.envelopes.plans.cells import CellPlanner
-from cellvpp.envelopes.plans.feeders import FeederPlanner
-from cellvpp.envelopes.plans.planner import Requests
+from cellvpp.envelopes.plans.grants import create_grant
+from cellvpp.envelopes.plans.planner import CellPlanner
+from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, FeederRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import Int32Array
 
-_ROUND_COUNT: Final = 6
+_ROUND_COUNT: Final = 4
 _Result = TypeVar("_Result")
 
 
@@ -33,25 +33,22 @@ def estimate_state(tiers: Tiers, readings: Readings) -> State:
 def converge_limits(
     tiers: Tiers, state: State, demand: Demand, defaults_w: Int32Array, capacity_w: Int32Array
 ) -> Allocation:
-    """Plan both tiers in turn, and return limits that have passed the check of a round.
+    """Plan and calibrate in turn, and return limits that have passed the check of a round.
 
     `demand.need_w` is device power, and `demand.request_w` the largest limit to give.
     """
     rows = CellRows(tiers, state, capacity_w.astype(np.float32), Gains(tiers))
     lowest_w, weights = np.minimum(defaults_w, NO_POWER_W), np.ones(defaults_w.shape, np.float32)
     requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
-    grant = Grant.create_unlimited(len(tiers.ratio), rows.trees.phase_count)
     cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)
-    list(cells.plan_cells(rows, requests, grant, grant.allowance_pu))
     for _ in range(_ROUND_COUNT):
-        rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
-        cell_demand, feeders = cells.describe_demand(rows, requests), FeederPlanner(tiers)
+        cells.discard_plans(rows.trees.list_trees())
+        list(cells.plan_cells(rows, requests, cells.limits_w))
+        cell_demand = cells.describe_demand(rows, requests)
         floor = cell_demand.get_floor()
         feeder_rows = FeederRows(tiers, state.feeders, rating_factor, floor, floor.total_w)
-        list(feeders.plan_feeders(feeder_rows, cell_demand))
-        grant = feeder_rows.reduce_grant(feeders.create_grant(feeder_rows))
-        list(cells.plan_cells(rows, requests, grant, grant.allowance_pu - feeders.expected_pu))
-    rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
+        grant = feeder_rows.reduce_grant(create_grant(feeder_rows, cell_demand))
+        rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
     limits_w = rows.reduce_limits(grant, [defaults_w, lowest_w], cells.limits_w)
     return Allocation(limits_w, grant, rows, feeder_rows, cells)
 

@@ -1,4 +1,4 @@
-"""Plans the limits of one tier's trees inside their three rows, and only for trees that changed.
+"""Plans the limits of all homes below an MV tree together, and only for trees that changed.
 
 1. The defaults are fitted to the box row. They are lowered only where they exceed it.
 2. The rest of the box row is divided, less the reserve of the step and coincidence rows. A reserve
@@ -10,291 +10,332 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.solver import POLICIES, STEP, Claims, allocate_claims
-from cellvpp.envelopes.safety.box import find_exceeded_trees
-from cellvpp.envelopes.safety.estimation import TierState
-from cellvpp.envelopes.safety.network import RecordArray
-from cellvpp.envelopes.safety.sweeps import (
-    FLOW,
-    VOLTAGE,
-    Reach,
-    compute_effects,
-    compute_usage,
-    find_trees,
-    merge_effects,
-)
-from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
-from cellvpp.numerics.arrays import IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.numerics.compiler import kernel
-from cellvpp.numerics.sparse_arrays import create_sparse_zeros
-from cellvpp.numerics.vectorisation import get_span
+from cellvpp.envelopes.plans.joint_rows import JointRows, Usage
+from cellvpp.envelopes.plans.joint_sweeps import STEP
+from cellvpp.envelopes.plans.requests import Requests, measure_demand_change, raise_to_zero_power
+from cellvpp.envelopes.plans.solver import Claims, Rows, allocate_claims
+from cellvpp.envelopes.safety.grants import CellDemand
+from cellvpp.envelopes.safety.network import UNLIMITED
+from cellvpp.envelopes.safety.rows import CellRows
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 
-# A plan leaves this much of each box row unused, so that noise does not make the check lower it.
-_MARGIN_PU: Final = 0.001
-_MARGIN_FRACTION: Final = 0.003
+# A plan leaves this much of each voltage row unused, so that noise does not stop growth.
+_MARGIN_PU: Final = 0.0005
 _MAX_MARGIN_FRACTION: Final = 0.1
-# A tree is planned again once a row that limits it has moved this far,
+# A polled home is charged its largest limit for minutes, so its plan must tolerate more noise.
+_POLLED_NOISE_PU: Final = 0.002
+# A tree is planned again once a row that limits it has moved this far, or its demand has.
 _DEADBAND_PU: Final = 0.002
 _DEADBAND_FRACTION: Final = 0.02
-# or its demand has moved by this fraction in all, or one request has grown this much.
-_DEMAND_DEADBAND_FRACTION: Final = 0.03
 _REQUEST_DEADBAND_W: Final = 1000
-
-_LEAST_ROOM: Final = np.array([1e-7, 0.1, 1e-7], np.float32).reshape(3, 1, 1, 1)
-_ROWS_PER_SLICE: Final = 1500  # buses times phases; a few milliseconds
-
-
-class Requests(NamedTuple):
-    """What a tier's holders ask for. Arrays have shape (2, holders)."""
-
-    lowest_w: Int32Array  # the limit that a round cannot go below
-    defaults_w: Int32Array  # at least `lowest_w`
-    need_w: Int32Array  # the device power that is expected without a dispatch
-    request_w: Int32Array  # the largest limit that is of use
-    minimum_w: Int32Array  # the least limit above the default that is of use
-    weights: Float32Array
-
-
-class Problem(NamedTuple):
-    """One tier in one state."""
-
-    trees: Trees
-    room: Float32Array  # of the box rows
-    state: TierState
-    reach: Reach
-    requests: Requests
-    priced_slots: RecordArray | None = None  # with other effects, for the power above the defaults
-    unused_pu: Float32Array | float = 0.0  # of the allowance in `room`, by the expected powers
+# A token bucket limits such rounds. Only demand may use the tokens below `_MAX_TOKEN_COUNT`.
+_TOKENS_PER_ROUND: Final = 0.17
+_MAX_TOKEN_COUNT: Final = 4.0
+# A change of a whole tree's room or demand needs no token.
+_URGENT_CHANGE_PU: Final = 0.003
+_URGENT_DEMAND_FRACTION: Final = 0.1
+# Defaults leave other cells their last usage of a row and room to grow, up to this fraction.
+_MAX_SHARED_FRACTION: Final = 0.75
+# The unknown power of a cut-off cell counts in its box, and again in its neighbours' readings. So
+# it keeps its last tolerance, unless the estimate of that falls by more than this.
+_CUT_OFF_DOUBT_PU: Final = 0.015
+_SPARE_BUDGET_W: Final = 11_000  # a large EV charger per cell
+_LEAST_ROOM: Final = np.array([2e-6, 1, 2e-6], np.float32).reshape(3, 1, 1, 1)
 
 
-class TreePlanner:
-    """`limits_w` and `floors_w`, the fitted defaults, are replaced and never changed."""
+class _Terminals(NamedTuple):
+    """Effects on each cell's MV bus, of shape (cells, P, 2)."""
 
-    def __init__(
-        self, trees: Trees, planning: Planning, limits_w: Int32Array, noise_pu: Float32Array
-    ) -> None:
-        """Each tree's `noise_pu` widens the margin and the deadband of its voltage rows."""
-        self._planning = planning
-        self._noise_pu = np.tile(
-            trees.expand_to_buses(noise_pu)[:, None, None], (trees.phase_count, 2)
-        )
-        self.is_planned = np.zeros(len(trees.bus_start) - 1, np.bool_)
+    usage_pu: Float32Array  # of all planned limits
+    tolerance_pu: Float32Array  # the most that suits the cell's planned limits
+    floor_tolerance_pu: Float32Array  # the most that suits its fitted defaults
+
+
+class CellPlanner:
+    """`limits_w` is replaced and never changed."""
+
+    def __init__(self, tiers: Tiers, inherited_w: Int32Array) -> None:
+        self._tiers, trees = tiers, tiers.cells.trees
+        self._cell_start, home_start = tiers.grid.mv.connection_start, trees.connection_start
+        is_polled = tiers.grid.get_contracts().lease_class == POLLED_CLASS
+        polled_shares = np.add.reduceat(is_polled, home_start[:-1]) / np.diff(home_start)
+        noise_pu = trees.expand_to_buses(_POLLED_NOISE_PU * polled_shares.astype(np.float32))
+        noise_pu = np.pad(noise_pu, (0, len(tiers.feeders.trees.branches)))
+        self._noise_pu = np.tile(noise_pu[:, None, None], (trees.phase_count, 2))
+        self._rating_factor = np.ones(tiers.feeder_count, np.float32)
+        self._is_planned = np.zeros(len(self._cell_start) - 1, np.bool_)
+        self._token_count = _MAX_TOKEN_COUNT
+        # The largest allowance that suits each cell's fitted defaults:
+        self._tolerance_pu = np.zeros((len(tiers.ratio), trees.phase_count, 2), np.float32)
         # As of each tree's plan:
-        self._demand_w = create_sparse_zeros((3, *limits_w.shape), np.int32)
-        self._slack_band = create_sparse_zeros(
-            (2, 2, len(trees.branches), trees.phase_count, 2), np.float32
-        )
-        self.prices: Float32Array = create_sparse_zeros(
-            (3, *self._slack_band.shape[2:]), np.float32
-        )
-        self.limits_w = self.floors_w = limits_w
-        self.lacks_reserve = np.zeros_like(self.is_planned)  # the minimum headroom binds
+        self.limits_w = self._floors_w = inherited_w
+        self._requests: Requests | None = None
+        self._terminals = _Terminals(*np.zeros((3, *self._tolerance_pu.shape), np.float32))
+        self._prices = np.zeros((3, *self._noise_pu.shape), np.float32)
+        self._is_full = np.zeros(self._prices.shape, np.bool_)
+        self._lowest_slack, self._highest_slack = np.zeros((2, 2, *self._noise_pu.shape), "f4")
+        self._lacks_reserve = np.zeros(self._noise_pu.shape, np.bool_)
 
-    def discard_plans(self, selected: Int32Array | BoolArray) -> None:
-        self.is_planned[selected] = False
+    def discard_plans(self, cells: Int32Array) -> None:
+        self._is_planned[self._cell_start.searchsorted(cells, side="right") - 1] = False
 
-    def find_lowered_defaults(self) -> BoolArray:
-        return np.asarray(self.floors_w < self._demand_w[0])
+    def derate_feeders(self, rating_factor: Float32Array) -> None:
+        self._is_planned &= np.array_equal(rating_factor, self._rating_factor)
+        self._rating_factor = rating_factor
 
-    def find_outdated_trees(self, problem: Problem, is_checked: BoolArray) -> BoolArray:
-        """Only the rows of the trees that `is_checked` marks count, but all trees' demand does."""
-        trees, room, _, reach, requests, *_ = problem
-        is_outdated, checked = ~self.is_planned, np.flatnonzero(is_checked).astype(np.int32)
-        slack = room - compute_usage(trees, self.limits_w, checked, reach)
-        lowest, highest = self._slack_band
-        moved = find_trees(trees, (slack < lowest) | (slack > highest))
-        is_outdated[moved] |= is_checked[moved]
-        _mark_new_demand(trees.connection_start, requests, self._demand_w, is_outdated)
-        return is_outdated
+    def lacks_reserve(self, cell: int) -> bool:
+        """Return whether the minimum headroom takes part of the cell's reserve."""
+        buses = slice(*self._tiers.cells.trees.bus_start[cell : cell + 2])
+        return bool(self._lacks_reserve[buses].any())
 
-    def plan_trees(self, problem: Problem, is_selected: BoolArray) -> Iterator[None]:
-        """Replace the selected trees' plans in the last step."""
-        if not len(selected := np.flatnonzero(is_selected).astype(np.int32)):
+    def compute_binding_prices(self) -> Float32Array:
+        return np.asarray(self._prices * self._is_full)
+
+    def plan_cells(
+        self, cell_rows: CellRows, requests: Requests, issued_w: Int32Array
+    ) -> Iterator[None]:
+        """In the last step, replace the plans whose state or demand has left its deadband."""
+        extra_pu = self._update_tolerances(cell_rows, requests)
+        is_outdated, has_token = self._find_changed_trees(requests)
+        if not (has_token or is_outdated.any()):
             return
-        trees, room, _, reach, requests, priced_slots, _ = problem
-        usable = room * np.float32(1 - _MARGIN_FRACTION)
-        usable[VOLTAGE] -= np.minimum(
-            _MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU + self._noise_pu
-        )
-        floors_w = yield from self._fit_defaults(problem, usable, selected)
-        floor_w = reach.compute_power_w(floors_w)
-        buses = np.flatnonzero(trees.expand_to_buses(is_selected))
-        waived, free = np.zeros((2, *self.prices.shape), np.float32)
-        for rows, values in zip(
-            (waived, free),
-            self._subtract_reserves(problem, floor_w, (selected, buses), usable),
-            strict=True,
-        ):
-            _put_buses(rows, buses, values)
-        holders = np.flatnonzero(trees.expand_to_connections(is_selected))
-        priced = trees if priced_slots is None else trees._replace(slots=priced_slots)
-        claims = _create_claims(requests, reach, floors_w, floor_w, holders)
-        growth_w = yield from self._allocate(priced, claims, selected, (free, self.prices))
+        rows = JointRows(cell_rows, requests, self._rating_factor, extra_pu)
+        rows.select_trees(is_outdated | has_token)
+        usage, margin_pu = rows.compute_usage(self.limits_w), _choose_margins(rows, issued_w)
+        if has_token:
+            slack = rows.room - usage.rows
+            slack[VOLTAGE] -= margin_pu
+            is_outdated |= rows.find_trees(
+                (slack < self._lowest_slack) | (slack > self._highest_slack)
+            )
+            self._token_count -= 1
+        if not is_outdated.any():
+            return
+        self._is_planned[:] = True
+        rows.select_trees(is_outdated)
+        yield
+        floors_w = yield from self._fit_defaults(rows, requests, usage, margin_pu, is_outdated)
+        yield
+        free, waived = self._subtract_reserves(rows, requests, floors_w, usage, margin_pu)
+        claims = requests.create_claims(cell_rows.reach, floors_w)
+        growth_w = yield from self._allocate(cell_rows, claims, is_outdated, free)
+        start_w = raise_to_zero_power(cell_rows.reach, floors_w)
+        limits_w = np.where(growth_w >= 1, start_w + growth_w.astype(np.int32), floors_w)
+        self._store_plans(requests, floors_w, limits_w, is_outdated)
+        self._store_terminals(cell_rows, extra_pu, is_outdated)
+        is_planned = rows.expand_trees(is_outdated)
+        lacks_reserve = (waived > free.room + _LEAST_ROOM).any(axis=0)
+        np.copyto(self._lacks_reserve, lacks_reserve, where=is_planned)
+        self._record_slack(rows, requests, free.room, margin_pu, is_planned)
 
-        self.limits_w, self.floors_w = self.limits_w.copy(), self.floors_w.copy()
-        plan = self.limits_w, self.floors_w, self._demand_w
-        _store_plan(requests, reach, (floors_w, growth_w), holders, plan)
-        self._record_slack(problem, free, is_selected)
-        self.is_planned |= is_selected
-        is_weak = np.isin(selected, find_trees(trees, waived > free + _LEAST_ROOM))
-        self.lacks_reserve[selected] = is_weak
+    def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
+        tiers, reach = self._tiers, rows.reach
+        floors_w = self._floors_w.clip(requests.lowest_w, requests.defaults_w)
+        limits_w = np.maximum(self.limits_w, floors_w)
+        floor_w = tiers.sum_ports(floors_w, reach)
+        growth_w = (limits_w - raise_to_zero_power(reach, floors_w)).clip(0)
+        growth_w = tiers.sum_ports(growth_w.astype(np.float32))
+        spare_w = tiers.sum_ports(reach.capacity_w) - floor_w - growth_w
+        return CellDemand(
+            rows.sum_limits(requests.defaults_w),
+            floor_w,
+            growth_w,
+            spare_w.clip(0, _SPARE_BUDGET_W / rows.trees.phase_count),
+            self._terminals.tolerance_pu,
+            rows.sum_unabsorbed_export(limits_w),
+        )
+
+    def _update_tolerances(self, rows: CellRows, requests: Requests) -> Float32Array:
+        """Return by how much each cell's tolerance is above its present estimate."""
+        trees, floors_w = rows.trees, self._floors_w.clip(requests.lowest_w, requests.defaults_w)
+        usage_pu = compute_usage(trees, floors_w, reach=rows.reach)[VOLTAGE]
+        tolerance_pu = rows.compute_tolerance_pu(usage_pu)
+        is_fixed = (requests.lowest_w == requests.defaults_w).all(axis=0)
+        is_cut_off = np.logical_and.reduceat(is_fixed, trees.connection_start[:-1])[:, None, None]
+        extra_pu = (self._tolerance_pu - tolerance_pu).clip(0, _CUT_OFF_DOUBT_PU) * is_cut_off
+        self._tolerance_pu = tolerance_pu + extra_pu
+        return np.asarray(extra_pu)
+
+    def _find_changed_trees(self, requests: Requests) -> tuple[BoolArray, bool]:
+        """Return the trees that need a plan, and whether this round may check the others' rows."""
+        home_start = self._tiers.cells.trees.connection_start[self._cell_start]
+        fractions, growth_w = measure_demand_change(
+            home_start, requests, self._requests or requests
+        )
+        first_cells, planned = self._cell_start[:-1], self._terminals
+        change_pu = np.add.reduceat(self._tolerance_pu - planned.floor_tolerance_pu, first_cells)
+        change_pu = abs(change_pu).max(axis=(1, 2)) / np.diff(self._cell_start)
+        # Such a cell cannot fit its defaults until the other cells' plans fall.
+        excess_pu = np.minimum(planned.usage_pu, planned.floor_tolerance_pu) - self._tolerance_pu
+        is_outdated = np.maximum.reduceat(excess_pu.max(axis=(1, 2)), first_cells) > _DEADBAND_PU
+        is_outdated |= (change_pu > _URGENT_CHANGE_PU) | (fractions > _URGENT_DEMAND_FRACTION)
+        self._token_count = min(self._token_count + _TOKENS_PER_ROUND, _MAX_TOKEN_COUNT)
+        has_new_demand = (growth_w > _REQUEST_DEADBAND_W) | (fractions > _DEADBAND_FRACTION)
+        has_new_demand &= (self._token_count >= 1) & ~is_outdated
+        has_token = bool(has_new_demand.any()) or self._token_count == _MAX_TOKEN_COUNT
+        return is_outdated | has_new_demand | ~self._is_planned, has_token
+
+    def _subtract_margins(self, room: Float32Array, margin_pu: Float32Array) -> Float32Array:
+        usable: Float32Array = room.copy()
+        noise_pu = np.minimum(_MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU + self._noise_pu)
+        usable[VOLTAGE] -= margin_pu + noise_pu * (margin_pu > 0)  # planning bounds have neither
+        return usable
 
     def _fit_defaults(
-        self, problem: Problem, usable: Float32Array, selected: Int32Array
+        self,
+        rows: JointRows,
+        requests: Requests,
+        previous: Usage,
+        margin_pu: Float32Array,
+        is_selected: BoolArray,
     ) -> Generator[None, None, Int32Array]:
-        trees, room, _, reach, requests, *_ = problem
-        usage = compute_usage(trees, requests.defaults_w, selected, reach)
-        if not len(selected := find_exceeded_trees(trees, room, usage)):
+        """Beside an overvoltage, a round admits only the whole of a home's default, or nothing."""
+        reach, room = rows.cells.reach, rows.room
+        usage, shared_pu = rows.compute_usage(requests.defaults_w)
+        kept_pu = previous.shared_pu + (previous.shared_pu / 2).clip(max=2 * _DEADBAND_PU)
+        kept_pu = np.minimum(kept_pu, _MAX_SHARED_FRACTION * (room[VOLTAGE] - margin_pu))
+        margin_pu = margin_pu + (kept_pu - shared_pu).clip(0)
+        usage[VOLTAGE] += margin_pu
+        is_exceeded = usage > room + _LEAST_ROOM[:STEP]
+        if not (is_selected := is_selected & rows.find_trees(is_exceeded)).any():
             return requests.defaults_w
+        usage = rows.compute_usage(requests.lowest_w).rows
+        free = np.full_like(self._prices, UNLIMITED)
+        usable = self._subtract_margins(room, margin_pu)
+        np.copyto(free[:STEP], usable - usage, where=is_exceeded)
         lowest_w, default_w = map(reach.compute_power_w, (requests.lowest_w, requests.defaults_w))
-        free, span_w = usable - compute_usage(trees, lowest_w, selected), default_w - lowest_w
-        free = np.stack([*free, np.ones_like(free[VOLTAGE])])  # with no step row
-        need_w = np.minimum(requests.need_w.astype(np.float32), span_w)
-        claims = Claims(need_w, span_w, 0 * span_w, np.maximum(requests.weights, 1), lowest_w)
-        growth_w = yield from self._allocate(trees, claims, selected, (free, np.zeros_like(free)))
+        span_w = default_w - lowest_w
+        need_w = np.minimum(requests.need_w, span_w, dtype=np.float32)
+        minimum_w = span_w * np.outer([True, False], rows.cells.find_overvoltage_homes())
+        claims = Claims(need_w, span_w, minimum_w, requests.weights, lowest_w)
+        coupling = np.multiply.outer(np.float32([1, 0, 0]), rows.coupling)
+        problem = Rows(free, coupling, np.zeros_like(free))
+        growth_w = yield from self._allocate(rows.cells, claims, is_selected, problem)
         lowered_w = np.floor(lowest_w + growth_w - reach.load_w).astype(np.int32)
         return np.where(growth_w < span_w, lowered_w, requests.defaults_w)
 
     def _subtract_reserves(
         self,
-        problem: Problem,
-        floor_w: Float32Array,
-        selection: tuple[Int32Array, Int64Array],
-        usable: Float32Array,
-    ) -> tuple[Float32Array, Float32Array]:
-        """Return the reserve that the minimum headroom waives, and the room above `floor_w`.
+        rows: JointRows,
+        requests: Requests,
+        floors_w: Int32Array,
+        previous: Usage,
+        margin_pu: Float32Array,
+    ) -> tuple[Rows, Float32Array]:
+        """Return the rows above `floors_w`, and the reserve that the minimum headroom waives.
 
-        Both have the voltage, flow and step rows of `selection`: some trees, and their buses.
+        A row admits `own + shared <= room - reserve`, and `own <= fraction * (room - shared)`. It
+        takes whichever gives more at the previous plan's `shared`.
         """
-        (trees, room, state, _, requests, _, unused_pu), planning = problem, self._planning
-        (selected, buses), need_w = selection, np.minimum(requests.need_w, floor_w, dtype="f4")
-        effects, needs = (compute_effects(trees, w, selected) for w in (floor_w, need_w))
-        arrays = room, usable, effects, needs, state.voltage_change_pu, state.flow_change_w
-        room, usable, effects, needs, change_pu, change_w = (
-            each.take(buses, -3) for each in arrays
+        floor, planning = rows.compute_usage(floors_w), self._tiers.planning
+        step, previous_step = (
+            rows.compute_step_usage(limits_w, requests.need_w)
+            for limits_w in (floors_w, self.limits_w)
         )
-        expected_pu = sum_expected_pu(effects, needs)
-        box = room - merge_effects(effects)
+        shared_pu = (previous.shared_pu - floor.shared_pu).clip(0)
+        shared = np.stack([shared_pu, 0 * shared_pu, previous_step.shared_pu - step.shared_pu])
         lowest_pu, highest_pu = planning.emergency_band_pu
         emergency_pu = [highest_pu - planning.voltage_max_pu, planning.voltage_min_pu - lowest_pu]
-        coincidence_pu = np.maximum(change_pu - np.array(emergency_pu, np.float32), 0)
-        step_pu = room[VOLTAGE] - change_pu - expected_pu
-        step_pu += np.broadcast_to(np.asarray(unused_pu, "f4"), state.flow_w.shape).take(buses, 0)
-        free = np.stack([box[VOLTAGE] - coincidence_pu, box[FLOW] - change_w, step_pu])
-        least = box[[VOLTAGE, FLOW, VOLTAGE]] * np.float32(planning.minimum_headroom_fraction)
-        least = np.maximum(free, least)
-        np.minimum(least[:STEP], box - (room - usable), out=least[:STEP])
-        return least - free, least
+        box, reserve = rows.room - floor.rows, rows.compute_change()
+        step_pu = rows.room[VOLTAGE] - reserve[VOLTAGE] - step.rows
+        reserve[VOLTAGE] -= np.array(emergency_pu, np.float32)
+        usable = self._subtract_margins(rows.room, margin_pu) - floor.rows
+        free = np.stack([*np.minimum(box - reserve, usable), step_pu])
+        fraction = np.float32(max(planning.minimum_headroom_fraction, 1e-3))
+        least = fraction * usable[[VOLTAGE, FLOW, VOLTAGE]]
+        waived = least - free + (1 - fraction) * shared
+        coupling = np.where(waived > 0, fraction, np.float32(1)) * rows.coupling
+        return Rows(np.where(waived > 0, least, free), coupling, self._prices), waived
 
     def _allocate(
-        self,
-        trees: Trees,
-        claims: Claims,
-        selected: Int32Array,
-        rows: tuple[Float32Array, Float32Array],
+        self, cells: CellRows, claims: Claims, is_selected: BoolArray, rows: Rows
     ) -> Generator[None, None, Float32Array]:
-        """Return each claim's power, which is its span outside `selected`."""
-        power_w, policy = claims.span_w.copy(), POLICIES.index(self._planning.policy)
-        np.maximum(rows[0], _LEAST_ROOM, out=rows[0])
-        row_counts = np.diff(trees.bus_start)[selected] * trees.phase_count
-        cuts = np.flatnonzero(np.diff(row_counts.cumsum() // _ROWS_PER_SLICE)) + 1
-        for part in np.split(selected, cuts):
-            yield
-            allocate_claims(trees, claims, policy, part, rows, power_w)
+        """Return each claim's power, which is its span outside the selected trees.
+
+        Export weights apply only inside a cell, because between cells they displace upward offers.
+        """
+        power_w, weights = claims.span_w.copy(), claims.weights.copy()
+        first_homes = cells.trees.connection_start[:-1]
+        total, count = (
+            np.add.reduceat(values * (power_w[EXPORT] > 0), first_homes).clip(1)
+            for values in (weights[EXPORT], np.float32(1))
+        )
+        weights[EXPORT] *= cells.trees.expand_to_connections(count / total)
+        np.maximum(rows.room, _LEAST_ROOM / 10, out=rows.room)
+        yield from allocate_claims(
+            (cells.trees, cells.create_feeder_trees(self.limits_w)),
+            claims._replace(weights=weights),
+            self._tiers.planning.policy,
+            np.flatnonzero(is_selected).astype(np.int32),
+            rows,
+            power_w,
+        )
         return power_w
 
-    def _record_slack(self, problem: Problem, free: Float32Array, is_selected: BoolArray) -> None:
+    def _store_plans(
+        self, requests: Requests, floors_w: Int32Array, limits_w: Int32Array, is_planned: BoolArray
+    ) -> None:
+        home_start = self._tiers.cells.trees.connection_start[self._cell_start]
+        is_new, old = is_planned.repeat(np.diff(home_start)), self._requests or requests
+        self._floors_w = np.where(is_new, floors_w, self._floors_w)
+        self.limits_w = np.where(is_new, limits_w, self.limits_w)
+        self._requests = requests._replace(
+            defaults_w=np.where(is_new, requests.defaults_w, old.defaults_w),
+            need_w=np.where(is_new, requests.need_w, old.need_w),
+            request_w=np.where(is_new, requests.request_w, old.request_w),
+        )
+
+    def _store_terminals(
+        self, rows: CellRows, extra_pu: Float32Array, is_planned: BoolArray
+    ) -> None:
+        usage_pu, floor_pu = (
+            compute_usage(rows.trees, limits_w, reach=rows.reach)[VOLTAGE]
+            for limits_w in (self.limits_w, self._floors_w)
+        )
+        terminals = _Terminals(
+            rows.compute_terminal_effect_pu(self.limits_w),
+            rows.compute_tolerance_pu(usage_pu, rows.state.doubt_pu) - _DEADBAND_PU,
+            rows.compute_tolerance_pu(floor_pu) + extra_pu,
+        )
+        is_new = is_planned.repeat(np.diff(self._cell_start))[:, None, None]
+        self._terminals = _Terminals(*np.where(is_new, terminals, self._terminals))
+
+    def _record_slack(
+        self,
+        rows: JointRows,
+        requests: Requests,
+        free: Float32Array,
+        margin_pu: Float32Array,
+        is_planned: BoolArray,
+    ) -> None:
         """Store the band of each box row's slack inside which the plan stays."""
-        trees, selected = problem.trees, np.flatnonzero(is_selected).astype(np.int32)
-        buses = np.flatnonzero(trees.expand_to_buses(is_selected))
-        usage = compute_usage(trees, self.limits_w, selected, problem.reach)
-        room, free, usage = (rows.take(buses, axis=1) for rows in (problem.room, free, usage))
-        slack, deadband = room - usage, room * np.float32(_DEADBAND_FRACTION)
-        deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu[buses]
+        slack = rows.room - rows.compute_usage(self.limits_w).rows
+        slack[VOLTAGE] -= margin_pu
+        deadband = rows.room * np.float32(_DEADBAND_FRACTION)
+        deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu
+        np.copyto(self._is_full, free < deadband[[VOLTAGE, FLOW, VOLTAGE]], where=is_planned)
         spare = np.stack([np.minimum(free[VOLTAGE], free[STEP]), free[FLOW]])
-        lowest = np.maximum(slack - spare - deadband, np.minimum(slack, 0) - deadband * (slack < 0))
-        is_paused = self.limits_w[IMPORT] < problem.requests.minimum_w[IMPORT]
+        lowest = np.maximum(slack - spare - deadband, (slack - deadband) * (slack < 0))
+        trees, is_paused = rows.cells.trees, self.limits_w[IMPORT] < requests.minimum_w[IMPORT]
         has_paused = np.logical_or.reduceat(is_paused, trees.connection_start[:-1])
-        is_limiting = (spare < deadband) | trees.expand_to_buses(has_paused)[buses, None, None]
-        highest = np.where(is_limiting, slack + deadband, np.inf)
-        _put_buses(self._slack_band, buses, np.stack([lowest, highest]))
+        spare[:, np.flatnonzero(trees.expand_to_buses(has_paused))] = 0
+        np.copyto(self._lowest_slack, lowest, where=is_planned)
+        highest = np.where(spare < deadband, slack + deadband, np.inf)
+        np.copyto(self._highest_slack, highest, where=is_planned)
 
 
-def _put_buses(rows: Float32Array, buses: Int64Array, values: Float32Array) -> None:
-    """Assign `rows[..., buses, :, :]`. NumPy is much faster with one element for each bus."""
-    bus_dtype = np.dtype((np.void, rows.strides[-3]))
-    target = rows.reshape(-1).view(bus_dtype).reshape(-1, rows.shape[-3])
-    target[:, buses] = values.reshape(-1).view(bus_dtype).reshape(-1, len(buses))
+def _choose_margins(rows: JointRows, issued_w: Int32Array) -> Float32Array:
+    """Return what a plan leaves of each voltage row, so that the check lets its tree grow.
 
-
-def sum_expected_pu(effects: Float32Array, needs: Float32Array) -> Float32Array:
-    """Return the usage of the step rows, from the effects of all power and of the needs alone."""
-    relief_pu = (needs[ALIGNED] + needs[OPPOSED])[..., ::-1]
-    return np.asarray(effects[ALIGNED] + needs[OPPOSED] - relief_pu)
-
-
-@kernel
-def _create_claims(
-    requests: Requests,
-    reach: Reach,
-    floors_w: Int32Array,
-    floor_w: Float32Array,
-    holders: Int64Array,
-) -> Claims:
-    """Return what `holders` ask for above the limits `floors_w`, whose reach is `floor_w`."""
-    power_w = np.zeros((3, *floors_w.shape), np.float32)
-    for direction in range(2):
-        for holder in holders:
-            node = direction, holder
-            start_w = max(floors_w[node], -np.int32(reach.load_w[node]))
-            span_w = max(requests.request_w[node] - start_w, 0) * (requests.request_w[node] > 0)
-            minimum_w = (requests.minimum_w[node] - start_w) * (requests.minimum_w[node] > 0)
-            power_w[0, direction, holder] = min(
-                max(requests.need_w[node] - floor_w[node], 0), span_w
-            )
-            power_w[1, direction, holder], power_w[2, direction, holder] = span_w, minimum_w
-    return Claims(power_w[0], power_w[1], power_w[2], requests.weights, floor_w)
-
-
-@kernel
-def _store_plan(
-    requests: Requests,
-    reach: Reach,
-    result: tuple[Int32Array, Float32Array],
-    holders: Int64Array,
-    plan: tuple[Int32Array, Int32Array, Int32Array],
-) -> None:
-    """`result` has the floors and the growth. `plan` has the limits, the floors and the demand."""
-    (floors_w, growth_w), demand_w = result, plan[2]
-    for direction in range(2):
-        for holder in holders:
-            node = direction, holder
-            plan[0][node] = plan[1][node] = floors_w[node]
-            if growth_w[node] > 0:
-                start_w = max(floors_w[node], -np.int32(reach.load_w[node]))
-                plan[0][node] = start_w + np.int32(growth_w[node])
-            demand_w[0, direction, holder] = requests.defaults_w[node]
-            demand_w[1, direction, holder] = requests.need_w[node]
-            demand_w[2, direction, holder] = requests.request_w[node]
-
-
-@kernel
-def _mark_new_demand(
-    holder_start: Int32Array, requests: Requests, planned_w: Int32Array, is_outdated: BoolArray
-) -> None:
-    """`planned_w` has the defaults, needs and requests of each tree's plan."""
-    for tree in range(len(is_outdated)):
-        for direction in range(2):
-            total_w = total_change_w = largest_w = 0
-            for holder in get_span(holder_start, tree):
-                default_w = requests.defaults_w[direction, holder] - planned_w[0, direction, holder]
-                need_w = requests.need_w[direction, holder] - planned_w[1, direction, holder]
-                request_w = requests.request_w[direction, holder] - planned_w[2, direction, holder]
-                total_w += planned_w[2, direction, holder]
-                total_change_w += max(
-                    abs(need_w), abs(request_w), min(abs(default_w), _REQUEST_DEADBAND_W)
-                )
-                largest_w = max(largest_w, request_w)
-            is_outdated[tree] |= total_change_w > _DEMAND_DEADBAND_FRACTION * total_w
-            is_outdated[tree] |= largest_w > _REQUEST_DEADBAND_W
+    If that would lower the limits of other cells, they keep them and do not grow.
+    """
+    cells = rows.cells
+    margin_pu = rows.pad_cell_rows(
+        cells.compute_margin_pu(cells.state.doubt_pu) / cells.gains.values
+    )
+    shared_pu = rows.expand_terminals(cells.compute_terminal_effect_pu(issued_w))
+    is_affordable = margin_pu + shared_pu < rows.room[VOLTAGE] + _MARGIN_PU
+    return np.where(is_affordable, margin_pu, margin_pu.clip(max=_DEADBAND_PU))

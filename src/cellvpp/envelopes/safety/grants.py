@@ -56,14 +56,10 @@ class CellDemand(NamedTuple):
     """What cells tell their feeders. Arrays have shape (2, ports) unless stated."""
 
     default_total_w: Int32Array  # (2, cells) with the charges of the homes out of reach
-    lowest_w: Float32Array  # the reach of those charges
-    floor_w: Float32Array  # that, with the other homes' defaults
-    need_w: Float32Array  # the part of `growth_w` that needs no dispatch
-    growth_w: Float32Array  # above `floor_w`, that the cell's own rows admit
-    unused_w: Float32Array  # the rest of the devices' capacity
-    weights: Float32Array  # of the homes that ask for growth
-    tolerance_pu: Float32Array  # (cells, P, 2) the largest allowance that suits `floor_w`
-    growth_pu: Float32Array  # (cells, P, 2) how much of that `growth_w` would use
+    floor_w: Float32Array  # the reach of those charges, and of the other homes' defaults
+    growth_w: Float32Array  # that the plan adds to `floor_w`
+    spare_w: Float32Array  # for requests yet to come, if that is free
+    tolerance_pu: Float32Array  # (cells, P, 2) the largest allowance that suits the plan
     base_w: Float32Array  # (ports,) the export with no sure absorption
 
     def get_floor(self) -> Grant:

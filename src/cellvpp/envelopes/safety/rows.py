@@ -1,6 +1,5 @@
 """The rows of each tier in one state, and the check that the tier's ledger applies to a round."""
 
-from copy import copy
 from typing import Final
 
 import numpy as np
@@ -82,7 +81,7 @@ class CellRows:
         unabsorbed_w: Float32Array | None = None,
     ) -> None:
         """A home is sure to absorb only for its net export above `unabsorbed_w`."""
-        self.tiers, self.state, self._gains = tiers, state, gains
+        self.tiers, self.state, self.gains = tiers, state, gains
         base_w = None if unabsorbed_w is None else state.load_w + unabsorbed_w
         self.trees = add_absorption(tiers.cells.trees, base_w)
         self.reach = Reach.from_load(state.load_w, capacity_w)
@@ -99,9 +98,11 @@ class CellRows:
         self._above_limit_pu = above_limit_pu
         self._flow_room_w[..., EXPORT] /= tiers.export_va_per_w[0]
 
-    def compute_room(self, allowance_pu: Float32Array) -> Float32Array:
+    def compute_room(
+        self, allowance_pu: Float32Array, margin_pu: Float32Array | float = 0.0
+    ) -> Float32Array:
         """Return what the homes' box may use of each row, in the linear model, with no budget."""
-        room_pu = self._subtract_allowance(allowance_pu) / self._gains.values
+        room_pu = self._subtract_allowance(allowance_pu, margin_pu) / self.gains.values
         # Neighbours that lower the terminal take back the voltage that export's rating counts on.
         drop_pu = allowance_pu[..., ::-1] * self.tiers.ratio[:, None, None]
         drop_pu = self.trees.expand_to_buses(drop_pu.clip(0, self._above_limit_pu))
@@ -114,17 +115,23 @@ class CellRows:
         room[FLOW, self._roots] = np.minimum(room[FLOW, self._roots], budget_w)
         return room
 
-    def compute_tolerance_pu(self, usage_pu: Float32Array) -> Float32Array:
+    def compute_tolerance_pu(
+        self, usage_pu: Float32Array, margin_pu: Float32Array | float = 0.0
+    ) -> Float32Array:
         """Return the largest allowance under which the voltage rows still admit `usage_pu`."""
-        slack_pu = self._voltage_room_pu - self._gains.values * usage_pu
+        slack_pu = self._voltage_room_pu - margin_pu - self.gains.values * usage_pu
         tolerance_pu = np.minimum.reduceat(slack_pu, self._roots) / self.tiers.ratio[:, None, None]
         return np.asarray(tolerance_pu)
 
-    def find_full_transformers(self, flow_w: Float32Array) -> BoolArray:
-        """Mark the phases and directions in which `flow_w` and a change reach a cell's rating."""
-        roots = self._roots
-        changed_w = flow_w[roots] + self.state.cells.flow_change_w[roots]
-        return np.asarray(changed_w >= self._flow_room_w[roots])
+    def compute_margin_pu(self, doubt_pu: Float32Array | float) -> Float32Array:
+        """Return the part of each voltage row that growth leaves unused for `doubt_pu`."""
+        room_pu = np.maximum(self.state.cells.voltage_room_pu - doubt_pu, _LEAST_GROWTH_ROOM_PU)
+        return np.asarray(self._voltage_room_pu - room_pu)
+
+    def compute_coupling(self) -> Float32Array:
+        """Return how much of `compute_room` each voltage row loses per pu of allowance."""
+        ratio = self.trees.expand_to_buses(self.tiers.ratio)[:, None, None]
+        return np.asarray(ratio / self.gains.values)
 
     def find_overloaded_cells(self, floors_w: Int32Array, limits_w: Int32Array) -> BoolArray:
         """Mark the cells where `limits_w` exceed a rating by more than `floors_w` do."""
@@ -161,11 +168,9 @@ class CellRows:
         return sum_limits(self.trees.connection_start, limits_w)
 
     def calibrate_gains(self, allowance_pu: Float32Array, limits_w: Int32Array) -> None:
-        room_pu, power_w = (
-            self._subtract_allowance(allowance_pu),
-            self.reach.compute_power_w(limits_w),
-        )
-        self._gains.calibrate_cells(self.trees, self.state, room_pu, power_w)
+        room_pu = self._subtract_allowance(allowance_pu, 0.0)
+        power_w = self.reach.compute_power_w(limits_w)
+        self.gains.calibrate_cells(self.trees, self.state, room_pu, power_w)
 
     def reduce_limits(
         self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
@@ -185,23 +190,24 @@ class CellRows:
         """
         if not (limits_w > previous_w).any():
             return limits_w
-        rows, room_pu = copy(self), self.state.cells.voltage_room_pu - self.state.doubt_pu
-        room_pu -= self.state.unconfirmed_pu
-        rows._voltage_room_pu = np.maximum(room_pu, _LEAST_GROWTH_ROOM_PU)
-        return rows._limit_growth(grant, charges_w, previous_w, limits_w)
-
-    def _limit_growth(
-        self, grant: Grant, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
-    ) -> Int32Array:
+        margin_pu = self.compute_margin_pu(self.state.doubt_pu + self.state.unconfirmed_pu)
         effect_pu = self.compute_terminal_effect_pu(np.maximum(charges_w, limits_w))
-        room = self.compute_room(np.maximum(grant.allowance_pu, effect_pu))
-        budget_w = np.minimum(grant.budget_w, self.limit_ports(charges_w, previous_w, limits_w))
-        room, held_w = self.apply_budgets(room, budget_w), (charges_w, previous_w)
+        room = self.compute_room(np.maximum(grant.allowance_pu, effect_pu), margin_pu)
+        held_w = charges_w, previous_w
+        budget_w = np.minimum(grant.budget_w, self.limit_ports(held_w, limits_w, margin_pu))
+        room = self.apply_budgets(room, budget_w)
         limits_w = limit_growth(self.trees, room, self.reach, held_w, limits_w, is_gradual=True)
         upper_w = self._scale_totals(charges_w, np.maximum(charges_w, limits_w), grant.total_w)
         if (is_exceeded := self.sum_limits(charges_w) > grant.total_w).any():
             np.copyto(upper_w, previous_w, where=self.trees.expand_to_connections(is_exceeded))
         return np.minimum(limits_w, upper_w)
+
+    def find_overvoltage_homes(self) -> BoolArray:
+        """Mark the homes of each MV tree in which the N of some cell is above its limit."""
+        is_outside = self.state.cells.voltage_room_pu[..., EXPORT] < 0
+        cell_start = self.tiers.grid.mv.connection_start
+        is_outside = np.logical_or.reduceat(is_outside.any(axis=1), self._roots[cell_start[:-1]])
+        return np.asarray(is_outside.repeat(np.diff(self.trees.connection_start[cell_start])))
 
     def _stop_self_supply(self, lowest_w: Int32Array, limits_w: Int32Array) -> Int32Array:
         """Under any other limit a home covers a rise of its load, which a row with no room needs.
@@ -215,35 +221,35 @@ class CellRows:
         values = np.ones((2, *self._voltage_room_pu.shape), np.float32)
         values[VOLTAGE] = has_room
         is_stopped = minimise_over_rows(self.trees, values, self.trees.list_trees())[EXPORT] < 1
-        cell_start = self.tiers.grid.mv.connection_start
-        is_above = ~has_room[..., EXPORT].all(axis=1)
-        is_outside = np.logical_or.reduceat(is_above, self._roots[cell_start[:-1]])
-        is_outside = is_outside.repeat(np.diff(self.trees.connection_start[cell_start]))
-        is_stopped |= is_outside & (limits_w[EXPORT] < 0)
+        is_stopped |= self.find_overvoltage_homes() & (limits_w[EXPORT] < 0)
         return np.where(np.outer([1, 0], is_stopped), np.minimum(lowest_w, limits_w), limits_w)
 
     def limit_ports(
-        self, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+        self, held_w: tuple[Int32Array, Int32Array], limits_w: Int32Array, margin_pu: Float32Array
     ) -> Float32Array:
         """Return the reach that other cells' rows admit now. A grant knows only their older N."""
-        tiers, upper_w = self.tiers, np.maximum(charges_w, limits_w)
+        tiers, (charges_w, previous_w) = self.tiers, held_w
+        upper_w = np.maximum(charges_w, limits_w)
         trees = self.create_feeder_trees(upper_w)
         room = np.full((2, len(trees.branches), trees.phase_count, 2), UNLIMITED, np.float32)
         usage_pu = compute_usage(self.trees, charges_w, reach=self.reach)[VOLTAGE]
-        np.minimum.at(room[VOLTAGE], tiers.port_nodes, self.compute_tolerance_pu(usage_pu))
-        held_w, last_w, port_w = (
+        tolerance_pu = self.compute_tolerance_pu(usage_pu, margin_pu)
+        np.minimum.at(room[VOLTAGE], tiers.port_nodes, tolerance_pu)
+        charged_w, last_w, port_w = (
             np.ceil(tiers.sum_ports(each_w, self.reach)).astype(np.int32)
             for each_w in (charges_w, previous_w, upper_w)
         )
         reach = Reach(
-            np.zeros(held_w.shape, np.float32), np.full(held_w.shape, UNLIMITED, np.float32)
+            np.zeros(port_w.shape, np.float32), np.full(port_w.shape, UNLIMITED, np.float32)
         )
-        port_w = limit_growth(trees, room, reach, (held_w, last_w), port_w, is_gradual=False)
+        port_w = limit_growth(trees, room, reach, (charged_w, last_w), port_w, is_gradual=False)
         return port_w.astype(np.float32)
 
-    def _subtract_allowance(self, allowance_pu: Float32Array) -> Float32Array:
+    def _subtract_allowance(
+        self, allowance_pu: Float32Array, margin_pu: Float32Array | float
+    ) -> Float32Array:
         terminal_pu = self.trees.expand_to_buses(allowance_pu * self.tiers.ratio[:, None, None])
-        return np.asarray(np.maximum(self._voltage_room_pu - terminal_pu, 0))
+        return np.asarray(np.maximum(self._voltage_room_pu - margin_pu - terminal_pu, 0))
 
     def _scale_totals(
         self, lower_w: Int32Array, upper_w: Int32Array, total_w: Int32Array

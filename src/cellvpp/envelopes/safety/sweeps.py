@@ -75,7 +75,7 @@ def count_largest_span(starts: Int32Array, selected: Int32Array) -> int:
 
 @inner_kernel
 def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
-    """Write one tree's `effects` from `slot_w`, by slot and column, and reset `slot_w` to zero.
+    """Write one tree's `effects` from `slot_w`, by slot and column, and move it to the root slots.
 
     Both arrays count from the tree's first slot or bus.
     """
@@ -88,8 +88,8 @@ def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float3
     for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
         slot = slots[np.uint32(first_slot + index)]
         own_bus, power_w = slot.bus - first_bus, load_vector(slot_w, (index,), no_power_w)
-        add_vector(slot_w, (slot.parent - first_slot,), power_w)
         store_vector(slot_w, (index,), no_power_w)
+        add_vector(slot_w, (slot.parent - first_slot,), power_w)
         by_import = load_vector(slot.effect, (IMPORT,), zeros) * power_w[IMPORT]
         by_export = load_vector(slot.effect, (EXPORT,), zeros) * power_w[EXPORT]
         by_export += load_vector(slot.effect, (ABSORBING,), zeros) * power_w[ABSORBING]
@@ -140,6 +140,7 @@ def _sweep_trees(
     for tree in selected:
         _sum_slots(trees, tree + 0, box_w, reach, slot_w)
         sweep_effects(trees, tree + 0, slot_w, effects[:, trees.bus_start[tree] :])
+        slot_w[: 2**phase_count] = 0
     return effects
 
 

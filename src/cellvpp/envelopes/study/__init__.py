@@ -177,6 +177,7 @@ def _iterate_constraints(
     """Yield the binding constraints of each cell's homes."""
     limits_w, grant, rows, feeder_rows, planner = allocation
     grid, grants = requests.tiers.grid, grant.to_rows(np.zeros_like(grant.total_w))
+    prices = planner.compute_binding_prices()
     for feeder in range(grid.feeder_count):
         for cell, budget_causes in describe_full_branches(feeder_rows, grants, feeder).items():
             ceilings_w = {"the connection's contractual cap": grid.get_contracts().cap_w}
@@ -187,7 +188,7 @@ def _iterate_constraints(
                 ceilings_w[f"withheld, assumed load alone can cause {description}"] = ceiling_w
             curtailment = requests.request_w, limits_w
             yield describe_binding_constraints(
-                rows, planner.get_prices(cell), cell, curtailment, ceilings_w, budget_causes
+                rows, prices, cell, curtailment, ceilings_w, budget_causes
             )
 
 

@@ -39,7 +39,7 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
 
 
 def test_rounds_are_safe_whatever_the_planners_ask_for(monkeypatch):
-    monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", lambda *_: None)
+    monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", lambda *_: ())
     fault = {"kind": "field_link", "offline": 0.5, "at_s": 20}
     result = audit_run(play_scenario(FULL_EXPORT, duration_s=40, events=[fault]))
     assert max(score.voltage_max_pu for score in result.scores) > 1.07

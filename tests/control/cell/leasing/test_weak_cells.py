@@ -67,9 +67,9 @@ def test_absorption_survives_a_failover_and_ends_with_the_leases():
 def test_most_rounds_renew_a_cell_without_planning_it(monkeypatch):
     plant, counts = Plant(start_time="19:00"), []
 
-    def count_cells(trees, claims, policy, selected, *outputs):
-        counts.append(len(selected) * (claims.span_w.shape[1] == plant.grid.home_count))
-        allocate_claims(trees, claims, policy, selected, *outputs)
+    def count_cells(tiers, claims, policy, selected, *outputs):
+        counts.append(np.diff(plant.grid.mv.connection_start)[selected].sum())
+        return allocate_claims(tiers, claims, policy, selected, *outputs)
 
     monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", count_cells)
     plant.run_for(120)

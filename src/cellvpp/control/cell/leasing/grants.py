@@ -21,8 +21,6 @@ class HeldGrants:
         unlimited = Grant.create_unlimited(cell_count, phase_count)
         self._grants = self._unlimited_grants = unlimited.to_rows(default_grants[BAND:])
         self.default_grants = default_grants
-        self.is_below_defaults: BoolArray = np.zeros(unlimited.budget_w.shape, np.bool_)
-        self.unused_pu = unlimited.allowance_pu
         self.holders = create_holders(cell_count)
         self.expiry_s: Float64Array = np.full((len(Horizon), cell_count), -np.inf)
 
@@ -39,11 +37,6 @@ class HeldGrants:
         self.expiry_s[Horizon.FAST] -= self._unused_s * is_accepted
         self._grants = np.where(is_accepted, message.grants, self._grants)
         self.default_grants = np.where(is_accepted, message.default_grants, self.default_grants)
-        self.unused_pu = np.where(is_accepted[:, None, None], message.unused_pu, self.unused_pu)
-        is_accepted = is_accepted.repeat(self._phase_count)
-        self.is_below_defaults = np.where(
-            is_accepted, message.is_below_defaults, self.is_below_defaults
-        )
 
     def is_valid_at(
         self, now_s: float | Float64Array, horizon: Horizon = Horizon.FAST

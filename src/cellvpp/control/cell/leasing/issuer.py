@@ -161,13 +161,13 @@ class EnvelopeIssuer:
         )
 
     def get_usable_grant(self, rows: CellRows, floors_w: Int32Array) -> Grant:
-        """Return the grant that plans and renewals must fit.
+        """Return the grant that renewals must fit.
 
-        The reach of the defaults grows with the load. That lowers none, unless the feeder says so.
+        The reach of the defaults grows with the load. Only a plan lowers them for other cells.
         """
         grant = self.grants.get_planned_grant(self._context.now_s)
         floor_w = rows.tiers.sum_ports(floors_w, rows.reach)
-        budget_w = np.maximum(grant.budget_w, (floor_w + 1) * ~self.grants.is_below_defaults)
+        budget_w = np.maximum(grant.budget_w, floor_w + 1)
         return grant._replace(budget_w=budget_w)
 
     def start_round(

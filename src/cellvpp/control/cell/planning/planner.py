@@ -15,8 +15,8 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.plans.cells import CellPlanner
-from cellvpp.envelopes.plans.planner import Requests
+from cellvpp.envelopes.plans.planner import CellPlanner
+from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows
 from cellvpp.leases.selection import select_limits
@@ -82,12 +82,11 @@ class EnvelopePlanner:
         if context.now_s >= self._rotation_s:
             self._rotation_s = context.now_s + ROTATION_PERIOD_S
             self._rotate_chargers(rows, requests.weights[IMPORT])
-        grant = self._issuer.get_usable_grant(rows, requests.defaults_w)
         if self.planned_s == -math.inf:
+            grant = self._issuer.grants.get_planned_grant(context.now_s)
             rows.calibrate_gains(grant.allowance_pu, self.desired_w)
         self.planned_s = context.now_s
-        unused_pu = self._issuer.grants.unused_pu.clip(0, grant.allowance_pu)
-        yield from self.cells.plan_cells(rows, requests, grant, unused_pu)
+        yield from self.cells.plan_cells(rows, requests, self._issuer.ledger.limits)
         if entry := self._curtailment.record_plan(requests.need_w, self.desired_w, context.now_s):
             context.commit(entry, lambda: None)
             self.cells.discard_plans(rows.trees.list_trees())

@@ -1,0 +1,125 @@
+"""The rows of both tiers as one system, in which a home's power also uses other cells' rows.
+
+Arrays of rows have all LV buses, and then all MV buses. A *tree* is an MV tree with its cells.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.envelopes.plans.grants import SPARE_RATIO
+from cellvpp.envelopes.plans.requests import Requests
+from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.network import UNLIMITED
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows, FeederRows
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    compute_effects,
+    compute_usage,
+    find_trees,
+)
+from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+
+
+class Usage(NamedTuple):
+    rows: Float32Array  # (2, buses, P, 2)
+    shared_pu: Float32Array  # the part of the voltage rows that comes through the MV tree
+
+
+class JointRows:
+    """One state. `extra_pu`, of shape (cells, P, 2), is added to the cells' voltage room."""
+
+    def __init__(
+        self,
+        cells: CellRows,
+        requests: Requests,
+        rating_factor: Float32Array,
+        extra_pu: Float32Array,
+    ) -> None:
+        self.cells, tiers, defaults_w = cells, cells.tiers, requests.defaults_w
+        self._selected = cells.trees.list_trees()
+        budget_w = np.ceil(tiers.sum_ports(defaults_w, cells.reach))
+        floor = Grant(cells.sum_limits(defaults_w), budget_w, 0 * extra_pu)
+        feeders = FeederRows(tiers, cells.state.feeders, rating_factor, floor, floor.total_w)
+        self.coupling = self.pad_cell_rows(SPARE_RATIO * cells.compute_coupling())
+        self.room = np.hstack([cells.compute_room(0 * extra_pu), feeders.compute_room(UNLIMITED)])
+        if extra_pu.any():
+            self.room[VOLTAGE] += self.expand_terminals(extra_pu)
+        # Unreachable homes that fill a row still leave the other homes `LEAST_ROOM_PU`.
+        least_pu = compute_usage(cells.trees, requests.lowest_w, reach=cells.reach)[VOLTAGE]
+        least_pu += LEAST_ROOM_PU / cells.gains.values
+        np.maximum(self.room[VOLTAGE], self.pad_cell_rows(least_pu), out=self.room[VOLTAGE])
+
+    def select_trees(self, is_selected: BoolArray) -> None:
+        """Make the usage of other trees meaningless, and cheap."""
+        cell_counts = np.diff(self.cells.tiers.grid.mv.connection_start)
+        self._selected = np.flatnonzero(is_selected.repeat(cell_counts)).astype(np.int32)
+
+    def pad_cell_rows(self, values: Float32Array) -> Float32Array:
+        return np.concatenate([values, np.zeros_like(self.cells.state.feeders.flow_w)])
+
+    def expand_terminals(self, terminal_pu: Float32Array) -> Float32Array:
+        """Return what `terminal_pu`, at each cell's MV bus, uses of the voltage rows."""
+        return self.coupling * self.pad_cell_rows(self.cells.trees.expand_to_buses(terminal_pu))
+
+    def get_terminals(self, voltage_pu: Float32Array) -> Float32Array:
+        return np.asarray(voltage_pu[len(self.cells.trees.branches) :][self.cells.tiers.port_nodes])
+
+    def compute_usage(self, limits_w: Int32Array) -> Usage:
+        cells = self.cells
+        port_w = cells.tiers.sum_ports(limits_w, cells.reach)
+        feeder_rows = compute_usage(cells.create_feeder_trees(limits_w), port_w)
+        rows = np.hstack(
+            [compute_usage(cells.trees, limits_w, self._selected, cells.reach), feeder_rows]
+        )
+        shared_pu = self.expand_terminals(self.get_terminals(rows[VOLTAGE]))
+        rows[VOLTAGE] += shared_pu
+        return Usage(rows, shared_pu)
+
+    def compute_step_usage(self, limits_w: Int32Array, need_w: Int32Array) -> Usage:
+        """Return the usage of the step rows, of shape (buses, P, 2)."""
+        cells, tiers = self.cells, self.cells.tiers
+        power_w = cells.reach.compute_power_w(limits_w)
+        powers_w = power_w, np.minimum(need_w, power_w, dtype=np.float32)
+        port_powers_w = map(tiers.sum_ports, powers_w)
+        feeder_pu = _sum_expected_pu(cells.create_feeder_trees(limits_w), None, *port_powers_w)
+        usage_pu = np.concatenate(
+            [_sum_expected_pu(cells.trees, self._selected, *powers_w), feeder_pu]
+        )
+        shared_pu = self.expand_terminals(self.get_terminals(usage_pu))
+        return Usage(usage_pu + shared_pu, shared_pu)
+
+    def compute_change(self) -> Float32Array:
+        """Return what the change bound adds to each row. An MV rating also has spare budgets."""
+        tiers = self.cells.state.cells, self.cells.state.feeders
+        change = np.hstack([(tier.voltage_change_pu, tier.flow_change_w) for tier in tiers])
+        ratings = FLOW, slice(len(self.cells.trees.branches), None)
+        np.maximum(change[ratings], (SPARE_RATIO - 1) * self.room[ratings], out=change[ratings])
+        return change
+
+    def find_trees(self, is_marked: BoolArray) -> BoolArray:
+        """Mark the trees that have a marked row."""
+        tiers, bus_count = self.cells.tiers, len(self.cells.trees.branches)
+        cell_start = tiers.grid.mv.connection_start
+        has_mark = np.zeros(len(cell_start) - 1, np.bool_)
+        cells = find_trees(tiers.cells.trees, is_marked[..., :bus_count, :, :])
+        has_mark[cell_start.searchsorted(cells, side="right") - 1] = True
+        has_mark[find_trees(tiers.feeders.trees, is_marked[..., bus_count:, :, :])] = True
+        return has_mark
+
+    def expand_trees(self, is_marked: BoolArray) -> BoolArray:
+        """Mark the buses of the marked trees, with shape (buses, 1, 1)."""
+        tiers = self.cells.tiers
+        by_cell = is_marked.repeat(np.diff(tiers.grid.mv.connection_start))
+        by_lv_bus = tiers.cells.trees.expand_to_buses(by_cell)
+        return np.append(by_lv_bus, tiers.feeders.trees.expand_to_buses(is_marked))[:, None, None]
+
+
+def _sum_expected_pu(
+    trees: Trees, selected: Int32Array | None, power_w: Float32Array, need_w: Float32Array
+) -> Float32Array:
+    effects, needs = (compute_effects(trees, each_w, selected) for each_w in (power_w, need_w))
+    relief_pu = (needs[ALIGNED] + needs[OPPOSED])[..., ::-1]
+    return np.asarray(effects[ALIGNED] + needs[OPPOSED] - relief_pu)
