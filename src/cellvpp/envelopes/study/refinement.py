@@ -21,9 +21,7 @@ from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6
 _MAX_CORRECTION_PU: Final = 0.015  # in one round
-_PLANNED_SLACK_PU: Final = 0.0015  # that a plan leaves in a binding row
-_INITIAL_REDUCTION: Final = 0.005
-_REDUCTION_GROWTH: Final = 1.4
+_PLANNED_SLACK_PU: Final = 0.001  # that a plan leaves in a binding row
 
 
 def allocate_study(
@@ -36,21 +34,25 @@ def allocate_study(
     verifiers = [CellVerifier(tiers, state, cell) for cell in trees.list_trees()]
     request_w = request_w * cells.withholding.is_allowed
     demand = Demand(np.zeros_like(request_w), request_w)
-    for remaining_count in reversed(range(_ROUND_COUNT)):
+    candidates = []
+    for _ in range(_ROUND_COUNT):
         allocation = converge_limits(tiers, state, demand, cells.default_limits_w, request_w)
         limits_w = allocation.limits_w.clip(0)
         slack_pu, allowance_pu = _measure_rows(allocation)
-        for verifier in verifiers if remaining_count else ():
-            margin_pu, _ = verifier.measure_box(limits_w, slack_pu, allowance_pu)
+        safe_w = 0.0  # an estimate of what the repair would leave
+        for verifier in verifiers:
+            result = verifier.measure_box(limits_w, slack_pu, allowance_pu)
+            margin_pu, box_w = result.margin_pu, limits_w[:, verifier.homes]
+            safe_w += (box_w * (1 - result.compute_reductions(box_w))).sum()
             unused_pu = (slack_pu[verifier.buses].min(axis=0) - _PLANNED_SLACK_PU).clip(0)
             change_pu = _CORRECTION_GAIN * np.nan_to_num(margin_pu - unused_pu, posinf=0)
             change_pu = change_pu.clip(-_MAX_CORRECTION_PU, _MAX_CORRECTION_PU)
             state.cells.voltage_room_pu[verifier.buses] += change_pu * verifier.has_room
+        candidates.append((safe_w, allocation, slack_pu, allowance_pu))
+    _, allocation, slack_pu, allowance_pu = max(candidates, key=lambda candidate: candidate[0])
+    limits_w = allocation.limits_w.clip(0)
     for verifier in verifiers:
-        box_w, fraction = limits_w[:, verifier.homes], _INITIAL_REDUCTION
-        while box_w.any() and not verifier.is_box_safe(limits_w, slack_pu, allowance_pu):
-            box_w[:] = box_w * (1 - fraction)
-            fraction = min(_REDUCTION_GROWTH * fraction, 1.0)
+        verifier.repair_box(limits_w, slack_pu, allowance_pu)
     return allocation._replace(limits_w=limits_w)
 
 

@@ -1,7 +1,7 @@
 """Checks one cell's box of limits over the planning bounds, by AC power flow."""
 
 from collections.abc import Iterator
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -18,6 +18,27 @@ _RELATIVE_RESERVE: Final = 0.004  # of the deviation
 # A row with more slack is not solved. The last check solves every leaf near its limit.
 _MAX_SLACK_PU: Final = 0.05
 _NEAR_SLACK_PU: Final = {1: 0.005, 3: 0.05}  # by phase count
+_MIN_REDUCTION: Final = 0.005  # of the most harmful limit, in the first step of a repair
+_MAX_REDUCTION: Final = 0.3
+_REDUCTION_GROWTH: Final = 1.15
+
+
+class Measurement(NamedTuple):
+    margin_pu: Float64Array  # (P, 2) each phase's and side's least distance inside its limit
+    loading: float
+    harm_pu: Float64Array  # (2, homes) per watt of each limit, on the least margin
+
+    @property
+    def is_safe(self) -> bool:
+        return bool(self.margin_pu.min() >= 0 and self.loading <= 1)
+
+    def compute_reductions(self, box_w: Int32Array) -> Float64Array:
+        """Return fractions of `box_w`, in proportion to their harm, that restore the margin."""
+        relief_pu = (self.harm_pu**2 * box_w).sum()
+        if self.margin_pu.min() >= 0 or not relief_pu:
+            fraction = self.loading - 1 if self.margin_pu.min() >= 0 else _MAX_REDUCTION / 3
+            return np.full(box_w.shape, max(fraction, 0.0))
+        return np.asarray(-self.margin_pu.min() / relief_pu * self.harm_pu * (box_w > 0))
 
 
 class CellVerifier:
@@ -30,6 +51,7 @@ class CellVerifier:
         room_pu = state.cells.voltage_room_pu[buses]  # (buses, P, 2)
         self.has_room, self._is_violated = room_pu > LEAST_ROOM_PU, room_pu.min(axis=(0, 1)) <= 0
         self._search, self._ratio = CornerSearch(lv, cell, planning), tiers.ratio[cell]
+        self._is_equal = planning.policy == "equal"
         self._is_leaf = ~np.isin(np.arange(len(self.has_room)), lv.parent[buses])
         self._edges_pu = np.array([planning.voltage_max_pu, planning.voltage_min_pu])
         self._terminal_room_pu = state.feeders.voltage_room_pu[tiers.port_buses[cell]]
@@ -38,14 +60,22 @@ class CellVerifier:
         is_rated = (load_va < rating_va * planning.voltage_min_pu) & self.has_room.all()
         self._rating_va = np.where(is_rated, rating_va, np.inf)
 
-    def is_box_safe(
+    def repair_box(
         self, limits_w: Int32Array, slack_pu: Float32Array, allowance_pu: Float32Array
-    ) -> bool:
-        for near_pu in (0.0, _NEAR_SLACK_PU[self.has_room.shape[1]]):
-            margin_pu, loading = self.measure_box(limits_w, slack_pu, allowance_pu, near_pu)
-            if margin_pu.min() < 0 or loading > 1:
-                return False
-        return True
+    ) -> None:
+        """Lower the cell's `limits_w` in place, until they are safe."""
+        box_w, least = limits_w[:, self.homes], _MIN_REDUCTION
+        near_pu = _NEAR_SLACK_PU[self.has_room.shape[1]]
+        while box_w.any():
+            result = self.measure_box(limits_w, slack_pu, allowance_pu)
+            if result.is_safe:
+                result = self.measure_box(limits_w, slack_pu, allowance_pu, near_pu)
+            if result.is_safe:
+                return
+            fractions = result.compute_reductions(box_w)
+            step = max(min(fractions.max(), _MAX_REDUCTION), least)
+            box_w[:] = box_w * (1 - step * (1 if self._is_equal else fractions / fractions.max()))
+            least = min(_REDUCTION_GROWTH * least, 1.0)
 
     def measure_box(
         self,
@@ -53,15 +83,13 @@ class CellVerifier:
         slack_pu: Float32Array,
         allowance_pu: Float32Array,
         near_pu: float = 0.0,
-    ) -> tuple[Float64Array, float]:
-        """Return each phase's and side's least distance inside its limit, and the top loading.
-
-        It solves the row with the least `slack_pu`, and those of the leaves within `near_pu` of it.
-        """
+    ) -> Measurement:
+        """Solve the row with the least `slack_pu`, and the leaves' rows within `near_pu` of it."""
         slack_pu = slack_pu[self.buses]
         room_pu = self._terminal_room_pu - allowance_pu[self._cell]
         no_load_pu = self._ratio * (self._edges_pu - SIDE_SIGNS * room_pu)
         margin_pu, loading = np.full(no_load_pu.shape, np.inf), 0.0
+        arrays, effect = self._search.arrays, np.zeros(self.has_room.shape[:2])
         for phase, side in np.argwhere(slack_pu.min(axis=0) < _MAX_SLACK_PU).tolist():
             by_bus_pu, source_pu = slack_pu[:, phase, side], float(no_load_pu[phase, side])
             buses = by_bus_pu.argsort()
@@ -73,9 +101,12 @@ class CellVerifier:
             own_room_pu = max(own_room_pu * self._is_violated[side], _RESERVE_PU)
             for target, corner in zip(targets, corners, strict=True):
                 least_pu = self._measure_corner(corner, target, source_pu, own_room_pu)
+                if least_pu < margin_pu.min():
+                    effect = corner.effect.real * (corner.deviation < np.inf)
                 margin_pu[phase, side] = min(margin_pu[phase, side], least_pu)
                 loading = max(loading, float((corner.current_va / self._rating_va).max()))
-        return margin_pu, loading
+        per_w = (effect[arrays.home_bus] * arrays.home_share).sum(axis=1)
+        return Measurement(margin_pu, loading, np.outer(SIDE_SIGNS, per_w).clip(0))
 
     def _measure_corner(
         self, corner: Corner, target: Target, no_load_pu: float, own_room_pu: float
