@@ -61,14 +61,14 @@ def test_hierarchy_is_near_the_highs_optimum(grid, policy, min_share, case):
 
 @pytest.mark.parametrize(
     ("policy", "expected_w"),
-    [("proportional", [13_125, 6562]), ("equal", [8750, 8750]), ("max-total", [26_250, 0])],
+    [("proportional", [13_750, 6875]), ("equal", [9167, 9167]), ("max-total", [27_500, 0])],
 )
 def test_policies_match_their_closed_forms(policy, expected_w):
-    """The far bus limits export: 2 * 4e-6 * (near + 2 * far) <= 1.1^2 - 1."""
+    """The far bus limits export: 4e-6 * (near + 2 * far) / 1.1 <= 0.1."""
     grid = build_single_cell([-1, 0], [4e-6, 4e-6], home_bus=[0, 1])
     planning = create_planning(policy=policy, default_export_kw=0)
     limits_w = plan_limits(grid, planning, create_demand(grid, 30_000))
-    assert limits_w[EXPORT] == pytest.approx(expected_w, abs=1000)
+    assert limits_w[EXPORT] == pytest.approx(expected_w, abs=300)
 
 
 def test_check_of_defaults_is_monotone_and_refuses_a_multiple(models):
