@@ -1,10 +1,12 @@
 """The faults of a run. Each starts in the middle of a dispatch, on a cluster that has recovered."""
 
 import asyncio
+import contextlib
 import itertools
 import signal
+import subprocess
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
 from checks.promises.deployment import GATEWAYS, NODES, Deployment
@@ -26,6 +28,10 @@ def list_links(sources: list[Peer], nodes: list[int], is_one_way: bool = False) 
     return links if is_one_way else links | {link[::-1] for link in links}
 
 
+def _is_model_distributed(view: dict) -> bool:
+    return bool(view["change"]) and view["change"]["stage"] != "distributing"
+
+
 class FaultPlayer:
     """`_nodes` starts with the dispatcher's head, and a fault affects a prefix of it."""
 
@@ -44,7 +50,7 @@ class FaultPlayer:
         await self._desk.send_request(LIMIT_PATH, limit, expected_status=200, method="PUT")
         first_fault, *other_faults = self._list_cluster_faults()
         await self._play_fault(first_fault)
-        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+        async with self._record_timeout("the operator limit is not met"):
             await self._wait_for_view(LIMIT_PATH, lambda view: view["is_met"])
         for fault in other_faults:
             await self._play_fault(fault)
@@ -81,13 +87,24 @@ class FaultPlayer:
 
     async def _play_fault(self, inject_fault: Fault) -> None:
         self._proxy.setpoints_sent.clear()
-        await asyncio.wait_for(self._proxy.setpoints_sent.wait(), RECOVERY_TIMEOUT_S)
+        async with self._record_timeout("no setpoints are sent"):
+            await self._proxy.setpoints_sent.wait()
         phase = await inject_fault()
         self._record.phases.append(phase)
-        await asyncio.wait_for(self.wait_until_healthy(), RECOVERY_TIMEOUT_S)
+        async with self._record_timeout(f"the cluster is not healthy after {phase.name!r}"):
+            await self.wait_until_healthy()
         phase.recovered_s = time.monotonic()
-        print(f"{phase.name}: healthy after {phase.recovered_s - phase.ended_s:.1f} s")
+        print(f"{phase.name}: waited {phase.recovered_s - phase.ended_s:.1f} s for recovery")
         await asyncio.sleep(4)
+
+    @contextlib.asynccontextmanager
+    async def _record_timeout(self, failure: str) -> AsyncIterator[None]:
+        """A timeout fails one check. The run continues, so that the others have a verdict."""
+        try:
+            async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+                yield
+        except TimeoutError:
+            self._record.failed_steps.append(f"for {RECOVERY_TIMEOUT_S} s, {failure}")
 
     async def _wait_for_view(self, path: str, predicate: Callable[[dict], bool]) -> None:
         while True:
@@ -99,15 +116,21 @@ class FaultPlayer:
     async def _restart_node_in_model_change(self) -> Phase:
         """Kill the dispatcher's head once the new model is distributed, and empty its disk."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(asyncio.to_thread(self._deployment.apply_model))
+            change = tasks.create_task(self._change_model())
             await self._wait_for_view(
-                "/v1/model",
-                lambda view: view["change"] and view["change"]["stage"] != "distributing",
+                "/v1/model", lambda view: change.done() or _is_model_distributed(view)
             )
-            await asyncio.wait_for(self.wait_until_healthy(), RECOVERY_TIMEOUT_S)
+            async with self._record_timeout("the cluster is not healthy in the model change"):
+                await self.wait_until_healthy()
             phase = await self._restart_nodes(["empty"], 1)
         phase.name += " in a model change"
         return phase
+
+    async def _change_model(self) -> None:
+        try:
+            await asyncio.to_thread(self._deployment.apply_model)
+        except subprocess.SubprocessError as error:
+            self._record.failed_steps.append(str(error))
 
     async def wait_until_healthy(self) -> None:
         while True:
@@ -182,7 +205,8 @@ class FaultPlayer:
         return phase
 
     async def _disconnect_gateway(self) -> Phase:
-        await asyncio.wait_for(self._wait_for_stable_heads(), RECOVERY_TIMEOUT_S)
+        async with self._record_timeout("heads keep moving"):
+            await self._wait_for_stable_heads()
         links = list_links([("gateway", 0)], self._nodes)
         phase = await self._block_links(links, "cut gateway 0 from every node", LONG_FAULT_S)
         phase.has_stable_heads = True
@@ -195,7 +219,7 @@ class FaultPlayer:
         phase = await self._hold_fault(f"kill gateway {gateway} for {duration_s} s", duration_s)
         self._deployment.start_process(command, gateway)
         # The capacity counts the homes of the previous boot as leased for some more seconds.
-        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+        async with self._record_timeout(f"gateway {gateway} is sent no lease"):
             while self._count_leased_boots() == boot_count:
                 await asyncio.sleep(0.5)
         return phase

@@ -283,6 +283,10 @@ def lose_final_history(record: Record) -> None:
             row["observed_s"] = None
 
 
+def fail_recovery(record: Record) -> None:
+    record.failed_steps.append("the cluster is not healthy")
+
+
 def crash_node(record: Record) -> None:
     record.crashed_processes.append("node-0")
 
@@ -343,6 +347,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     service_checks.check_leases_continue: shorten_leases,
     service_checks.check_heads_are_stable: move_heads,
     service_checks.check_dead_gateway_delay: delay_partial_reports,
+    service_checks.check_recovery: fail_recovery,
     service_checks.check_processes_survive: crash_node,
     service_checks.check_responses: remove_field,
     service_checks.check_time_filter: lose_report,

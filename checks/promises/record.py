@@ -114,6 +114,7 @@ class Record(msgspec.Struct):
     streamed_reports: list[dict[str, Any]] = []
     operations: list[dict[str, Any]] = []
     field_violations: list[str] = []
+    failed_steps: list[str] = []
     crashed_processes: list[str] = []
 
     def group_frames(self, frame_type: str) -> dict[int, list[Frame]]:

@@ -115,6 +115,11 @@ def check_dead_gateway_delay(record: Record) -> Results:
     yield len(slow_sequences) <= 1, f"dispatches {slow_sequences} took over {SLOW_DISPATCH_S} s"
 
 
+def check_recovery(record: Record) -> Results:
+    """The cluster recovers from each fault within 60 s, and completes the model change."""
+    yield not record.failed_steps, "; ".join(record.failed_steps)
+
+
 def check_processes_survive(record: Record) -> Results:
     """No process exits by itself."""
     yield not record.crashed_processes, f"{record.crashed_processes} exited"

@@ -1,5 +1,6 @@
 """Runs every check on a record."""
 
+import traceback
 from functools import cache, partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -61,7 +62,10 @@ def select_checks(settings: RunSettings) -> list[Check]:
 def run_check(record_file: Path, check: Check) -> tuple[bool, str]:
     """Return whether `check` passes on the record and fails on its mutation, and a summary."""
     record = _load_record(record_file)
-    results = list(check(record))
+    try:
+        results = list(check(record))
+    except Exception:  # after a failed step, the record can lack what `check` needs
+        return False, f"{'ERROR':22}{check.__doc__}\n{traceback.format_exc()}"
     violations = [case for has_held, case in results if not has_held]
     verdict = "FAIL"
     if not violations:
