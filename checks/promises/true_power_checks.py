@@ -69,7 +69,15 @@ def check_expected_power(record: Record) -> Results:
 
 
 def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
-    """Yield each timely report whose target lasted an interval, and the true change at its end."""
+    """Yield each timely report whose target lasted an interval, and the true change at its end.
+
+    A restarted fleet forgets its offline homes' last envelopes, so its samples omit their lapses.
+    The true change may then include any part of `fallback_mw`, which another check bounds.
+    """
+    restarted_s = min(
+        (phase.started_s for phase in record.phases if phase.name.startswith("kill gateway 1 ")),
+        default=np.inf,
+    )
     steps_by_shard = defaultdict(list)
     for sample in record.true_samples:
         if sample.change_w is not None:
@@ -84,4 +92,8 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
         ]
         earliest_s = max(answer_times.get(report["sequence"], end_s), issued_s + 0.75 * INTERVAL_S)
         if all(earliest_s < sample.time_s <= end_s for sample in samples):
-            yield report, sum(sample.change_w for sample in samples) / 1e6
+            true_mw = sum(sample.change_w for sample in samples) / 1e6
+            if issued_s > restarted_s:
+                forgotten_mw = sorted([0, report["fallback_mw"]])
+                true_mw += np.clip(report["expected_mw"] - true_mw, *forgotten_mw)
+            yield report, true_mw
