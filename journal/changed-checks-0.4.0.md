@@ -164,7 +164,8 @@ commit, one after another.
 | 6e31819, the load before a model change | no | 1: 8001746 |
 | fe4fda3, no relief from a disobedient home | yes | 0: no seed draws such a home |
 
-The other 7 have no such finding on 92d8a25.
+The other 7 have no such finding on 92d8a25. Of the 49 seeds with a false report, cf8b8c3 alone clears 3: 8000594, 8000950 and
+8002692.
 
 ## Later changes
 
@@ -179,4 +180,7 @@ A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline
 | c751e95 | a volt-var response that outlasts its export is no violation | Accepted: zero limits cannot shorten it, and a lasting response still fails |
 | | it took commanded absorption for that response too | **Tightened:** the controller chose that. The eight seeds still pass |
 | 6e31819 | the load history survives a model change, and a new home had no load before it | Accepted: the rule names the load of that round's readings |
-| e9dfc8f | new scorecard rows for overload and flat memory | Accepted. We asked for a goal on tracking after the load, and for the share of skipped checks |
+| e9dfc8f | new scorecard rows for overload and flat memory | Accepted. At our request they gained a goal on tracking after the load, and the share of skipped checks |
+| cf8b8c3 | cells and shards that a dispatch never reached are outside `delivered_mw` | Accepted: a report must not count their old setpoints. Looser where those oppose the target, and stricter where they help. The range and the shortfall still face all homes |
+| bc25c94 | clipped power is compared with the truth at the report, not with meters 2 s later | Accepted: the same 2%. The meters included a later correction |
+| 8397e40 | a span lasts for the settle time beyond its setpoints' expiry | Accepted: the old case remains, with an earlier expiry |
