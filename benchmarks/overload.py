@@ -3,7 +3,7 @@
 python -m benchmarks.overload nodes|fleet|readers [--homes 1500000] [--seed 1]
 
 `nodes` and `fleet` stop those processes for part of every 50 ms, so that each gets half the CPU
-time that it used before. `readers` keeps 256 requests for large views open. The load lasts 60 s.
+time that it used before. `readers` keeps 900 requests for large views open. The load lasts 60 s.
 It prints one line of JSON.
 """
 
@@ -24,7 +24,7 @@ from benchmarks.scorecard.runner import write_scenario
 START_S, END_S, DURATION_S = 24, 84, 136
 RECOVERY_S = 30
 THROTTLE_PERIOD_S = 0.05
-READER_COUNT = 256
+READER_COUNT = 900  # 3 nodes queue 384 reads, and refuse the others
 MODULES = {
     "nodes": "cellvpp.simulator.live.node_process",
     "fleet": "cellvpp.simulator.fleet_process",

@@ -48,3 +48,17 @@ on 32 cores, in ms:
 | partitioned one way | 495, 336, 337 | 919, 776, 625 |
 
 Narrower arrays in the head would help most. A poll sent before the head is built would save its second row.
+
+## One head per step
+
+The design says that a takeover allocates nothing large. For 250,000 homes on an idle EPYC core, three builds each:
+
+| heap | CPU time to build a head | new resident bytes a home |
+| --- | --- | --- |
+| trimmed | 33 to 38 ms | 409 to 418 |
+| with a resident reserve | 19 to 22 ms | 20 |
+
+So the reserve gains 14 ms for 100 MB a shard, or 600 MB for Ruvela on three nodes. I left it out again. The harm was the number of
+heads in one step: [on one core](one-core.md), eight of them stalled a node for 4.9 s, which closed its connections and
+passed all eight to the next node. A node now sends its output, and waits 50 ms, after each head of over 50,000 homes and phases. The next such start
+moved no head, and took 70 s against 105.
