@@ -7,6 +7,8 @@ from cellvpp.control.host.shedding import LoadShedder
 from cellvpp.protocol.gateway_frames import Acknowledgement, Poll, Telemetry
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.shard import ShardSimulation
+from cellvpp.simulator.model_edits import compile_event
+from cellvpp.simulator.model_events import ApplyModelEvent
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 
@@ -58,3 +60,14 @@ def test_deliveries_between_skipped_steps_are_merged_unless_a_lease_would_lapse(
     assert len(masks) == expected_pass_count
     assert (head.state.held_w[0] == head.state.default_w[0] + 1).all()
     assert head.list_records(Lapses) == []
+
+
+def test_leases_that_have_arrived_between_skipped_steps_survive_a_model_switch(head):
+    settings, frame = head.settings, head.create_envelopes(duration_s=30)
+    index = compile_event(ApplyModelEvent(at_s=0), settings.index, settings.store, seed=0)
+    head.fleet.successor = head.fleet.build_successor(index, head.now_s)
+    head.send_frame(frame)
+
+    head.fleet.switch_model(head.now_s + 2.2)
+
+    assert head.fleet.simulations[0].homes.leases.state.is_leased.all()

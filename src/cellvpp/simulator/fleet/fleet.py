@@ -98,6 +98,7 @@ class Fleet:
         self._scheduler.advance_to(now_s)
         predecessors, events = self.simulations, self._events
         for simulation in predecessors.values():
+            simulation.gateways.deliver_due()
             simulation.homes.expire_leases()
         for succession in successor._successions:
             succession.carry_over_state()
