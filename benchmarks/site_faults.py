@@ -24,7 +24,6 @@ from cellvpp.simulator.targets import DeskTable
 from cellvpp.simulator.virtual.run import VirtualRun
 
 HOME_COUNT: Final = 30_000
-REGULATION_MW: Final = 8.0
 WARM_UP_S: Final = 60.0
 PROCESS_START_S: Final = 3.0
 # The time from each fault's start to the next fault.
@@ -87,7 +86,7 @@ def create_run(options: argparse.Namespace, seed: int, has_faults: bool) -> Virt
         ),
         cluster=ClusterTable(nodes=node_count, sites=SITE_COUNT, replicas=options.replicas),
         field=field,
-        desk=DeskTable(regulation_mw=REGULATION_MW),
+        desk=DeskTable(regulation_mw=options.regulation_mw),
     )
     cluster, random = SiteCluster(scenario, node_count), Random(seed)
     run = VirtualRun(cluster)
@@ -116,6 +115,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--phases", type=int, choices=[1, 3], default=1)
+    parser.add_argument("--regulation-mw", type=float, default=8.0)
     options = parser.parse_args()
     cases = list(itertools.product(options.seeds, (True, False)))
     periods_s = list(itertools.pairwise(list_start_times_s(options.faults)))

@@ -110,6 +110,15 @@ def test_twice_the_capacity_costs_no_lease_and_no_report(part, field_model):
     check_recovery(cluster)
 
 
+def test_loss_of_a_node_in_an_overloaded_cluster_costs_no_lease():
+    cluster = start_twelve_shards("realistic")
+    set_load(cluster, [node.process for node in cluster.nodes], 1.5)
+    post_targets(cluster, 5)
+    cluster.kill_node(max({1, 2} - {cluster.find_head_node(DISPATCHER_GROUP)}))
+    post_targets(cluster, 10)
+    assert not any(record.unforced_count for record in list_faults(cluster, Lapses))
+
+
 def test_reads_at_twice_the_capacity_cost_no_lease_and_no_report():
     cluster = start_twelve_shards("ideal")
     processes = [node.process for node in cluster.nodes]
