@@ -11,12 +11,18 @@ from cellvpp.protocol.gateway_frames import (
     MeterReading,
     Setpoints,
 )
-from cellvpp.protocol.messages import Reply, Shares, Summary
+from cellvpp.protocol.messages import Outcome, Reply, Shares, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from tests.control.estimation.test_estimates import measure_change_mw
-from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
+from tests.control.support import (
+    hold_messages,
+    hold_packets,
+    release_packets,
+    restart_every_node,
+    start_cluster,
+)
 from tests.simulator.virtual.clusters import EXTENSION_S, record_messages
 
 
@@ -186,3 +192,17 @@ def test_share_of_a_gateway_that_missed_one_dispatch_moves_to_other_cells():
     assert report.latency_ms < 100
     assert report.delivered_mw == pytest.approx(report.accepted_mw, rel=0.01)
     assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)
+
+
+def test_shard_whose_outcome_misses_the_cutoff_is_in_the_next_dispatch():
+    cluster = start_cluster(separate_heads=True)
+    for _ in range(8):  # phases of the renewal period
+        packets = hold_packets(
+            cluster, lambda each: isinstance(each.message, Outcome) and each.message.group == 1
+        )
+        assert cluster.post_target(-1.0).unavailable_cell_count
+        cluster.run_for(0.1)
+        release_packets(cluster, packets)
+        cluster.run_for(1.9)
+        assert cluster.post_target(-1.0).unavailable_cell_count == 0
+        cluster.run_for(8.5)

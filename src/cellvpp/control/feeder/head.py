@@ -44,6 +44,7 @@ class FeederHead:
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
         self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
+        self._outcome_due_s = np.inf  # a later outcome may miss the report
         self._offered_s = -np.inf  # when the cells computed their newest offers
         self._lease_age_s = self._grace_s = 0.0  # at that time
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
@@ -52,10 +53,12 @@ class FeederHead:
         match message:
             case Shares():
                 self.dispatch.handle_shares(message)
+                cutoff_s = message.token.time_s + message.start_within_s
+                self._outcome_due_s = cutoff_s - self.context.timing.retry_s / 2
             case Outcome():
                 self.dispatch.handle_outcome(message)
-                if self._grace_s:  # if the outcome is late, the dispatcher has withdrawn the offers
-                    self._send_summary()
+                if self._grace_s or self.context.now_s > self._outcome_due_s:
+                    self._send_summary()  # the dispatcher withdraws the offers of a late shard
             case Summary():
                 self._handle_summary(message)
             case PrepareCommand():
