@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -6,7 +7,7 @@ from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
-from cellvpp.protocol.requests import GetCapacity, GetHome
+from cellvpp.protocol.requests import GetCapacity, GetHome, GetModel, ListLimits
 from checks.harness.api import TOKENS, start_fake_cluster
 from checks.harness.processes import run_async
 
@@ -96,6 +97,16 @@ async def test_large_reads_queue_up_to_a_limit_and_small_ones_pass_them(monkeypa
         responses = await asyncio.gather(*map(throttle.submit, reads))
     assert responses[3].reason == "overloaded"
     assert cluster.nodes[0].requests == [GetCapacity(), GetHome(0), GetHome(1), GetHome(2)]
+
+
+@run_async
+async def test_model_and_limits_are_read_while_the_queue_of_views_is_full(monkeypatch):
+    monkeypatch.setattr("cellvpp.api.read_throttle.MAX_QUEUED_READ_COUNT", 2)
+    backend = mock.Mock(submit=mock.AsyncMock(return_value=b"{}"))
+    reads = [*map(GetHome, range(4)), GetModel(), ListLimits()]
+    responses = await asyncio.gather(*map(ReadThrottle(backend).submit, reads))
+    assert responses[3].reason == "overloaded"
+    assert responses[4:] == [b"{}", b"{}"]
 
 
 @run_async

@@ -9,7 +9,15 @@ import time
 from typing import Final
 
 from cellvpp.api.backend import Backend
-from cellvpp.protocol.requests import GetCapacity, GetReport, Refusal, Request, Response
+from cellvpp.protocol.requests import (
+    BackgroundRead,
+    GetCapacity,
+    GetModel,
+    GetReport,
+    Refusal,
+    Request,
+    Response,
+)
 
 MAX_QUEUED_READ_COUNT: Final = 128
 PAUSE_FACTOR: Final = 4
@@ -18,17 +26,29 @@ MAX_READ_DURATION_S: Final = 0.01
 
 
 class ReadThrottle:
-    """A `Backend` that sends one large read at a time, then pauses for `PAUSE_FACTOR` as long."""
+    """A `Backend` for reads. Overloaded heads shed views, so other large reads queue apart."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._views, self._pages = _ReadQueue(backend), _ReadQueue(backend)
+        self.get_status = backend.get_status
+
+    async def submit(self, request: Request) -> Response:
+        if isinstance(request, GetCapacity | GetReport | GetModel):
+            return await self._backend.submit(request)
+        queue = self._views if isinstance(request, BackgroundRead) else self._pages
+        return await queue.submit(request)
+
+
+class _ReadQueue:
+    """Sends one read at a time, then pauses for `PAUSE_FACTOR` as long."""
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._lock = asyncio.Lock()
         self._queued_count = 0
-        self.get_status = backend.get_status
 
     async def submit(self, request: Request) -> Response:
-        if isinstance(request, GetCapacity | GetReport):
-            return await self._backend.submit(request)
         if self._queued_count >= MAX_QUEUED_READ_COUNT:
             return Refusal("overloaded", f"{MAX_QUEUED_READ_COUNT} reads are queued at this node")
         self._queued_count += 1

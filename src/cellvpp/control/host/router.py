@@ -149,4 +149,6 @@ def _describe_timeout(call: _PendingCall) -> Refusal:
     group = f"{get_role(call.group)} group {call.group}"
     if call.send_count and isinstance(call.request, WriteRequest):
         return Refusal("outcome_unknown", f"{group} did not answer; send the same request again")
+    if call.send_count:
+        return Refusal("unavailable", f"{group} did not answer; it is overloaded or unreachable")
     return Refusal("unavailable", f"{group} has no head that this node can reach")
