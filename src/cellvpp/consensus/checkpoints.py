@@ -28,6 +28,7 @@ LOG_TO_CHECKPOINT_RATIO: Final = 4
 MIN_LOG_BYTES: Final = 16 << 20
 # A group's replicas reach the limit together. Without spare capacity, a fast pass would stall all.
 BUSY_TICKS_PER_CHUNK: Final = 4
+SHEDDING_LOG_FACTOR: Final = 2  # an overloaded node spends disk space to halve its passes
 
 
 class Checkpointer:
@@ -68,6 +69,7 @@ class Checkpointer:
         if self._tick_count % BUSY_TICKS_PER_CHUNK and not load.has_spare_capacity:
             return
         limit_bytes = max(MIN_LOG_BYTES, LOG_TO_CHECKPOINT_RATIO * self._checkpoint_bytes)
+        limit_bytes *= SHEDDING_LOG_FACTOR if load.shed_count else 1
         if self._group_being_written is None and self._log_bytes > limit_bytes:
             self._pass = self._write_checkpoints()
         self._group_being_written = next(self._pass, None)
