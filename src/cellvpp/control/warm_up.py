@@ -12,7 +12,6 @@ from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
-from cellvpp.leases.scaling import LimitScaler
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
@@ -64,11 +63,6 @@ def compile_kernels(phase_count: int) -> None:
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
     readings = DeviceReadings(empty, empty, empty, empty, np.zeros(0, np.bool_))
     ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(readings)
-    # Defaults are scaled only when they change and do not fit.
-    defaults, scaler = np.zeros((2, 1), np.int32), LimitScaler(np.arange(2, dtype=np.int32))
-    list(
-        scaler.scale_to_fit(defaults, defaults + 1, scaler.parents, lambda _, parents: parents < 0)
-    )
 
 
 def _answer_frame(
