@@ -14,3 +14,27 @@ HTTP API, so a host without the operate token never got it.
 
 A change with `--already-switched` does not wait: the old limits may be unsafe, and a lapse is the smaller harm. A gateway
 that has been silent for 60 s does not delay a change either, because its direct leases have lapsed by then.
+
+## What one commit point costs
+
+Live realistic Ruvela on an EPYC, with 90 feeders derated to 0.3. The change is that of the [promise check](promise-check.md), where it
+had stalled: a lower voltage limit and default, which change every feeder, and a moved cell. No run had a violation.
+
+| cores | compiled to active | of that, activating | intervals that the activation cost | lapses |
+| --- | --- | --- | --- | --- |
+| 4 | 51 s | 2.8 s | 1, by 33 of 400 MW | 0 |
+| 2, shedding renewal | 80 s | 4.5 s | 1, by 79 MW, and perhaps 2 more | 6,934 |
+| the same, while the machine was slower | 11 of 12 shards were prepared when the run ended, after 87 s | | | 3,282 |
+
+In the second run, the lapses lasted up to 3 s. One head was stopped near the end of a round, and its successor waited behind three other
+takeovers, so its rounds were 13.5 s apart. A preparation had doubled the cost of every round (520 ms a second, half of it in
+`plan_transition`), and so had lengthened the period.
+
+Activating each shard just after its own round would remove these lapses. **It is still not built.** The dispatcher would have to
+clear two versions at once, the simulated gateway to speak both, and the audit to judge one version's headroom on the other's network.
+With enough cores it would gain nothing, and disturb several intervals in place of one.
+
+The stall had two causes, and each test fails without its fix: a derate below the defaults
+(`test_offline_homes_keep_their_defaults_and_their_neighbours_get_less`), and a fixed margin
+(`test_leases_tolerate_more_noise_the_longer_a_preparation_lasts`). I could not reproduce the second as a stall, with up to 30,000 homes or
+with a steadily rising voltage, so its test measures only the margin.

@@ -92,3 +92,20 @@ A cell head of 250,000 homes allocates 524 bytes a home when it is built, in 75 
 rounds. Evidence has 115, the planners 156, live leases 70, telemetry 69 and readings 55. A standby head in each
 first successor would add 1.6 GB to `ruvela`, which is further from its goal in memory than in failover time. Narrower
 arrays serve both.
+
+## The scorecard's rows
+
+[Ruvela on one core](one-core.md) has the later changes. After them, `python -m benchmarks.scorecard 'overloaded-*' --jobs 4 --seed 41`, with
+1.5 million homes on an EPYC. Every target was answered, and 30 s after the load nothing was shed and every interval was on target.
+
+| overloaded | factor | lapses | on target during the load, of 15 | skipped |
+| --- | --- | --- | --- | --- |
+| nodes | 1.99 | 1 | 10 | 0 |
+| gateways | 1.99 | 0 | 13 | 35% |
+| readers | 47 | 0 | 15 | 0 |
+
+The earlier 256 readers were no overload: each waited for its answer, and the nodes' queues held them all. The row now measures
+requests per served read, and has 900 readers.
+
+The promise check found that on overloaded nodes, shed views filled the API's one queue, and `model apply` could not read its change's progress.
+Views now queue apart from other large reads, and that read bypasses both.

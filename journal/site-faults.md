@@ -50,3 +50,8 @@ first five rows cost 1.5 points. A restart within 3 s costs 2.75 intervals, and 
   a row. Each campaign now has that priority for one election timeout.
 - Fuzz seed 1086 never healed. A seal had reached only the learner, and the leader lost its disk. The other voter needed all
   nodes, and the learner refused its shorter log, but could not campaign. A learner may now re-form with all nodes.
+
+## Three phases
+
+`--phases 3 --seeds 21` had 47 of 129 intervals on target with faults, and 49 without, because every interval from about 240 s was missed in both.
+Such a grid gives only about 6 MW upward, so the default signal of 8 MW hides the faults. Pass `--regulation-mw 4`.
