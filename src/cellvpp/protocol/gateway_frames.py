@@ -181,7 +181,7 @@ class MeterReading(GatewayFrame, frozen=True):
     change_w: PerCell  # net export minus baseline
     net_export_w: PerCell
     home_count: PerCell
-    mean_age_ms: Annotated[Int32Array | None, "cells"] = None
+    mean_age_ms: Annotated[Int32Array | None, "cells"] = None  # of the direct homes
     kind_power_w: OptionalPerBand = None
     kind_change_w: OptionalPerBand = None
 

@@ -64,7 +64,7 @@ def test_polled_home_follows_its_caps_until_its_longer_lease_expires(head):
     assert head.list_records(Violation) == []
 
 
-def test_polled_home_ignores_setpoints_and_ages_the_meter_readings(head):
+def test_polled_home_ignores_setpoints_and_does_not_age_the_meter_readings(head):
     is_polled = head.homes.polled.is_polled
     head.run_for(64)
     send_round(head)
@@ -73,5 +73,4 @@ def test_polled_home_ignores_setpoints_and_ages_the_meter_readings(head):
     assert confirmed_w[~is_polled].any() and not confirmed_w[is_polled].any()
     (reading,) = head.list_frames(MeterReading)
     assert (reading.change_w.sum(), reading.home_count.sum()) == (confirmed_w.sum(), 1200)
-    age_ms = np.average(reading.mean_age_ms, weights=reading.home_count)
-    assert age_ms == pytest.approx(30_000 * is_polled.mean(), rel=0.15)
+    assert not reading.mean_age_ms.any()

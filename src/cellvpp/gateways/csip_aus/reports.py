@@ -128,9 +128,7 @@ class ShardReport:
         export_limit_w, _, generation_cap_w, load_cap_w = self._limits_w
         allowed_w = export_limit_w + np.nan_to_num(self._load_w)
         baseline_w = np.minimum(self._rows["available_w"], allowed_w)
-        is_metered = ~np.isnan(self._site_w)
-        home_count = sum_by_cell(is_metered)
-        age_weights = is_metered / np.maximum(home_count, 1)[self._register.home_cell]
+        home_count = sum_by_cell(~np.isnan(self._site_w))
         demand_w = self._rows["charging_w"]
         change_w = np.where(generation_cap_w < baseline_w, self._solar_w - baseline_w, 0)
         change_w += np.where(load_cap_w < -demand_w, self._charging_w - demand_w, 0)
@@ -143,7 +141,7 @@ class ShardReport:
             change_w=sum_by_cell(change_w),
             net_export_w=sum_by_cell(self._site_w),
             home_count=home_count,
-            mean_age_ms=sum_by_cell(self._age_ms * age_weights),
+            mean_age_ms=np.full_like(home_count, UNKNOWN),
             kind_power_w=kind_power_w,
             kind_change_w=np.zeros_like(kind_power_w),
         )

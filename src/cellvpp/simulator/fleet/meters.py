@@ -13,6 +13,7 @@ from cellvpp.audit.true_state import (
 )
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
+    UNKNOWN,
     BoolArray,
     Float32Array,
     Int32Array,
@@ -61,7 +62,7 @@ class Meters:
         self._is_direct = is_direct
         self._polled_homes = np.flatnonzero(~is_direct)
         self._polled_start = self._polled_homes.searchsorted(home_start)
-        # The polled homes' last reports and their sums. Row `_MEAN_AGE` has the time of the report.
+        # The polled homes' last reports and their sums. Row `_MEAN_AGE` is unused.
         self._reports = np.zeros((_KIND_CHANGE.stop, len(self._polled_homes)))
         self._report_sums = np.zeros((_KIND_CHANGE.stop, len(home_start) - 1))
         self._measured, self._state = measured, state
@@ -126,11 +127,11 @@ class Meters:
         if not self.has_delay:
             self._send_readings(now_s)
         totals, kinds = np.split(self._readings.sum_newest(now_s), [_FIRST_KIND])
-        time_s = now_s * totals[_HOME_COUNT] - self._readings.sum_ages_s(_HOME_COUNT, now_s)
-        true_sums = np.vstack([totals, time_s, kinds]) + self._report_sums
-        sums, counts = true_sums * self._factor, true_sums[_HOME_COUNT]
-        sums[_HOME_COUNT] = counts
-        sums[_MEAN_AGE] = 1000 * (now_s * counts - true_sums[_MEAN_AGE]) / counts.clip(1)
+        age_ms = 1000 * self._readings.sum_ages_s(_HOME_COUNT, now_s) / totals[_HOME_COUNT].clip(1)
+        true_sums = np.vstack([totals, age_ms, kinds]) + self._report_sums
+        sums = true_sums * self._factor
+        sums[_HOME_COUNT] = true_sums[_HOME_COUNT]
+        sums[_MEAN_AGE] = np.where(totals[_HOME_COUNT], age_ms, UNKNOWN)
         return np.where(self._is_frozen, self._frozen_sums, np.rint(sums).astype(np.int32))
 
     def _send_readings(self, now_s: float) -> None:

@@ -12,7 +12,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import EV_CHARGER, EXPORT, SOLAR
-from cellvpp.protocol.gateway_frames import LAPSED, Envelopes
+from cellvpp.protocol.gateway_frames import LAPSED, Envelopes, MeterReading
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldLink, RebootDevices
@@ -22,7 +22,7 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.simulator.virtual.clusters import CELL_GROUP
+from tests.simulator.virtual.clusters import CELL_GROUP, record_messages
 
 POLL_INTERVAL_S = 32
 TARGET_MW = -1.4  # direct homes offer about 1 MW
@@ -199,3 +199,15 @@ def test_reading_just_after_a_renewal_of_the_same_cap_verifies_it(monkeypatch):
     monkeypatch.setattr(CapEstimator, "_verify_responses", verify_early_readings)
     _, reports = finish_run(start_run({0: 0, 16: -9}, 120))
     assert reports[-1].polled_mw == pytest.approx(expected_reports[-1].polled_mw, rel=0.01)
+
+
+def test_feedback_uses_the_measured_age_of_readings_in_cells_with_polled_homes(monkeypatch):
+    cluster, ages_s = start_run({0: -0.2}, 40, model="realistic").cluster, []
+    cluster.run_for(30)
+    observer = cluster.list_heads(CELL_GROUP)[-1].tracker.observer
+    monkeypatch.setattr(observer, "record_reading", lambda *arguments: ages_s.append(arguments[2]))
+    frames = record_messages(cluster, MeterReading)
+    cluster.run_for(8)
+    expected_s = np.mean([frame.mean_age_ms for frame in frames]) / 1000
+    assert np.mean(ages_s) == pytest.approx(expected_s, abs=0.05)
+    assert observer.model.link_delay_s + 0.1 < expected_s < 3

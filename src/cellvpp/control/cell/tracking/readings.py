@@ -21,7 +21,7 @@ class ShardReading(NamedTuple):
     change_w: Float64Array
     net_export_w: Float64Array
     home_count: Float64Array
-    age_s: Float64Array  # the mean, at `time_s`
+    age_s: Float64Array  # the mean over direct homes, at `time_s`
     kind_power_w: Float64Array  # (cells, kinds)
     kind_change_w: Float64Array
 
@@ -40,19 +40,20 @@ def merge_readings(
     readings: Iterable[tuple[GatewayScope, MeterReading, float]], cell_count: int, now_s: float
 ) -> ShardReading:
     """Sum `readings`, each of which has its gateway and its arrival time."""
-    totals, kinds_w = np.zeros((4, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
+    totals, kinds_w = np.zeros((5, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
     for gateway, frame, received_s in readings:
-        age_ms = 0 if frame.mean_age_ms is None else frame.mean_age_ms.clip(0)
-        age_sum_s = (age_ms / 1000 + now_s - received_s) * frame.home_count
-        totals[:, gateway.cells] += frame.change_w, frame.net_export_w, frame.home_count, age_sum_s
+        age_ms = 0 if frame.mean_age_ms is None else frame.mean_age_ms
+        weights = frame.home_count * (age_ms != UNKNOWN)
+        totals[:3, gateway.cells] += frame.change_w, frame.net_export_w, frame.home_count
+        totals[3:, gateway.cells] += (age_ms / 1000 + now_s - received_s) * weights, weights
         for sum_w, band_w in zip(kinds_w, (frame.kind_power_w, frame.kind_change_w), strict=True):
             if band_w is None:
                 sum_w[gateway.cells] = np.nan
             else:
                 known_w = np.where(band_w == UNKNOWN, np.nan, band_w)
                 sum_w[gateway.cells] += known_w.reshape(-1, KIND_COUNT)
-    change_w, net_export_w, home_count, age_sums_s = totals
-    age_s = age_sums_s / np.maximum(home_count, 1)
+    change_w, net_export_w, home_count, age_sums_s, weight_sums = totals
+    age_s = age_sums_s / np.where(weight_sums, weight_sums, np.nan)
     return ShardReading(now_s, change_w, net_export_w, home_count, age_s, *kinds_w)
 
 

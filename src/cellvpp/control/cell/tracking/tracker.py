@@ -324,8 +324,10 @@ class Tracker:
         if not is_usable.any():
             return
         age_s = self.observer.model.link_delay_s
-        if (weights := reading.home_count * is_usable * ~self._has_polled_homes).any():
-            age_s = float(np.average(reading.age_s, weights=weights))
+        # A gateway that follows the protocol of 0.3.0 includes polled homes in the age.
+        has_age = reading.age_s < np.where(has_polled_homes, _MAX_LINK_DELAY_S, np.inf)
+        if (cells := is_usable & has_age).any():
+            age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
         self._trend.record_reading(all_homes, is_usable, age_s)
         drift_w = self._trend.compute_drift_w(
