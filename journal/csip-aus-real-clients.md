@@ -27,5 +27,24 @@ limit to `setMaxW`, which it stores with the registration. Until a client has se
 
 Every installation of that client derives the same reading mRIDs, so the second one got 403. Scoping them by device
 fails step 6 of procedure S-ALL-05, which adds another client's mRID to an existing usage point and expects a refusal;
-the other 29 procedures pass. Refusing only such additions would pass both, until a client's update added one reading
-to every installation. A client can reach only its own devices either way, so the procedure is left failing.
+the other 29 procedures passed. Refusing every such addition would pass both, until a client's update added one reading
+to every installation.
+
+That step is narrower than an addition: it gives a reading type that the usage point already has a second mRID. The gateway
+now refuses only that, and only if another device uses the mRID. All 30 procedures pass. The remaining risk is a client
+update that changes from unique mRIDs to shared ones, which would get 403 from its second installation on.
+
+## Requests per poll
+
+That client posts each reading separately, and makes 43 requests a poll. `python -m benchmarks.csip_aus_polls` has a
+workload of that size; its mix of requests is ours, not a recording. Polls per CPU-second of the server, three runs each:
+
+| connection | OpenSSL | 3 requests | 6, with a report | 43 |
+| --- | --- | --- | --- | --- |
+| full handshake | 3.0.19 | 154-233 | 112-169 | 66-87 |
+| open | 3.0.19 | 4,110-6,680 | 956-989 | 103-121 |
+| full handshake | 3.6.5 | 440-451 | 278-287 | 63-68 |
+| open | 3.6.5 | 4,140-4,310 | 744-825 | 77-80 |
+
+The first two rows are Python 3.11 on an idle machine with 8 cores. The others are conda-forge's Python 3.12 on 32 cores with a
+load average of 25. At 43 requests and 300 s, a core serves about 20,000 homes instead of 90,000.
