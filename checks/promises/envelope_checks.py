@@ -35,6 +35,7 @@ def check_homes_obey_expiry(record: Record) -> Results:
     """P1: a home neither reports a lease nor follows a setpoint after its lease has expired."""
     setpoints, polls = map(record.group_frames_by_link, ("Setpoints", "Poll"))
     acknowledgements = record.group_frames("Acknowledgement")
+    clock_offsets_s = _estimate_clock_offsets_s(record)
     for shard in iterate_shards(record):
         for frame in shard.telemetry + acknowledgements[shard.id]:
             if frame["type"] == "Telemetry":
@@ -47,7 +48,8 @@ def check_homes_obey_expiry(record: Record) -> Results:
             asked_s = max(each.delivered_s for each in requests if each.delivered_s < frame.sent_s)
             if not record.settings.is_ideal and "reading_age_ms" in frame.fields:
                 # Over a slow link, a home's newest answer can be to an earlier poll.
-                asked_s = np.minimum(asked_s, frame.sent_s - frame["reading_age_ms"] / 1e3)
+                token_s = frame["token"][1] + clock_offsets_s[frame["token"][0]]
+                asked_s = np.minimum(asked_s, token_s - frame["reading_age_ms"] / 1e3)
             count = (is_acting & ~shard.find_leased_homes(frame.sent_s, asked_s)).sum()
             yield count == 0, f"{count} homes of shard {shard.id} at {frame.sent_s:.2f} s"
 
@@ -107,6 +109,13 @@ def check_feeder_ratings(record: Record) -> Results:
             is_over = (live_w > _compute_ratings_w(shard, factors, time_s)).any(axis=0)
             feeders = shard.grid.first_feeder + np.flatnonzero(is_over)
             yield not is_over.any(), f"feeders {feeders} at {time_s:.2f} s"
+
+
+def _estimate_clock_offsets_s(record: Record) -> dict[int, float]:
+    """Return the recorder's time less each gateway's, by boot id, from the fastest frame."""
+    frames = record.list_frames("Telemetry")
+    offsets_s = [(frame["token"][0], frame.sent_s - frame["token"][1]) for frame in frames]
+    return dict(sorted(offsets_s, reverse=True))
 
 
 def _compute_ratings_w(
