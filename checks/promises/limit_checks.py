@@ -10,7 +10,7 @@ from checks.promises.record import Exchange, Record
 
 def check_limit_binds_in_time(record: Record) -> Results:
     """One renewal period after an operator limit is set, online homes were sent limits that fit."""
-    request = get_limit_request(record)
+    request = _get_limit_request(record)
     due_s, total_w = request.finished_s + INTERVAL_S, np.zeros(2)
     for shard in iterate_shards(record):
         limits_w = shard.get_newest_limits_w(due_s) * ~shard.find_offline_homes(request.started_s)
@@ -54,7 +54,7 @@ def check_limit_bounds_true_power(record: Record) -> Results:
             )
 
 
-def get_limit_request(record: Record) -> Exchange:
+def _get_limit_request(record: Record) -> Exchange:
     return next(
         each for each in record.exchanges if (each.method, each.path) == ("PUT", LIMIT_PATH)
     )
@@ -68,7 +68,7 @@ def _get_met_period(record: Record) -> tuple[dict, float, float]:
     """Return the limit's terms, when a client first read `is_met`, and when it was lifted."""
     exchanges = [each for each in record.exchanges if (each.path, each.status) == (LIMIT_PATH, 200)]
     return (
-        get_limit_request(record).body,
+        _get_limit_request(record).body,
         next(each.finished_s for each in exchanges if each.response.get("is_met")),
         next(each.started_s for each in exchanges if each.method == "DELETE"),
     )

@@ -19,8 +19,9 @@ from checks.promises import (
     true_power_checks,
     voltage_checks,
 )
+from checks.promises.deployment import LIMITS_W_PER_HOME
 from checks.promises.desk import CLIENT_LIMIT_PATH, LIMIT_PATH
-from checks.promises.promise import CSIP_GATEWAY, INTERVAL_S, Check
+from checks.promises.promise import CSIP_GATEWAY, Check
 from checks.promises.record import UNKNOWN, Exchange, Record, get_token_key
 
 
@@ -120,8 +121,10 @@ def send_lease_early(record: Record) -> None:
     frame.sent_s = record.get_token_times()[get_token_key(frame)]
 
 
-def confirm_limit_early(record: Record) -> None:
-    limit_checks.get_limit_request(record).finished_s -= INTERVAL_S + 0.5
+def ignore_operator_limit(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        limits_w = frame["export_limit_w"]
+        limits_w[limits_w != UNKNOWN] = 1.5 * LIMITS_W_PER_HOME["export_limit_mw"]
 
 
 def hide_shortfalls(record: Record) -> None:
@@ -156,7 +159,8 @@ def add_second_head(record: Record) -> None:
 
 
 def replay_older_sequence(record: Record) -> None:
-    record.list_frames("Setpoints")[-1]["lease_id"][1] -= 2
+    *_, previous, last = record.group_frames("Setpoints")[0]
+    last["lease_id"][1] = previous["lease_id"][1] - 1
 
 
 def swap_requests(record: Record) -> None:
@@ -241,7 +245,8 @@ def delay_partial_reports(record: Record) -> None:
 
 
 def extend_setpoints(record: Record) -> None:
-    record.list_frames("Setpoints")[-1].fields["duration_s"] += 2
+    for frame in record.list_frames("Setpoints"):
+        frame.fields["duration_s"] += 2
 
 
 def drop_responses(record: Record) -> None:
@@ -307,7 +312,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     voltage_checks.check_field_audit: add_field_violation,
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
-    limit_checks.check_limit_binds_in_time: confirm_limit_early,
+    limit_checks.check_limit_binds_in_time: ignore_operator_limit,
     limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
     limit_checks.check_limit_bounds_true_power: exceed_limit_in_sum,
     operator_log_checks.check_limits_are_durable: lose_limits,
