@@ -3,6 +3,7 @@ import functools
 import pytest
 
 from cellvpp.consensus import checkpoints, snapshots
+from cellvpp.consensus.messages import NodeLoad
 from cellvpp.runtime.wal import store as log_store
 from checks.harness.consensus import start_cluster
 
@@ -66,3 +67,15 @@ def test_busy_follower_acknowledges_entries_but_applies_them_later():
     del host.advance
     cluster.run_for(0.1)
     assert len(cluster.get_machine(follower).commands) >= 2
+
+
+def test_node_that_sheds_load_writes_half_as_many_checkpoints(cluster):
+    cluster.get_host(1).peers.announce_load(NodeLoad(False, 1), 0.0)
+    commit_commands(cluster, 400)
+    initial_bytes = [cluster.disks[node].written_bytes for node in (1, 2)]
+    commit_commands(cluster, 1200)
+    shedding_bytes, normal_bytes = (
+        cluster.disks[node].written_bytes - start_bytes - 1200 * ENTRY_BYTES
+        for node, start_bytes in zip((1, 2), initial_bytes, strict=True)
+    )
+    assert 0.3 * normal_bytes < shedding_bytes < 0.7 * normal_bytes
