@@ -143,7 +143,6 @@ def test_range_covers_a_step_whose_response_is_not_learnt_yet(factor):
         assert nearest_w == pytest.approx(true_w, abs=compute_tolerance_w(true_w, 3000))
 
 
-@pytest.mark.xfail(reason="the step at 8 s precedes any reading of solar's response", strict=True)
 def test_new_cluster_reports_its_first_steps_truly():
     targets = (Target(0, -0.6), Target(8, -1.6), Target(32, 0.4), Target(44, -1.6))
     for interval in list_true_intervals(start_run(60, targets).play_to_end())[2:]:

@@ -24,9 +24,8 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 # Charging headroom covers the share's mean movement in this many horizons of solar.
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
-_PROBE_FRACTION: Final = 0.1  # of the batteries' unused upward offer, which covers the probe
-_PROBE_HOME_W: Final = 25.0  # well above the noise of the meters
-_PROBE_DURATION_S: Final = 30.0  # twice the slowest response; it rises for the first half
+_PROBE_HOME_W: Final = 8.0  # above the meters' noise, and near the tolerance if it is offset badly
+_PROBE_DURATION_S: Final = 30.0  # twice the slowest response
 
 
 class ControlLaw:
@@ -83,14 +82,11 @@ class ControlLaw:
     def _compute_probe_w(self, share_w: float, available_w: Int64Array, now_s: float) -> float:
         """Curtail a little solar once, so that its response is known at the first step."""
         spare_w = available_w[UP, BATTERY] - max(share_w, 0)
-        probe_w = min(_PROBE_FRACTION * spare_w, _PROBE_HOME_W * self._home_count)
+        probe_w = min(spare_w, _PROBE_HOME_W * self._home_count)
         if not 0 < probe_w < available_w[DOWN, SOLAR]:
             return 0.0
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
-        # It starts small, because batteries can cover it only as well as the response is known.
-        elapsed_s = now_s + _PROBE_DURATION_S - self.probe_end_s
-        scale = np.interp(elapsed_s, (-1, _PROBE_DURATION_S / 2), (0, 1))
-        return float(-probe_w * scale * (now_s < self.probe_end_s))
+        return float(-probe_w * (now_s < self.probe_end_s))
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:
         bound_w = _MAX_FEEDBACK_FRACTION * self._find_largest_share_w(share_w)
