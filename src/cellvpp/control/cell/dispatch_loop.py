@@ -134,8 +134,9 @@ class DispatchLoop:
 
     def compare_reading(self, gateway: Gateway, frame: MeterReading) -> None:
         """Let the tracker compare the reading that concludes a dispatch with its answers."""
-        if self.active and self.active.shares.sequence == frame.sequence:
-            self._tracker.compare_reading(gateway, frame, self.list_answers_w)
+        active, tracker = self.active, self._tracker
+        if active and active.shares.sequence == frame.sequence and not tracker.is_learning:
+            tracker.compare_reading(gateway, frame, self.list_answers_w(gateway.homes))
 
     def is_reading_due(self, sequence: int) -> bool:
         """An early reading would end the collection before the other gateways' readings arrive."""

@@ -140,7 +140,9 @@ class ShardGateway:
         if frame.model_version != ANY_VERSION:
             self._head_node, self._meter_period_s = node_id, frame.meter_period_s
             self.telemetry.select_readings(frame)
-            self.meters.has_kind_sums = frame.meter_period_s > 0
+            self.meters.has_kind_sums = bool(
+                frame.meter_period_s or len(self._homes.polled.indices)
+            )
             self._schedule_periodic_reading()
         age_s = self._scheduler.now_s - self._collected_s
         has_answers = self.link.max_delay_s and age_s < self._settings.timing.offer_validity_s

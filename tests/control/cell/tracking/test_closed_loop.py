@@ -178,6 +178,12 @@ def test_new_head_tests_and_readmits_devices_that_were_logged_as_unresponsive():
     assert len(compliance.unresponsive) <= 17
 
 
+def test_gain_error_of_direct_homes_is_detected_beside_polled_homes():
+    failure = UnresponsiveDevices(at_s=12, fraction=0.1)
+    run = start_run(48, (Target(0, 0.3),), [failure], model="ideal", polled_fraction=0.5)
+    assert compute_errors_kw(run.play_to_end(), from_s=36).max() < 6
+
+
 def test_instant_devices_with_a_gain_error_are_not_overdriven():
     failure = UnresponsiveDevices(at_s=20, fraction=0.02)
     run = start_run(60, events=[failure], model="ideal")

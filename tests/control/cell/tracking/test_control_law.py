@@ -19,7 +19,8 @@ def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
         assert abs(band_w.sum()) <= 2 * SHARE_W + 20 * HOME_COUNT
         observer.commands.record_command(band_w, now_s)
         change_w = meter_gain * band_w
+        total_w = change_w.sum(axis=1)
         reading = ShardReading(
-            now_s + 1, change_w.sum(axis=1), zeros, zeros + HOME_COUNT, zeros, change_w, change_w
+            now_s + 1, total_w, zeros, zeros + HOME_COUNT, zeros, change_w, change_w, total_w
         )
         observer.record_reading(reading, np.array([True]), 0.0, HOME_COUNT)

@@ -21,13 +21,6 @@ class CommandHistory:
         self.sent_s, self.steps_w = np.append(self.sent_s[first:], now_s), steps_w
         self.band_w = band_w.astype(np.float64)
 
-    def merge_steps(self, max_count: int) -> None:
-        """Add the steps before the newest `max_count` to the oldest, as if they had settled."""
-        if (count := len(self.sent_s) - max_count) > 1:
-            self.steps_w[count - 1] += self.steps_w[: count - 1].sum(axis=0)
-            self.sent_s[count - 1] = self.sent_s[0]
-            self.sent_s, self.steps_w = self.sent_s[count - 1 :], self.steps_w[count - 1 :]
-
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
         weights = np.ones(len(self.band_w)) if is_counted is None else is_counted.astype(np.float64)

@@ -1,6 +1,4 @@
-"""Decides whether a shard's devices follow their setpoints exactly and at once."""
-
-from typing import Final
+"""Decides whether a shard's devices follow their setpoints exactly."""
 
 import numpy as np
 
@@ -8,58 +6,28 @@ from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import compute_tolerance_w
 from cellvpp.market.offers import sum_spans
 from cellvpp.model.gateway_scope import GatewayScope
-from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
-from cellvpp.protocol.gateway_frames import NO_ANSWER, MeterReading
-
-_MIN_STEP_TOLERANCE_COUNT: Final = 3  # a smaller step could match in spite of a lag
-_MIN_MATCH_COUNT: Final = 3  # of consecutive periodic readings
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.protocol.gateway_frames import NO_ANSWER
 
 
 class FieldDetector:
-    """Both decisions need repeated evidence, because one event can explain a single reading."""
+    """A mismatch must repeat, because one event can explain a single reading."""
 
-    def __init__(self, has_polled_homes: BoolArray) -> None:
-        self._has_polled_homes = has_polled_homes  # (cells,) whose sums include old readings
-        self._mismatched_gateways: set[int] = set()  # in their newest reading
-        self._matched_commands_w: list[Float64Array] = []
+    def __init__(self, is_direct: BoolArray) -> None:
+        self._is_direct = is_direct
+        self._mismatch_counts: dict[int, int] = {}  # of consecutive readings, by gateway id
 
     def detect_mismatch(
-        self, gateway: GatewayScope, frame: MeterReading, answers_w: Int32Array
+        self, gateway: GatewayScope, reading: ShardReading, answers_w: Int32Array
     ) -> bool:
-        """Return whether `gateway` has missed its confirmed change in two dispatches."""
-        has_answer = (answers_w != NO_ANSWER).astype(np.int32)
-        cells = frame.home_count == sum_spans(has_answer, gateway.home_start)
-        cells &= ~self._has_polled_homes[gateway.cells]
-        confirmed_w = sum_spans(answers_w * has_answer, gateway.home_start)[cells].sum()
-        error_w = frame.change_w[cells].sum() - confirmed_w
-        was_mismatched = gateway.id in self._mismatched_gateways
-        self._mismatched_gateways.discard(gateway.id)
-        if abs(error_w) <= compute_tolerance_w(confirmed_w, len(gateway.home_indices)) / 2:
-            return False
-        self._mismatched_gateways.add(gateway.id)
-        return was_mismatched
-
-    def detect_instant_response(self, reading: ShardReading, band_w: Float64Array) -> bool:
-        """Return whether the newest readings have matched the commands `band_w` across a step."""
-        command_w, change_w = band_w.sum(axis=1), reading.change_w
-        tolerance_w = float(compute_tolerance_w(command_w, reading.home_count).sum())
-        if not np.abs(change_w - command_w).sum() <= tolerance_w:
-            if not self._is_step_partly_read(change_w, command_w, tolerance_w):
-                self._matched_commands_w = []
-            return False
-        matches_w = [*self._matched_commands_w, command_w][-_MIN_MATCH_COUNT:]
-        self._matched_commands_w = matches_w
-        step_w = np.abs(command_w - matches_w[0]).sum()
-        return len(matches_w) == _MIN_MATCH_COUNT and bool(
-            step_w > _MIN_STEP_TOLERANCE_COUNT * tolerance_w
-        )
-
-    def _is_step_partly_read(
-        self, change_w: Float64Array, command_w: Float64Array, tolerance_w: float
-    ) -> bool:
-        """Return whether some gateways read `command_w`, and the others the previous command."""
-        if not self._matched_commands_w:
-            return False
-        previous_errors_w = np.abs(change_w - self._matched_commands_w[-1])
-        errors_w = np.minimum(np.abs(change_w - command_w), previous_errors_w)
-        return bool(errors_w.sum() <= tolerance_w < previous_errors_w.sum())
+        """Return whether the direct homes have missed their confirmed change in two dispatches."""
+        has_answer, change_w = answers_w != NO_ANSWER, reading.direct_change_w[gateway.cells]
+        answer_counts = sum_spans(has_answer.astype(np.int32), gateway.home_start)
+        cells = (reading.home_count[gateway.cells] == answer_counts) & np.isfinite(change_w)
+        direct_w = answers_w * (has_answer & self._is_direct[gateway.homes])
+        confirmed_w = sum_spans(direct_w, gateway.home_start)[cells].sum()
+        tolerance_w = compute_tolerance_w(confirmed_w, len(gateway.home_indices)) / 2
+        is_mismatch = abs(change_w[cells].sum() - confirmed_w) > tolerance_w
+        count = self._mismatch_counts.get(gateway.id, 0) + 1 if is_mismatch else 0
+        self._mismatch_counts[gateway.id] = count
+        return count > 1

@@ -15,7 +15,7 @@ import numpy as np
 from cellvpp.control.cell.tracking.commands import CommandHistory
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.control.cell.tracking.response import ResponseModel, compute_knot_weights
-from cellvpp.market.clearing import CORRECTION_PERIOD_S, HOME_TOLERANCE_W
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, HOME_TOLERANCE_W, is_material_change
 from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.0  # about one reading, because large sums have little noise
@@ -57,12 +57,23 @@ class PlantObserver:
         self._previous = reading, has_kinds, age_s
         scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
         regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_usable)
-        change_w = reading.change_w[is_usable].sum()
+        change_w = reading.direct_change_w[is_usable].sum()
         error_w = np.vdot(self._compute_timing_errors_w(reading.time_s, age_s), self.model.values)
         weight = 1 / (1 + (float(error_w) / (HOME_TOLERANCE_W * offering_count)) ** 2)
         self._samples.append(
             _Sample(reading.time_s, scale * regressors_w, scale * change_w, weight)
         )
+
+    def is_exact(self, reading: ShardReading) -> bool:
+        """Return whether `reading` equals the commands, and the kinds in use are instant."""
+        command_w, is_used = self.commands.band_w.sum(axis=1), self.commands.band_w.any(axis=0)
+        error_w = np.abs(reading.direct_change_w - command_w).sum()
+        if np.isnan(error_w) or is_material_change(
+            error_w, command_w.sum(), reading.home_count.sum()
+        ):
+            return False
+        rise_times_s = self.model.compute_rise_times_s(0.5)[is_used]
+        return bool(is_used.any() and rise_times_s.max() < CORRECTION_PERIOD_S / 2)
 
     def reset_response(self) -> None:
         """Assume an instant response, until readings contradict it."""

@@ -24,6 +24,7 @@ class ShardReading(NamedTuple):
     age_s: Float64Array  # the mean over direct homes, at `time_s`
     kind_power_w: Float64Array  # (cells, kinds)
     kind_change_w: Float64Array
+    direct_change_w: Float64Array  # without the polled homes, whose readings are minutes old
 
 
 class CellTotals(NamedTuple):
@@ -37,9 +38,12 @@ class CellTotals(NamedTuple):
 
 
 def merge_readings(
-    readings: Iterable[tuple[GatewayScope, MeterReading, float]], cell_count: int, now_s: float
+    readings: Iterable[tuple[GatewayScope, MeterReading, float]],
+    has_polled_homes: BoolArray,
+    now_s: float,
 ) -> ShardReading:
     """Sum `readings`, each of which has its gateway and its arrival time."""
+    cell_count = len(has_polled_homes)
     totals, kinds_w = np.zeros((5, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
     for gateway, frame, received_s in readings:
         age_ms = 0 if frame.mean_age_ms is None else frame.mean_age_ms
@@ -54,7 +58,9 @@ def merge_readings(
                 sum_w[gateway.cells] += known_w.reshape(-1, KIND_COUNT)
     change_w, net_export_w, home_count, age_sums_s, weight_sums = totals
     age_s = age_sums_s / np.where(weight_sums, weight_sums, np.nan)
-    return ShardReading(now_s, change_w, net_export_w, home_count, age_s, *kinds_w)
+    power_w, kind_w = kinds_w
+    direct_w = np.where(has_polled_homes, kind_w.sum(axis=1), change_w)
+    return ShardReading(now_s, change_w, net_export_w, home_count, age_s, power_w, kind_w, direct_w)
 
 
 def find_usable_cells(
@@ -70,6 +76,7 @@ def find_usable_cells(
     is_usable: BoolArray = count_error < _HOME_COUNT_TOLERANCE * offering_counts
     load_error_w = np.abs(reading.kind_power_w.sum(axis=1) - reading.net_export_w - load_w)
     is_usable &= ~(load_error_w > _LOAD_TOLERANCE * load_w + _LOAD_TOLERANCE_W)
+    is_usable &= np.isfinite(reading.direct_change_w)
     if previous:
         is_usable &= reading.net_export_w != previous.net_export_w
     return is_usable

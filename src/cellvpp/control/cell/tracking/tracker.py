@@ -7,7 +7,6 @@ Both states use the same control law. While the field is exact, the response is 
 residual zero, so setpoints sum to the shares. While it learns, it reads the meters every second.
 """
 
-from collections.abc import Callable
 from copy import copy
 from statistics import fmean
 from typing import Final
@@ -45,7 +44,6 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
-    Selection,
 )
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
@@ -55,7 +53,6 @@ _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, 
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
 _MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
-_MAX_INSTANT_STEP_COUNT: Final = 8  # that are kept apart, in case the response proves slow
 
 
 class Tracker:
@@ -90,7 +87,7 @@ class Tracker:
         self._request_readings()
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
-        self._detector = FieldDetector(self._has_polled_homes)
+        self._detector = FieldDetector(self._is_direct)
         self._link_delays_s: dict[int, float] = {}  # by gateway id
         self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
         self._expiry_s = context.now_s + context.timing.target_validity_s  # of the newest command
@@ -125,19 +122,11 @@ class Tracker:
             self._set_link_delay(_TYPICAL_LINK_DELAY_S)
         self._has_prompt_answers = True
 
-    def compare_reading(
-        self,
-        gateway: Gateway,
-        frame: MeterReading,
-        list_answers_w: Callable[[Selection], Int32Array],
-    ) -> None:
+    def compare_reading(self, gateway: Gateway, frame: MeterReading, answers_w: Int32Array) -> None:
         """Start to learn if a gateway's homes have not made the change that they confirmed."""
-        if self.is_learning:
-            return
-        answers_w = np.where(
-            self._offering.is_offering[gateway.homes], list_answers_w(gateway.homes), NO_ANSWER
-        )
-        if self._detector.detect_mismatch(gateway, frame, answers_w):
+        answers_w = np.where(self._offering.is_offering[gateway.homes], answers_w, NO_ANSWER)
+        reading = merge_readings([(gateway, frame, 0.0)], self._has_polled_homes, 0.0)
+        if self._detector.detect_mismatch(gateway, reading, answers_w):
             self._start_learning()
 
     def record_share(self, share_w: int) -> None:
@@ -162,8 +151,6 @@ class Tracker:
         self._is_addressed, self._expiry_s = is_addressed, expiry_s
         if self.is_learning:
             self._checkpoints.commit_state()
-        else:
-            self.observer.commands.merge_steps(_MAX_INSTANT_STEP_COUNT)
 
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
@@ -202,7 +189,7 @@ class Tracker:
         if not is_repeat and len(frames) < len(self._telemetry.list_requests()):
             return False
         self._pending_frames = {}
-        self._update_estimates(merge_readings(frames.values(), len(self._shard.cells), now_s))
+        self._update_estimates(merge_readings(frames.values(), self._has_polled_homes, now_s))
         return True
 
     def compute_solar_margin(self) -> float:
@@ -301,23 +288,19 @@ class Tracker:
             kind_w = self._law.compute_commands_w(moved_w, available_w.sum(axis=0), time_s, time_s)
             self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
 
-    def _update_estimates(self, all_homes: ShardReading) -> None:
+    def _update_estimates(self, reading: ShardReading) -> None:
         self._record_expiry()
-        # Only `kind_change_w` omits the polled homes, whose readings are minutes old.
-        direct_w, has_polled_homes = all_homes.kind_change_w.sum(1), self._has_polled_homes
-        change_w = np.where(has_polled_homes, direct_w, all_homes.change_w)
-        reading = all_homes._replace(change_w=change_w)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
-        is_usable = find_usable_cells(reading, self._reading, self._totals) & np.isfinite(change_w)
+        is_usable = find_usable_cells(reading, self._reading, self._totals)
         # Without a quorum no offers are computed, so `_totals` would not show the lapses.
         is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
         is_usable &= self._is_addressed
         self._reading = reading
-        if self._detector.detect_instant_response(reading, self.observer.commands.band_w):
+        if self.observer.is_exact(reading):
             self._reset_response()
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
-        error_w = reading.change_w - predicted_w.sum(axis=1)
+        error_w = reading.direct_change_w - predicted_w.sum(axis=1)
         self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )
@@ -325,11 +308,11 @@ class Tracker:
             return
         age_s = self.observer.model.link_delay_s
         # A gateway that follows the protocol of 0.3.0 includes polled homes in the age.
-        has_age = reading.age_s < np.where(has_polled_homes, _MAX_LINK_DELAY_S, np.inf)
+        has_age = reading.age_s < np.where(self._has_polled_homes, _MAX_LINK_DELAY_S, np.inf)
         if (cells := is_usable & has_age).any():
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
-        self._trend.record_reading(all_homes, is_usable, age_s)
+        self._trend.record_reading(reading, is_usable, age_s)
         drift_w = self._trend.compute_drift_w(
             self._totals.baseline_w / offering_counts.clip(1), now_s
         )
