@@ -3,6 +3,7 @@ import pytest
 
 from cellvpp.audit.records import Violation
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import OFFLINE, Telemetry
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.requests import (
     ApplyModel,
@@ -15,6 +16,7 @@ from cellvpp.protocol.requests import (
 )
 from cellvpp.protocol.views import Capacity, FeederView, HomeView, Report
 from cellvpp.simulator.field_events import CutCells, FieldLink
+from cellvpp.simulator.field_settings import FieldSettings
 from tests.control.model_change.support import (
     apply_change,
     compile_change,
@@ -63,6 +65,16 @@ def test_every_edit_applies_without_a_lapse_and_keeps_reports_and_derates():
     assert cluster.send_request(GetFeeder(1), FeederView).rating_factor == pytest.approx(0.9)
     assert cluster.send_request(GetReport(report.sequence), Report).request_id == report.request_id
     check_dispatch(cluster)
+
+
+def test_slow_homes_stay_online_when_their_cell_changes_shard():
+    cluster, offline_counts = start_cluster(field=FieldSettings("realistic")), []
+    cluster.network.add_observer(
+        Telemetry, lambda packet: offline_counts.append((packet.message.status == OFFLINE).sum())
+    )
+    index = apply_change(cluster, moved_cells=1)
+    assert set(index.shards[0].cells) != set(cluster.topology.shards[0].cells)
+    assert max(offline_counts) <= 5
 
 
 def test_simulated_homes_keep_their_state():

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.grid.ids import ABSENT, IdList
@@ -31,7 +31,7 @@ _FROM_MODEL: Final = frozenset(
     }
 )
 # A home that changes shard restarts the order of its leases.
-_PER_SHARD: Final = frozenset({"lease_id", "settled_ids"})
+_PER_SHARD: Final = frozenset({"lease_id", "settled_ids", "settled_epoch", "settled_sequence"})
 # Scalars that bound a value over all homes, and so must also cover those from other shards.
 _LOWER_BOUND: Final = re.compile("next_.*_s|oldest_.*_s|.*_live_until_s")
 _UPPER_BOUND: Final = re.compile("last_boot_s|is_settling")
@@ -138,11 +138,15 @@ class StateCopier:
             new.update(old if self.is_same_shard else {})
         elif name in ("received", "reports"):  # a gateway's stored answers, by field
             for field, values in old.items():
-                new[field] = self.remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))
+                axis = ARRAY_AXES[Telemetry].get(field, "homes")
+                is_kept = self.is_same_shard or field not in _PER_SHARD
+                new[field] = self.remap_value(values * is_kept, axis, new.get(field, 0))
         elif type(new) is list or _is_stateful(new):
             self.copy_object(old, new)
 
-    def remap_value(self, value: NDArray[Any], axis: str, fill_value: int = 0) -> NDArray[Any]:
+    def remap_value(
+        self, value: NDArray[Any], axis: str, fill_value: ArrayLike = 0
+    ) -> NDArray[Any]:
         shape = (*value.shape[:-1], self.matches[axis].new_count)
         remapped = np.full(shape, fill_value, value.dtype)
         self.matches[axis].copy_values(value, remapped)

@@ -46,16 +46,14 @@ class ShardSuccession:
             homes, old_history = copier.matches["homes"], old.homes.audit.network.history
             history.inherit_loads(old_history, homes.find_new_positions())
             is_added[homes.new] = False
+            for gateway_id, gateway in new.gateways.members.items():
+                if old_gateway := old.gateways.members.get(gateway_id):
+                    copier.copy_object(old_gateway.telemetry, gateway.telemetry)
         history.connect_homes(np.flatnonzero(is_added), old_history.now_s)
         old, copier = self._sources[0]
         for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
-            old_gateway, gateway = (
-                old.gateways.members[gateway_id],
-                new.gateways.members[gateway_id],
-            )
-            copier.copy_object(old_gateway.telemetry, gateway.telemetry)
-            if frame := old_gateway.polled_envelopes:
-                gateway.polled_envelopes = self._remap_envelopes(frame)
+            if frame := old.gateways.members[gateway_id].polled_envelopes:
+                new.gateways.members[gateway_id].polled_envelopes = self._remap_envelopes(frame)
 
     def _remap_envelopes(self, frame: Envelopes) -> Envelopes:
         """A gateway serves its leases across versions, except to a home that has changed cell."""
