@@ -10,6 +10,7 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
+from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import rotate_setpoints
@@ -35,6 +36,7 @@ class CellOffering:
         )
         self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing)
         self.compliance = ComplianceMonitor(telemetry.table)
+        self.limit_steps = LimitSteps(~register.is_polled, context.timing.renewal_s)
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
         self.flexibility = create_flexibility(telemetry.table)
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
@@ -57,6 +59,7 @@ class CellOffering:
         compute_flexibility(
             telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
         )
+        self.limit_steps.record_limits(limits, flexibility.baseline_w, now_s)
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.offered_s = self.compliance.withdraw_offers(flexibility, offers), now_s
         self._endurance.update_offers(

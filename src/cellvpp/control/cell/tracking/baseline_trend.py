@@ -21,26 +21,33 @@ class BaselineTrend:
 
     def __init__(self, home_counts: Int64Array) -> None:
         self._home_counts = home_counts
-        self._measured_s = -np.inf
+        self._measured_s, self._steps_w = -np.inf, 0.0
         self._mean_w = np.full(len(home_counts), np.nan)
         self._raw_slopes_w_per_s = deque([0.0], _SLOPE_HISTORY_LENGTH)  # newest first
         self._slopes_w_per_s = deque([0.0] * 4, 4)  # limited; oldest first
         self._ramp = Ramp()  # as of `_measured_s`
 
-    def record_reading(self, reading: ShardReading, is_usable: BoolArray, age_s: float) -> None:
+    def record_reading(
+        self, reading: ShardReading, is_usable: BoolArray, age_s: float, steps_w: float = 0.0
+    ) -> None:
+        """`steps_w` is the sum of the limit steps in `reading`, which are not extrapolated."""
         mean_w = (reading.net_export_w - reading.change_w) / np.maximum(reading.home_count, 1)
         mean_w[~is_usable] = np.nan
+        mean_step_w = (steps_w - self._steps_w) / max(self._home_counts.sum(), 1)
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
-            raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w) / elapsed_s
+            raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w - mean_step_w) / elapsed_s
             slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
             self._slopes_w_per_s.append(slope_w_per_s)
             self._ramp = Ramp(slope_w_per_s, self._compute_acceleration_w_per_s2())
             self._raw_slopes_w_per_s.appendleft(raw_slope_w_per_s)
-        self._measured_s, self._mean_w = reading.time_s - age_s, mean_w
+        self._measured_s, self._mean_w, self._steps_w = reading.time_s - age_s, mean_w, steps_w
 
-    def compute_drift_w(self, offered_mean_w: Float64Array, now_s: float) -> float:
+    def compute_drift_w(
+        self, offered_mean_w: Float64Array, now_s: float, steps_w: float = 0.0
+    ) -> float:
         """Return the baseline at `now_s`, less that of offers with `offered_mean_w` per home."""
-        return self._sum_homes(self._mean_w - offered_mean_w) + self.predict_step_w(now_s)
+        unread_w = self.predict_step_w(now_s) + steps_w - self._steps_w
+        return self._sum_homes(self._mean_w - offered_mean_w) + unread_w
 
     def predict_step_w(self, time_s: float) -> float:
         """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""

@@ -95,7 +95,7 @@ class Tracker:
         self._reading: ShardReading | None = None
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
         self._totals = CellTotals(*np.zeros((5, len(home_counts)), np.int64))
-        self._totals_s = self._planned_s = -np.inf
+        self._totals_s = self._planned_s = self._metered_s = -np.inf
         self._has_prompt_answers = False
 
     def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, started_s: float) -> None:
@@ -159,6 +159,8 @@ class Tracker:
         offering, now_s = self._offering, self._context.now_s
         previous_counts = self._totals.offering_count
         self._sum_telemetry()
+        if now_s <= self._metered_s + CORRECTION_PERIOD_S:
+            self._send_baseline()
         # The homes that have stopped offering take their part of the past commands with them.
         kept = np.where(previous_counts, self._totals.offering_count / previous_counts.clip(1), 1)
         self.observer.commands.scale_commands(kept.clip(max=1)[:, None])
@@ -312,17 +314,25 @@ class Tracker:
         if (cells := is_usable & has_age).any():
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
-        self._trend.record_reading(reading, is_usable, age_s)
-        drift_w = self._trend.compute_drift_w(
-            self._totals.baseline_w / offering_counts.clip(1), now_s
-        )
+        round_trip_s = self.observer.model.link_delay_s + age_s
+        steps_w = self._offering.limit_steps.sum_metered_w(now_s, round_trip_s)
+        self._trend.record_reading(reading, is_usable, age_s, steps_w)
+        self._metered_s = now_s
+        self._send_baseline()
+
+    def _send_baseline(self) -> None:
+        now_s, response_s = self._context.now_s, self._compute_response_s()
+        effect_s = now_s + CORRECTION_PERIOD_S / 2 + response_s
+        steps_w = self._offering.limit_steps.predict_sum_w(effect_s)
+        mean_w = self._totals.baseline_w / self._totals.offering_count.clip(1)
+        drift_w = self._trend.compute_drift_w(mean_w, now_s, steps_w)
         ramp = self._trend.predict_ramp(now_s)
         baseline = MeteredBaseline(
             DISPATCHER_GROUP,
             self._shard.id,
             round(self._offering.offers.baseline_w.sum() + drift_w),
             ramp.slope_w_per_s,
-            self._compute_response_s(),
+            response_s,
             ramp.acceleration_w_per_s2,
         )
         self._context.send_to_head(baseline)
