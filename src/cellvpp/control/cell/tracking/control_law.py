@@ -22,7 +22,7 @@ _MAX_FEEDBACK_FRACTION: Final = 0.35
 _MAX_FEEDBACK_HOME_W: Final = 20.0
 _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever the meters say
 # Charging headroom covers the share's mean movement in this many horizons of solar.
-_HEADROOM_HORIZON_COUNT: Final = 2.5
+_HEADROOM_HORIZON_COUNT: Final = 4.0
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
 _PROBE_HOME_W: Final = 8.0  # above the meters' noise, and near the tolerance if it is offset badly
 _PROBE_DURATION_S: Final = 30.0  # twice the slowest response
