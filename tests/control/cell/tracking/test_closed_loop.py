@@ -200,3 +200,9 @@ def test_new_cell_head_divides_past_commands_like_its_predecessor():
     run.cluster.find_head_node(run.cluster.topology.shards[0].cell_group)
     old_w, new_w = (head.tracker.observer.commands.band_w for head in (old, get_cell_head(run)))
     assert np.abs(new_w - old_w).sum() < 0.1 * np.abs(old_w).sum()
+
+
+def test_falling_sunlight_takes_no_more_than_the_curtailment():
+    cloud = CloudEdge(at_s=30, solar_systems=2400, ramp_s=20, irradiance=0.0)
+    run = start_run(64, (Target(0, -50),), [cloud], polled_fraction=0.7)
+    assert max(post.report.expected_mw for post in run.play_to_end().desk) < 0

@@ -261,6 +261,7 @@ class Tracker:
         )
         loss_w = -stopped * self._trend.predict_step_w(end_s)
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
+        loss_w = min(loss_w, max(-observer.predict_kinds_w(end_s)[SOLAR], 0))
         delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
         bias_w = np.outer(weights, observer.compute_bias_w(end_s, home_count) + abs(loss_w))
         bias_w += split_by_side(self._unexplained_w * fractions)
