@@ -13,6 +13,7 @@ GRANT_LEASE_S = {"ideal": 20.0, "realistic": 35.0}
 SETTLE_S = {"ideal": 1.0, "realistic": 15.0}
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
+BASELINE_MEMORY_S = 300.0  # for which a lapse counts as a change
 HISTORY_PERIOD_S = 300
 NO_GENERATION_W = -1_000_000  # the export limit that forbids all generation
 ROUNDING_MW = 1e-5

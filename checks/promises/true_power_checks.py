@@ -8,7 +8,7 @@ from statistics import median
 
 import numpy as np
 
-from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
+from checks.promises.promise import BASELINE_MEMORY_S, INTERVAL_S, Results, compute_tolerance_mw
 from checks.promises.record import Record
 
 # The documented thresholds above which inaccurate reports are false.
@@ -72,7 +72,7 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
     """Yield each timely report whose target lasted an interval, and the true change at its end.
 
     A restarted fleet forgets its offline homes' last envelopes, so its samples omit their lapses.
-    The true change may then include any part of `fallback_mw`, which another check bounds.
+    A report that may count those has no true change to compare with.
     """
     restarted_s = min(
         (phase.started_s for phase in record.phases if phase.name.startswith("kill gateway 1 ")),
@@ -85,6 +85,8 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
     answer_times = record.get_answer_times()
     for report, next_report in pairwise(record.history):
         issued_s, replaced_s = map(record.get_issue_time_s, (report, next_report))
+        if report["fallback_mw"] and 0 < issued_s - restarted_s < BASELINE_MEMORY_S:
+            continue
         end_s = min(issued_s + INTERVAL_S, replaced_s)
         samples = [
             steps[bisect_right(steps, end_s, key=lambda step: step.time_s) - 1]
@@ -92,8 +94,4 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
         ]
         earliest_s = max(answer_times.get(report["sequence"], end_s), issued_s + 0.75 * INTERVAL_S)
         if all(earliest_s < sample.time_s <= end_s for sample in samples):
-            true_mw = sum(sample.change_w for sample in samples) / 1e6
-            if issued_s > restarted_s:
-                forgotten_mw = sorted([0, report["fallback_mw"]])
-                true_mw += np.clip(report["expected_mw"] - true_mw, *forgotten_mw)
-            yield report, true_mw
+            yield report, sum(sample.change_w for sample in samples) / 1e6
