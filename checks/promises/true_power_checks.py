@@ -42,6 +42,19 @@ def check_true_shortfall(record: Record) -> Results:
     return _check_persistence(results)
 
 
+def check_delivered_direction(record: Record) -> Results:
+    """P4: `delivered_mw` does not oppose a target that both expected and true power follow."""
+    tolerance_mw = MAX_EXCUSED_MW_PER_HOME * record.count_elements("status")
+    for report, true_mw in iterate_true_changes(record):
+        sign, delivered_mw = np.sign(report["target_mw"]), report["delivered_mw"]
+        changes_mw = np.array([report["expected_mw"], true_mw]) - report["fallback_mw"]
+        if (sign * changes_mw > tolerance_mw).all() and not report["unavailable_cell_count"]:
+            yield (
+                sign * delivered_mw >= -tolerance_mw,
+                f"report {report['sequence']}: {delivered_mw:.2f} MW, for a true {true_mw:.2f} MW",
+            )
+
+
 def _check_persistence(results: list[tuple[bool, int]]) -> Results:
     """`results` has whether each report is accurate, and its sequence."""
     for is_accurate, group in groupby(results, key=lambda result: result[0]):
