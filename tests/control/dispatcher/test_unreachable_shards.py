@@ -68,8 +68,7 @@ def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
 def test_outage_costs_at_most_one_interval(target, failure_s, includes_dispatcher_head):
     true_mw, expected_mw, target_mw = play_outage(target, failure_s, includes_dispatcher_head)
     assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 1
-    # No report foresees the shard's return within its interval; its range covers that.
-    assert np.count_nonzero(np.abs(expected_mw - true_mw) > 0.04) <= 1
+    np.testing.assert_allclose(expected_mw, true_mw, atol=0.04)
 
 
 @pytest.mark.parametrize("includes_dispatcher_head", [False, True])

@@ -83,7 +83,7 @@ def test_max_total_is_near_the_tuned_linear_program(name, tmp_path):
     widest_w = find_widest_box_w(solver, study.source.grid, 30_000, planning, None)
 
     width_kw = sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes)
-    assert 1000 * width_kw >= {"melbourne": 0.8, "csiro-M": 0.85}.get(name, 0.9) * widest_w
+    assert 1000 * width_kw >= (0.8 if name == "melbourne" else 0.9) * widest_w
 
 
 def test_note_for_a_high_source_suggests_a_voltage_that_releases_capacity(tmp_path):

@@ -143,7 +143,7 @@ def test_exporting_transformer_keeps_its_rated_current_while_another_cell_import
     export_w, import_w = get_limits_w(study)
     net.load["p_mw"] = np.where(net.load.bus == 2, -export_w, import_w + 1000) / 1e6
     pp.runpp(net, numba=False)
-    assert 93 < net.res_trafo.loading_percent[0] <= 100
+    assert 95 < net.res_trafo.loading_percent[0] <= 100
 
 
 def test_loads_that_the_network_cannot_carry_withhold_import_or_are_refused(net, tmp_path):

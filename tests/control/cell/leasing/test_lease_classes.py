@@ -36,7 +36,7 @@ def test_polled_homes_get_full_leases_that_cover_those_of_direct_homes():
     for cluster in (mixed, direct):
         cluster.run_for(70)
         held_w.append(cluster.fleet.machine.simulations[0].homes.leases.state.held_w[EXPORT])
-    assert held_w[0].sum() >= 0.85 * held_w[1].sum()
+    assert held_w[0].sum() >= 0.95 * held_w[1].sum()
     assert np.unique([frame.polled_duration_s for frame in frames]).tolist() == [132]
     expected_s = (12 + mixed.topology.index.lease_extensions_s).astype(np.float32)
     assert all(np.array_equal(frame.duration_s, expected_s) for frame in frames)
