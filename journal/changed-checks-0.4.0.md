@@ -151,6 +151,15 @@ A second reader put back each limit of 0.3.0 that is marked weaker above, and ra
 | a blocked model change names only removed homes after 25 s | it names others too | Accepted: those hold leases of up to 48 s, and so do block it |
 | telemetry shows whether unacknowledged setpoints arrived; the mutant `fast-round-ignores-slow-charges` | their code is gone | **Rejected** until each has a successor |
 
+The trial was repeated on 9712ab6, after most of the release's fixes.
+
+| limit of 0.3.0 | result | verdict |
+| --- | --- | --- |
+| self-supply returns; an outage's reports within 0.04 MW; the blocked change after 25 s; `csiro-M` at 90%; a study's transformer at 95% | pass | **Restored.** The mutant has a new test too |
+| polled limits at 95% | 99.4% in total, but not at every home | **Restored** for the total |
+| the hierarchy at noon; Melbourne; a frozen cell's neighbours | 94.7% and 90.9%; 84.1%; 98.5% | Still less service |
+| a stalled shard's reports; `offline-failover`; `after-infeasible` | 0.32 MW; 1.15%; a shortfall of 4.34 MW | **Still rejected, and still weaker.** So is the estimate after lost acknowledgements |
+
 ## Seeds that pass because a check changed
 
 Of seeds 8,000,000 to 8,004,199 on e58cedf, 13 had a voltage or rating finding. We added only the audit's changes to that
@@ -165,7 +174,7 @@ commit, one after another.
 | fe4fda3, no relief from a disobedient home | yes | 0: no seed draws such a home |
 
 The other 7 have no such finding on 92d8a25. Of the 49 seeds with a false report, cf8b8c3 alone clears 3: 8000594, 8000950 and
-8002692.
+8002692. Of the 29 with polled homes that did not recover, **19a8dc7 alone clears 14.**
 
 ## Later changes
 
@@ -184,3 +193,12 @@ A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline
 | cf8b8c3 | cells and shards that a dispatch never reached are outside `delivered_mw` | Accepted: a report must not count their old setpoints. Looser where those oppose the target, and stricter where they help. The range and the shortfall still face all homes |
 | bc25c94 | clipped power is compared with the truth at the report, not with meters 2 s later | Accepted: the same 2%. The meters included a later correction |
 | 8397e40 | a span lasts for the settle time beyond its setpoints' expiry | Accepted: the old case remains, with an earlier expiry |
+| ad60a53 | a home whose disconnection is confirmed also stops in the simulator | Accepted: the old test confirmed something false |
+| 8fb13a3 | a cell's weight is tested on planned limits | Accepted: the same property, at the output |
+| 3388424 | the policies' closed forms are 4.8% higher, within 300 W instead of 1,000 | Accepted only with a check in AC. The forms are at up to 1.101 pu, and their tolerance admits 1.104 |
+| 19a8dc7 | recovery is judged by the power that caps can reach | Accepted, and **looser.** No cap starts an idle charger, or reaches a home before its poll. The score's feasible power is unchanged |
+| 16ea82b | a gateway's `mean_age_ms` covers direct homes only | Accepted, although it helps the controller. It is a change of the protocol, so real gateways must follow |
+| 73558d0, 1cd51a5 | the live check records a timeout and continues; a reading's age counts from its token | Accepted: the same limits |
+| a6826e4 | three mutations of the live record are larger | Accepted: they were vacuous in some runs, and no check changed |
+| 11f9ccd | after a fleet's restart, true power moved toward `expected_mw` by up to `fallback_mw` | **Rejected:** the report supplied its own truth |
+| cf7fa30 | such reports are not compared for 300 s instead | Accepted, as **less coverage:** the restarted fleet does not know those lapses |
