@@ -64,7 +64,7 @@ def _send_packet(packet: HistoryPacket) -> None:
 
 if __name__ == "__main__":
     _, directory, node_id, process = sys.argv
-    os.nice(10 if process == "writer" else 15)
+    os.nice(15 if process == "writer" else 19)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     own_address = HistoryAddress(int(node_id), cast(HistoryProcess, process))
     asyncio.run(serve_node(Path(directory), own_address))
