@@ -106,3 +106,11 @@ def test_new_cell_head_does_not_extrapolate_the_baseline_of_a_few_homes():
     previous_mw = cluster.post_target(0).baseline_mw
     restart_every_node(cluster)
     assert cluster.post_target(0).baseline_mw == pytest.approx(previous_mw, rel=0.02)
+
+
+def test_saturated_small_plant_s_report_allows_for_offers_that_keep_falling():
+    cluster = start_small_cluster([CloudEdge(at_s=0, solar_systems=48, ramp_s=120)])
+    for _ in range(30):
+        report = cluster.post_target(-1.0)
+        cluster.run_for(3.9)
+        check_report(cluster, report)

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.audit.false_report import find_false_reports
+from cellvpp.audit.false_report import find_false_reports, list_outcomes
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.targets import Target
@@ -58,17 +58,14 @@ def compute_measures(records, net_export_mw=None, from_s=0):
         "mean_delivered_error_mw": lambda: np.abs(get_reported("delivered_mw") - true_mw).mean(),
         "mean_expected_error_mw": lambda: np.abs(get_reported("expected_mw") - true_mw).mean(),
         "max_range_error_mw": lambda: compute_range_errors_mw().max(),
+        "inaccurate_count": lambda: sum(bool(each.inaccuracy) for each in list_outcomes(records)),
         "range_coverage": lambda: (compute_range_errors_mw() == 0).mean(),
         "max_range_width_mw": lambda: np.diff(get_reported("expected_range_mw")).max(),
     }
 
 
 @pytest.mark.parametrize("directory", CASES, ids=lambda path: path.name)
-def test_case_gives_its_expected_values(directory, request):
-    if directory.name in ("after-infeasible", "intermittent-lapses"):
-        request.applymarker(
-            pytest.mark.xfail(reason="wider envelopes make the lapses larger", strict=True)
-        )
+def test_case_gives_its_expected_values(directory):
     expected = tomllib.loads((directory / "expected.toml").read_text())
     options = expected.pop("run", {})
     records = play_scenario(

@@ -1,5 +1,7 @@
 """Builds the report of a dispatch: its range, and its shortfall by cause."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.control.dispatcher.execution import Execution
@@ -19,6 +21,8 @@ from cellvpp.market.shortfall import (
 from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float64Array
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
+
+_DEVICE_W: Final = 5000  # one inverter, whose offer can end without any earlier fall
 
 
 def build_report(
@@ -43,7 +47,10 @@ def build_report(
     expected_w = round(float(estimate.expected_w)) + pending_w
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
     direct_w = round(float(estimate.delivered_w))
-    direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
+    if estimate.error_w.any() and pending_w * target_w < 0:
+        direct_w += pending_w
+    else:  # an exact field reports no more than its setpoints
+        direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
     saturation_w = combine_spans_w(estimate.saturation_w2)
     error_w = estimate.error_w + _estimate_clipping_w(market, offers, direct_w, saturation_w)
     other_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
@@ -113,7 +120,7 @@ def _estimate_clipping_w(
 ) -> Float64Array:
     """Return what `direct_w` loses, up and down, if offers fall again and no spare ones remain."""
     side = UP if direct_w > 0 else DOWN
-    fall_w = min(market.offers.fall_w[:, side].sum(), saturation_w)
+    fall_w = min(market.offers.fall_w[:, side].sum() + _DEVICE_W, saturation_w)
     spare_w = max(offers.available_w[:, side].sum() - abs(direct_w), 0)
     return split_by_side(-np.sign(direct_w) * np.clip(fall_w - spare_w, 0, abs(direct_w))).ravel()
 

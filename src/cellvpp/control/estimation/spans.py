@@ -94,13 +94,15 @@ def _add_spans(holders: Holders, durations: _Durations, time_s: float, estimate:
             high_w = max(high_w, holders.high_w[index] * has_setpoints)
 
         span_w, common_weather = 0.0, holders.common_weather[index]
-        for side, timing_w, weather_w in (
-            (UP, high_w - expected_w, holders.lapse_high_w[index] - high_w),
-            (DOWN, expected_w - low_w, low_w - holders.lapse_low_w[index]),
+        for side, return_w, timing_w, weather_w in (
+            (UP, -expected_w, high_w - expected_w, holders.lapse_high_w[index] - high_w),
+            (DOWN, expected_w, expected_w - low_w, low_w - holders.lapse_low_w[index]),
         ):
             reach_w = max(weather_w, 0.0) * may_have_lapsed
             common_w = timing_w * holders.is_common[index] + reach_w * common_weather
             estimate.common_w[row, side] += common_w
+            if holders.is_common[index]:  # they may also return together
+                estimate.bias_w[row, side] += max(return_w - common_w, 0.0)
             estimate.independent_w[row, side] += timing_w + reach_w - common_w
             span_w += timing_w + reach_w - common_w
         estimate.squared_spans_w2[row] += span_w**2

@@ -62,6 +62,9 @@ class HomeEstimator:
             ~self._record.is_offering, self._record.is_offering, now_s
         )
         times_s = now_s + compute_leads_s(self._timing)
+        # Link delays differ between homes, so no plan assumes that all leases end that early.
+        earliest_s = holders.earliest_expiry_s + self._record.compute_status_delay_s()
+        np.minimum(earliest_s, holders.expected_expiry_s, out=holders.earliest_expiry_s)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
         unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
         offers.weather_sums[:], outside_w = weather.sums, weather.surroundings[DEFAULT_EXPORT]
@@ -117,6 +120,10 @@ class HomeEstimator:
         has_timed_out = record.evidence.commands.state[is_listed] == TIMED_OUT
         has_timed_out &= record.is_offering[is_listed] & answers.is_addressed[holders.rows]
         holders.may_have_rebooted[has_timed_out] = True
+        # After its expected lapse, only its own link's delay can keep a home on its lease.
+        settled_s = end_s - holders.expected_expiry_s - self._timing.margins.settle_s
+        is_independent = (settled_s > 0) & (settled_s < record.compute_status_delay_s())
+        holders.is_common[is_independent & holders.may_have_rebooted] = False
         return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
 
     def _find_recent(self, now_s: float) -> BoolArray:

@@ -62,6 +62,10 @@ class EvidenceRecord:
         if state.shares:
             self._inherit_setpoints(state.shares)
 
+    def compute_status_delay_s(self) -> float:
+        """A slow home's answer counts for the poll after its own, and its lease from its token."""
+        return min(4 * self.link_delay_s, self._context.timing.renewal_s) + 2 * self.link_delay_s
+
     def record_round(self, leases: SentLeases) -> HomeLimits:
         """Store the newest telemetry and `leases`, and return the limits that the homes hold."""
         timing, now_s, telemetry = self._context.timing, self._context.now_s, self._telemetry
@@ -73,8 +77,7 @@ class EvidenceRecord:
             )
             if not gateway.is_responsive:
                 status[gateway.homes] = OFFLINE
-        # A slow home's answer counts for the poll after its own, and its lease for its own token.
-        delay_s = min(4 * self.link_delay_s, timing.renewal_s) + 2 * self.link_delay_s
+        delay_s = self.compute_status_delay_s()
         is_offering = self._find_offering(leases, status, timing.renewal_s / 2 + delay_s)
         limits = HomeLimits(is_offering, telemetry.load_w, leases.limits_w, leases.default_limits_w)
         expiry_s = leases.expiry_s

@@ -259,7 +259,7 @@ class Tracker:
         stopped = doubt.compute_stopped_fraction(
             present_w / observer.model.gains, offers.available_w
         )
-        loss_w = -stopped * self._trend.predict_step_w(end_s)
+        loss_w = -stopped * (step_w := self._trend.predict_step_w(end_s))
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
         loss_w = min(loss_w, max(-observer.predict_kinds_w(end_s)[SOLAR], 0))
         delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
@@ -269,12 +269,14 @@ class Tracker:
             # Until the delay is measured, the newest commands may not have arrived at all.
             late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
             bias_w += split_by_side(late_w - delivered_w)
-        drift_w = weights * max(stopped, follows_baseline) * self._trend.compute_error_w(end_s)
+        # A ramp may also end halfway, and the corrections that follow it then do too.
+        drift_w = self._trend.compute_error_w(end_s) + split_by_side(step_w / 2)
+        drift_w = np.outer(weights * max(stopped, follows_baseline), drift_w)
         home_w = doubt.MAX_FREQUENT_BIAS_W / self._context.topology.layout.home_start[-1]
         estimate.delivered_w[:] = delivered_w
-        estimate.bias_w[:] += bias_w + drift_w[:, None]
+        estimate.bias_w[:] += bias_w + drift_w
         error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
-        estimate.error_w[:] = error_w / len(weights) + drift_w[:, None]
+        estimate.error_w[:] = error_w / len(weights) + drift_w
 
     def _get_fresh_reading(self) -> ShardReading | None:
         oldest_s = self._context.now_s - 2 * CORRECTION_PERIOD_S
