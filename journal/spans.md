@@ -59,7 +59,9 @@ of latency from 1,787 to 403 ms on the same two sizes.
 - **Reporting the mean as delivered on a plant of 50 homes.** One device is a tenth of such a target. Of 40 wide seeds that
   failed, 31 still did with one device added to the common doubt, and 6 with it taken from `delivered_mw`.
 
-## Not solved
+## Not solved at that time
+
+[small-plants.md](small-plants.md) continues from here.
 
 - Basic seeds 2485 and 4238 fail: events after the report make too many intervals inaccurate.
 - Live on the city, the median error of `expected_mw` was 13.5% upward, against a limit of 10%.
