@@ -108,9 +108,12 @@ def test_new_cell_head_does_not_extrapolate_the_baseline_of_a_few_homes():
     assert cluster.post_target(0).baseline_mw == pytest.approx(previous_mw, rel=0.02)
 
 
-def test_saturated_small_plant_s_report_allows_for_offers_that_keep_falling():
-    cluster = start_small_cluster([CloudEdge(at_s=0, solar_systems=48, ramp_s=120)])
-    for _ in range(30):
-        report = cluster.post_target(-1.0)
-        cluster.run_for(3.9)
-        check_report(cluster, report)
+def test_small_plant_s_delivered_power_allows_for_another_fall_of_its_offers():
+    cluster = start_small_cluster([])
+    assert cluster.post_target(-0.1).delivered_mw == -0.1
+    report = cluster.post_target(-1.0)
+    cluster.submit_request(0, DerateFeeder(0, 0.1), lambda _: None)
+    cluster.run_for(12)
+    derated_report = cluster.post_target(-1.0)
+    assert report.delivered_mw == pytest.approx(report.expected_mw, abs=0.005)
+    assert derated_report.delivered_mw > derated_report.expected_mw + 0.005

@@ -36,6 +36,9 @@ def compute_measures(records, net_export_mw=None, from_s=0):
     def get_reported(name):
         return np.array([getattr(posts[score.index].report, name) for score in scores])
 
+    def count_inaccurate_reports():
+        return sum(bool(each.inaccuracy) for each in list_outcomes(records)[-len(scores) :])
+
     def compute_range_errors_mw():
         low_mw, high_mw = get_reported("expected_range_mw").T
         return np.abs(true_mw - true_mw.clip(low_mw, high_mw))
@@ -58,7 +61,7 @@ def compute_measures(records, net_export_mw=None, from_s=0):
         "mean_delivered_error_mw": lambda: np.abs(get_reported("delivered_mw") - true_mw).mean(),
         "mean_expected_error_mw": lambda: np.abs(get_reported("expected_mw") - true_mw).mean(),
         "max_range_error_mw": lambda: compute_range_errors_mw().max(),
-        "inaccurate_count": lambda: sum(bool(each.inaccuracy) for each in list_outcomes(records)),
+        "inaccurate_count": count_inaccurate_reports,
         "range_coverage": lambda: (compute_range_errors_mw() == 0).mean(),
         "max_range_width_mw": lambda: np.diff(get_reported("expected_range_mw")).max(),
     }
