@@ -395,3 +395,61 @@ All used df2842d, side by side, at a load of up to 38 on 32 cores.
 | city; town | realistic; ideal | no verdict. All six nodes ended in the same second, while they were under SIGSTOP, as the shell that had started them exited |
 
 Keep that shell alive for the whole run. The same mistake cost a run in the first check.
+
+## The second check of 0.4.0
+
+I wrote none of the system, and listed 33 promises from the design and the manual before reading any code.
+
+### New checks
+
+| check | promise |
+| --- | --- |
+| `leases_are_logged` | rule 2, at every round. `quorum` tested it only inside partitions |
+| `lapse_raises_no_limit` | a limit below the default lowers the default |
+| `limit_binds_in_time` | an operator limit is sent within one renewal. The other checks start at `is_met`, however late |
+| `report_stream` | the Python client yields each report once and in order |
+| `true_shortfall` | the shortfall against true power, by the audit's rule |
+| `delivered_direction` | added for finding 38, which every one-sided check passes |
+| `recovery` | a timeout of 60 s used to end the run, so an overloaded cluster had no verdict |
+
+Still unchecked here: contracts and opt-outs (presets have none), capacity over a horizon, history's energies, the end of
+polled caps, and rule 8 except through the published headroom. Three-phase presets have no positive default, so only
+balanced runs test defaults.
+
+The record is now compressed, and the checks share one decoded copy. Ruvela's takes 27 GB decoded, and each of four
+workers used to decode its own.
+
+### Checks that were wrong
+
+| check | failure | why | now |
+| --- | --- | --- | --- |
+| `expected_power` | 11.3% on `city`, with five reports 3 to 7 MW off after a fleet's restart | 3,705 homes were leased before it and offline after it. Reports count their lapses, but the new fleet has forgotten their envelopes | those reports are not compared. **That includes the model change**, whose reports only the short form now compares |
+| the first fix of that | rejected by its second reader | it moved true power by up to the report's own `fallback_mw`, and the errors of zero lowered the median | |
+| `homes_obey_expiry` | 2 homes in 1 of 4,772 frames on Ruvela | it dated readings from the frame's arrival, 0.75 s after its token | from the token; 0 on the same record |
+| three mutations | vacuous on some runs | they depended on the last frame, or on limits having grown before the operator's | they do not |
+
+### Findings
+
+| # | run | failure | cause |
+| --- | --- | --- | --- |
+| 30 | three-phase town | After a 10 s outage with every lease live, export limits fell from 30 MW to 0.01. In virtual time, a 9 s cut took the baseline from 12.5 MW to -0.4 | by reading: a head with no online home requests no grant |
+| 31 | three-phase Ruvela | After one node's restart, 11 of 12 heads logged rounds and sent no envelope for about 25 s | by reading: telemetry expired in the queue, and an empty round cost as much as a full one |
+| 32 | three-phase Ruvela | `model apply` exited with 1, although the change activated | its reads queued behind shed views for over 60 s |
+| 33 | realistic city | With a gateway cut as a partial cloud cleared, `expected_mw` was 47 MW too high. In virtual time, 0 for a true -2.6 MW, against -0.56 for -0.66 under a uniform cloud | unobserved cells moved by the others' mean, so they stayed darker under a clear sky |
+| 34 | three-phase town | Cutting one head from its gateways cost two intervals | an outcome just after the cutoff did not restore the withdrawn offers: 4 of 8 phases in virtual time |
+| 35 | three-phase town | `expected_mw` was +5.0 for a true -10.4, as limits fell during deep curtailment | the predicted loss of curtailment was not bounded by the curtailment |
+| 36 | ideal city | After a pause, a correction delivered 43 MW for a target of 16 | renewed homes counted as refusing after 2 s, on telemetry older than their lease |
+| 37 | ideal city | A shortfall of 43 MW, with a target of +37 and an expected -630 | a retry after a pause dropped the old setpoints from the span, so the doubt was negative |
+| 38 | three-phase town | `delivered_mw` was -6.15 for a true +2.74, and had the wrong sign in 7 of 59 reports | a discount for the model's error passed zero |
+
+The check's field and relative targets in virtual time, with 6,000 homes, show what raises finding 24's median error. These
+are downward reports on seeds 8107 and 8109, before fixes 33 and 35:
+
+| case | error |
+| --- | --- |
+| balanced | 1.9%, 3.2% |
+| three phases and curves | 2.3%, 3.1% |
+| with polled homes | 2.9%, 7.0% |
+| with the model change, during deep curtailment | 6.0%, 7.7% |
+| with node faults | 11.1%, 7.8% |
+| the same without polled homes | 7.4%, 4.8% |
