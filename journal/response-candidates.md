@@ -52,4 +52,4 @@ The range had one standard deviation of the candidates, and the error was three.
 
 With the regulation signal on 9,000 homes, the mean width goes from 140 to 197 MW in the first minute, and from 62 to
 64 MW after 200 s. The prediction is unchanged, so that report still understates its shortfall. The test that expects
-an error under 0.1 MW from 8 s still fails: at 8 s only the prior describes solar's response.
+an error under 0.1 MW from 8 s failed until the probe [became a step](tracking-after-faults.md).
