@@ -34,6 +34,11 @@ Activating each shard just after its own round would remove these lapses. **It i
 clear two versions at once, the simulated gateway to speak both, and the audit to judge one version's headroom on the other's network.
 With enough cores it would gain nothing, and disturb several intervals in place of one.
 
+**A preparation can overload nodes that had little margin.** In the promise check, three-phase Ruvela on overloaded nodes lost every lease
+during one. I tried assessing the next model only in every fourth round of a node that sheds load, with no growth in between. On two
+cores the change then took 112 s, with 3,381 lapses, so the gain is within the noise. It is also unsafe: a lease from a skipped round
+is live after the activation, for up to three periods longer than its assessment's change bound. It was not kept, and the fault remains.
+
 The stall had two causes, and each test fails without its fix: a derate below the defaults
 (`test_offline_homes_keep_their_defaults_and_their_neighbours_get_less`), and a fixed margin
 (`test_leases_tolerate_more_noise_the_longer_a_preparation_lasts`). I could not reproduce the second as a stall, with up to 30,000 homes or

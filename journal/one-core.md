@@ -50,19 +50,23 @@ They were measured in groups, because a run takes four minutes.
 | meter readings, and one head at a time | the same | 24 | 1 |
 | late outcomes; beside a model change on four other cores | the same | 18; 25 | 97,489; 0 |
 | young grants; beside two other runs and the start of a third | the same | 23 | 65,291 |
+| late outcomes of any shard, and half as many checkpoints; at a load of 13 and of 19 | the same | 23; 17 | 96,932; 406,466 |
+| history writers, which took 5.6% of the core, at a niceness of 15 in place of 10 | the same | 25 | 23,130 |
 
 Two fleet processes alone, with half the homes on one Xeon core, gave 23 on target against 8, with 875 and 522 lapses. One fleet
 stepped its physics every 3 s, and its devices then responded later than the controller could learn. On two EPYC cores, they skipped 79 steps
 of 2,880 against 351, for 250 MB.
 
-The price on one core is curtailment: 102 to 141 MWh, against 76 on two cores, because limits grow a quarter as often. The
-fleet also skips 36 to 59% of its steps, so the run supports no claim of safety, and says so.
+The price on one core is curtailment: 102 to 186 MWh, against 76 on two cores, because limits grow a quarter as often. The
+fleet also skips 36 to 62% of its steps, so the run supports no claim of safety, and says so.
 
 ## What failed
 
 - **Waiting for a queued answer before polling again.** It saves the fleet a poll, but the token ages without bound. Nodes at twice
   their capacity lapsed 5 leases in virtual time, against none.
 - **Restoring renewal only after two windows below 50%.** Rounds come in bunches, so such pairs still occurred.
+- **A lower priority for the fleet.** At a niceness of 0, 1 and 3: 25, 20 and 17 on target, with 23,130, 37,757 and 1 lapses. At 3 the
+  fleet skipped 84% of its steps.
 - **Far beyond twice the capacity,** nothing changed in virtual time: 17 lapses at 2.4 times and 63 at 3, against 17 and 64. That model
   charges by the slice, so it does not see a cheaper one.
 
@@ -72,7 +76,7 @@ steps while rounds are late, which would thin out the audit when it matters most
 ## Missed
 
 **The margin is small.** From 94 s, the killed node spends 7 core-seconds on its start, and the two others renew twelve shards
-with 40% of the core. Both runs with many lapses had them from then on, when other work slowed the machine.
+with 40% of the core. Most lapses come from then on, when other work slows the machine.
 
 **Single lapses** remain at a period of 6 to 8 s. My reading is that a slow home which returns from a short outage needs two
 periods for a lease, and the audit excuses it for 12 s. I did not confirm that.
