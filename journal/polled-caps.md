@@ -96,6 +96,7 @@ lapses after a model change in the last 12 s. It passed in the same experiment a
 In one run of the py20305 test, the inverter held its cap for 60 s while reports kept its power unconfirmed. Verification
 needed a reading from 0.9 poll intervals after the newest fetch, and each renewal restarted that time. So a client that reads
 just after each fetch is never verified. That phase is inferred, because the run kept no reading times. The time now counts from
-the first fetch of an unchanged cap. A cap that changes at every poll still needs a late reading.
+the first fetch of an unchanged cap.
+That rule has since been replaced by the higher of the previous and the held cap, which also verifies a changing cap (seed 8004028).
 
 My first guess was that the gateway had lost its estimate of the available solar. The reports' unconfirmed 5 kW refuted that.

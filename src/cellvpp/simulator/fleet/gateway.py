@@ -133,7 +133,7 @@ class ShardGateway:
         homes.polled.record_fetches(is_served, now_s)
         is_replaced = homes.polled.record_missed_polls(is_due, is_served)
         self.telemetry.record_reports(is_replaced, is_served)
-        self.meters.record_reports(is_replaced, is_served, now_s)
+        self.meters.record_reports(is_replaced, is_served)
         self._scheduler.call_at(now_s + _POLLED_BATCH_S, None, self._serve_polled_homes)
 
     def _receive_poll(self, node_id: int, frame: Poll) -> None:

@@ -106,12 +106,12 @@ class Meters:
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
 
-    def record_reports(self, is_due: BoolArray, is_served: BoolArray, now_s: float) -> None:
+    def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
         """Replace the reports of the polled homes that are due. One that is not served has none."""
         columns = np.flatnonzero(is_due[self._polled_homes])
         homes = self._polled_homes[columns]
         readings = _read_meters(self._measured, self._state, homes).astype(np.float64)
-        reports = np.insert(readings, _MEAN_AGE, now_s, axis=0) * is_served[homes]
+        reports = np.insert(readings, _MEAN_AGE, 0, axis=0) * is_served[homes]
         reports[_KIND_CHANGE] = 0  # it covers only the homes that take setpoints
         cells = self._polled_start.searchsorted(columns, side="right") - 1
         np.add.at(self._report_sums.T, cells, (reports - self._reports[:, columns]).T)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cellvpp.audit.run import audit_run
 from cellvpp.control.cell.caps.estimator import CapEstimator
 from cellvpp.control.cell.evidence.record import SentLeases
+from cellvpp.control.dispatcher.cap_planner import CapPlanner
 from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
@@ -17,9 +18,11 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldLink, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.checkers.recovery import PendingLeaseMonitor, find_recovery_failures
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.simulator.virtual.clusters import CELL_GROUP, record_messages
@@ -211,3 +214,30 @@ def test_feedback_uses_the_measured_age_of_readings_in_cells_with_polled_homes(m
     expected_s = np.mean([frame.mean_age_ms for frame in frames]) / 1000
     assert np.mean(ages_s) == pytest.approx(expected_s, abs=0.05)
     assert observer.model.link_delay_s + 0.1 < expected_s < 3
+
+
+def test_feedback_ignores_an_age_that_includes_polled_homes(monkeypatch):
+    read_arrays = Meters.read_arrays
+
+    def read_mixed_ages(meters, now_s):
+        change_w, net_export_w, home_counts, age_ms, *kinds_w = read_arrays(meters, now_s)
+        return [change_w, net_export_w, home_counts, age_ms + 9000, *kinds_w]
+
+    monkeypatch.setattr(Meters, "read_arrays", read_mixed_ages)
+    cluster, ages_s = start_run({0: -0.2}, 40, model="realistic").cluster, []
+    cluster.run_for(30)
+    observer = cluster.list_heads(CELL_GROUP)[-1].tracker.observer
+    monkeypatch.setattr(observer, "record_reading", lambda *arguments: ages_s.append(arguments[2]))
+    cluster.run_for(8)
+    assert np.mean(ages_s) == pytest.approx(observer.model.link_delay_s, abs=0.05)
+
+
+def test_recovery_check_does_not_excuse_caps_that_were_never_sent(monkeypatch):
+    monkeypatch.setattr(CapPlanner, "plan_fraction", lambda *_: 0.0)
+    run = start_run({0: TARGET_MW}, 60)
+    monitor = PendingLeaseMonitor(run.cluster)
+    run.desk.observers.append(monitor.record_post)
+    records = run.play_to_end()
+    scores, status = audit_run(records).scores, run.cluster.get_status()
+    (failure,) = find_recovery_failures(records, scores, status, uncappable_w=monitor.uncappable_w)
+    assert failure.startswith("none of the last 3 intervals is on target")
