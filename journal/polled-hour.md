@@ -39,7 +39,8 @@ in cells with a polled home. That was every cell, and it fell back to the link d
 | **The field covers only direct homes** | Chosen. In a cell with polled homes, an age above 5 s is taken for the old meaning |
 
 The first 300 s of live Ruvela went from 3.3 to 1.5 MW at the interval's end, and the largest error on its steepest ramp from
-9.1 to 2.5. Other changes to the tracker arrived between those two runs.
+9.1 to 2.5. Other changes to the tracker arrived between those two runs. Twenty live minutes with another seed then had 298 of 300
+intervals on target, errors of 0.85 MW at the end and 17.0 over time, and no violation or unforced lapse. They curtailed 13.4%.
 
 ## Wrong answers under faults
 
