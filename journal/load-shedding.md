@@ -109,3 +109,17 @@ requests per served read, and has 900 readers.
 
 The promise check found that on overloaded nodes, shed views filled the API's one queue, and `model apply` could not read its change's progress.
 Views now queue apart from other large reads, and that read bypasses both.
+
+## An hour on two cores
+
+`python -m benchmarks.growth` ran `ruvela` for 3,600 s on two EPYC cores, before the last changes of [one core](one-core.md). It had 864 of 900 intervals on
+target, no lapse, no missed deadline and no violation, but skipped 4,070 physics steps (4.7%).
+
+| peak of each quarter, MB | 1 | 2 | 3 | 4 | from the second to the last |
+| --- | --- | --- | --- | --- | --- |
+| private memory, with the history processes | 8,361 | 8,794 | 9,060 | 9,053 | 2.9%, which **misses** the row's 2% |
+| logs | 274 | 316 | 317 | 319 | 1.2% |
+| history | 2,169 | 2,521 | 2,852 | 3,266 | 1,490 MB an hour |
+| audit records | 76 | 153 | 231 | 313 | 320 MB an hour |
+
+Memory was flat in the second half. I did not find which process grew before that, and the run was too short to reach history's bounds.

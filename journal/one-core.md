@@ -52,6 +52,7 @@ They were measured in groups, because a run takes four minutes.
 | young grants; beside two other runs and the start of a third | the same | 23 | 65,291 |
 | late outcomes of any shard, and half as many checkpoints; at a load of 13 and of 19 | the same | 23; 17 | 96,932; 406,466 |
 | history writers, which took 5.6% of the core, at a niceness of 15 in place of 10 | the same | 25 | 23,130 |
+| 073d18fd, three runs in a row, beside one other run at most | the same | 23; 25; 23 | 724; 0; 0 |
 
 Two fleet processes alone, with half the homes on one Xeon core, gave 23 on target against 8, with 875 and 522 lapses. One fleet
 stepped its physics every 3 s, and its devices then responded later than the controller could learn. On two EPYC cores, they skipped 79 steps
