@@ -105,4 +105,4 @@ An export limit of -1,000 kW forbids generation, and history averaged it with th
 mean 40 kW too low. A sample now has the net export that the limit allows, which is never below minus the load. After source
 steps of 0.05 and 0.1 pu, the mean limit is within 54 W of the truth, and the lost energy within 2.7%.
 
-The live check with ten failovers passed on the new envelopes and estimator, with 60,000 of 60,000 whole rows on each replica.
+The live check with ten failovers passed on e58cedf and 93d0084, with 60,000 of 60,000 whole rows on each replica.
