@@ -8,6 +8,7 @@ from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.simulator.field_events import CloudEdge, CutCells, EvSurge, FieldLink, RebootDevices
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.estimation.test_estimates import measure_change_mw
@@ -117,3 +118,11 @@ def test_small_plant_s_delivered_power_allows_for_another_fall_of_its_offers():
     derated_report = cluster.post_target(-1.0)
     assert report.delivered_mw == pytest.approx(report.expected_mw, abs=0.005)
     assert derated_report.delivered_mw > derated_report.expected_mw + 0.005
+
+
+def test_doubt_about_an_unknown_response_does_not_reverse_the_delivered_power():
+    grid, field = GridSpec(homes=60, cells=2, feeders=1), FieldSettings(model="realistic")
+    cluster = VirtualCluster(Scenario(grid=grid, field=field))
+    cluster.wait_until_ready()
+    report = cluster.post_target(-0.02)
+    assert report.expected_mw < report.delivered_mw == 0

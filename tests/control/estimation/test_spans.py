@@ -33,6 +33,7 @@ def compute_range_w(holders, time_s):
         (5, {"may_have_rebooted": True}, (-2000, 500)),
         (15, {}, (-800, 500)),  # devices take up to 15 s to follow the expiry
         (15, {"range_expiry_s": -5.0}, (0, 0)),
+        (5, {"low_w": 0.0, "high_w": 0.0}, (0, 500)),
         (40, {}, (-2000, 0)),
         (60, {}, (-2000, -2000)),
         (60, {"return_s": 90.0}, (-2000, 0)),

@@ -58,6 +58,8 @@ def build_report(
     discount_w, excess_w = compute_excess_doubt_w(
         np.array([error_w, error_w + other_w]), expected_w, market.home_count
     )
+    if direct_w * target_w >= 0:  # doubt never reverses the direction
+        discount_w = discount_w.clip(max=abs(direct_w))
     direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
     delivered_w = direct_w + polled_w
     deviation = compute_deviation(

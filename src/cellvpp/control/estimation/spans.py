@@ -93,6 +93,7 @@ def _add_spans(holders: Holders, durations: _Durations, time_s: float, estimate:
             low_w = min(low_w, holders.low_w[index] * has_setpoints)
             high_w = max(high_w, holders.high_w[index] * has_setpoints)
 
+        low_w, high_w = min(low_w, expected_w), max(high_w, expected_w)
         span_w, common_weather = 0.0, holders.common_weather[index]
         for side, return_w, timing_w, weather_w in (
             (UP, -expected_w, high_w - expected_w, holders.lapse_high_w[index] - high_w),

@@ -5,12 +5,12 @@ from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.numerics.arrays import EXPORT
-from cellvpp.protocol.gateway_frames import LAPSED
+from cellvpp.protocol.gateway_frames import LAPSED, Telemetry
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from tests.control.support import start_cluster
+from tests.control.support import hold_messages, start_cluster
 
 
 def create_head_with_lapsed_homes():
@@ -75,3 +75,15 @@ def test_homes_that_leave_beyond_the_usual_churn_are_common_doubt(offline, is_co
     records = [head.envelopes.offering.record for head in heads]
     flags = np.concatenate([record.evidence.is_common[~record.is_offering] for record in records])
     assert set(flags) == {is_common}
+
+
+def test_renewed_home_keeps_offering_until_newer_telemetry_arrives():
+    cluster = start_cluster()
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    list(head.envelopes._publish_offers())
+    head.telemetry.status[0], record = LAPSED, head.envelopes.offering.record
+    hold_messages(cluster, Telemetry)
+    for _ in range(2):
+        list(head.envelopes._publish_offers())
+        assert record.is_offering[0]
+        cluster.run_for(2.1)

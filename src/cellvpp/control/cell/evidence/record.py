@@ -69,21 +69,22 @@ class EvidenceRecord:
     def record_round(self, leases: SentLeases) -> HomeLimits:
         """Store the newest telemetry and `leases`, and return the limits that the homes hold."""
         timing, now_s, telemetry = self._context.timing, self._context.now_s, self._telemetry
-        status, is_fresh = telemetry.status.copy(), np.zeros_like(self.is_offering)
+        status, received_s = telemetry.status.copy(), np.full(len(self.is_offering), -np.inf)
         for gateway, request in telemetry.list_requests():
-            # A home that proves to be offline has received the rounds just after its telemetry.
-            is_fresh[gateway.homes] = request.received_s > min(
-                self.round_s, now_s - timing.retry_s / 5
-            )
+            received_s[gateway.homes] = request.received_s
             if not gateway.is_responsive:
                 status[gateway.homes] = OFFLINE
         delay_s = self.compute_status_delay_s()
-        is_offering = self._find_offering(leases, status, timing.renewal_s / 2 + delay_s)
+        is_offering = self._find_offering(
+            leases, status, received_s, timing.renewal_s / 2 + delay_s
+        )
         limits = HomeLimits(is_offering, telemetry.load_w, leases.limits_w, leases.default_limits_w)
         expiry_s = leases.expiry_s
         if expiry_s.min() == -np.inf:
             inherited_s = (self._started_s + self.lease_s).repeat(telemetry.home_counts)
             expiry_s = np.where(expiry_s > -np.inf, expiry_s, inherited_s)
+        # A home that proves to be offline has received the rounds just after its telemetry.
+        is_fresh = received_s > min(self.round_s, now_s - timing.retry_s / 5)
         has_limits = is_fresh & is_offering & (status == LEASED)
         ratings_w = self._register.solar_w, self._register.ev_charger_w
         state = arrays.Round(limits, leases.charges_w, status, has_limits, expiry_s, *ratings_w)
@@ -125,13 +126,16 @@ class EvidenceRecord:
             gateway.home_indices, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
         )
 
-    def _find_offering(self, leases: SentLeases, status: UInt8Array, timeout_s: float) -> BoolArray:
-        """A lapsed home is expected to accept its new lease, until `timeout_s` after the first."""
+    def _find_offering(
+        self, leases: SentLeases, status: UInt8Array, received_s: Float64Array, timeout_s: float
+    ) -> BoolArray:
+        """A lapsed home offers until telemetry from `timeout_s` after its new lease denies it."""
         is_offering, now_s = leases.is_leased & (status != OFFLINE), self._context.now_s
         homes = np.flatnonzero(is_offering & (status == LAPSED))
         renewed_s = np.minimum(self._renewed_s[homes], now_s)
         self._renewed_s.fill(np.inf)
-        self._renewed_s[homes], is_offering[homes] = renewed_s, now_s < renewed_s + timeout_s
+        self._renewed_s[homes] = renewed_s
+        is_offering[homes] = received_s[homes] < renewed_s + timeout_s
         return np.asarray(is_offering)
 
     def _apply_fetches(self, state: arrays.Round) -> arrays.Round:
