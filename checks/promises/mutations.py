@@ -302,7 +302,8 @@ def crash_node(record: Record) -> None:
 
 
 def remove_field(record: Record) -> None:
-    del list_successes(record, "/v1/homes/")[0].response["lease"]
+    views = [each for each in list_successes(record, "/v1/homes/") if "/history" not in each.path]
+    del views[0].response["lease"]
 
 
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
