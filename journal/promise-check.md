@@ -453,3 +453,41 @@ are downward reports on seeds 8107 and 8109, before fixes 33 and 35:
 | with the model change, during deep curtailment | 6.0%, 7.7% |
 | with node faults | 11.1%, 7.8% |
 | the same without polled homes | 7.4%, 4.8% |
+
+Findings 31 to 38 have fixes. The reproductions of 33, 36 and 37 now give right answers, but no live run followed the
+fixes of 36 to 38.
+
+### Runs
+
+The load is the machine's load average at the start. "Three-phase town" has polled homes, CSIP-AUS clients and curves.
+
+| grid | seed | load, cores | passed | failures |
+| --- | --- | --- | --- | --- |
+| three-phase town | 8101 | 3, then 38, of 32 | 46 of 46 | |
+| ideal town | 8102 | 36 of 32 | 49 of 49 | |
+| realistic city | 8103 | 0 of 8 | 47 of 48 | `expected_power`: 33, and the check's own error |
+| three-phase town | 8107 | 2 of 8 | 50 of 52 | 34; `expected_power`, 11.9% and 13.4%: partly 35 |
+| ideal city | 8108 | 1 of 8 | 47 of 50 | 36, 37, a vacuous mutation |
+| three-phase town | 8110 | 1 of 8 | 52 of 52 | 38, once it had a check |
+| realistic city | 8112 | 1 of 8 | 49 of 49 | not checked for 38 |
+| three-phase town, 0321017 | 8113 | 0 of 8 | 50 of 53 | 38; `expected_power`, 18.6%; `baseline_estimate` |
+| ideal town, 0321017 | 8114 | 0 of 8 | 48 of 50 | 37; `baseline_estimate` |
+| realistic city, 0321017 | 8115 | 0 of 8 | 48 of 50 | 38; `expected_power`, 17.5% |
+
+Three-phase Ruvela overloads the check's three nodes before any fault. Seeds 8104 and 8105, with polled homes, did not
+recover from the first one. The short form without them (seed 8106, load 42 of 32) broke none of P1 to P3, although the
+mutations of `model_activation` and `limit_bounds_envelopes` were vacuous. It failed `recovery`, `reports_continue`,
+`leases_continue`, `responses`, `true_shortfall` and `expected_power`.
+
+Balanced Ruvela (a6826e4, seed 8111, load 8 of 32) recovered from all 15 faults and activated its model. It failed at least
+`heads_are_stable`, `reports_continue` (100 s in the model change), `expected_power` (49% and 14%) and finding 38.
+
+### Left open
+
+- `expected_power` fails in four of seven realistic runs on `town` and `city`. In the last two, many large errors are in
+  deep curtailment under a moving cloud, or just after a failover.
+- `baseline_estimate` was 9 MW too high for 30 s when the cut began as a cloud arrived, and up to 6 MW too high for three
+  reports as one cleared. Neither was reproduced in virtual time.
+- Finding 30 still reproduces. There, `baseline_mw` is now also 5.0 during the cut, for a true 13.5.
+- A model change on overloaded nodes lapsed every lease of three-phase Ruvela.
+- The discount of finding 38 is now only clipped at zero. It had also given 1.75 MW for a true 5.59.
