@@ -12,11 +12,11 @@ scorecard's scenarios without the network audit. MW are scaled to 3 million home
 | Cells with polled homes were never compared | 8001212 | Their direct homes' sums are |
 | A new head divided past commands by home counts, and read one cell's chargers as a residual of 10 kW | 7201044 | It divides them like the logged command |
 | The simulated gateway dropped its stored answers for a cell that changed shard | 8016001 | It keeps them, without their lease ids. With those ids, a first attempt broke P1 |
+| With leases of 9 s and rounds every 4 s, slow homes lapsed briefly in every round | 8200460, 8032310, 8070771 | While it learns, a head renews three times per lease. The default timing already does |
 
 Not solved:
 
 - A cell that a model change moves to another gateway is unavailable for one poll (8002182).
-- With leases of 9 s, slow homes lapse briefly in every round (8200460, 8032310).
 - The recovery check counts unresponsive devices as feasible power, which can be half of a 15-home plant (8018798).
 
 ## A target of zero

@@ -90,6 +90,8 @@ class Poller:
 
     def _start_period(self) -> None:
         context, period_s = self._context, self._context.timing.renewal_s
+        if self.meter_period_s:  # a slow home's round trip takes up to a third of its lease
+            period_s = min(period_s, context.timing.envelope_lease_s / 3)
         self._period_start_s = context.now_s
         context.call_after_pause(self._start_poll)
         if not context.is_shed(Priority.REPLANNING):

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.false_report import find_false_reports
+from cellvpp.audit.scoring import count_unforced_lapses
 from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.grid.spec import GridSpec
@@ -11,6 +12,7 @@ from cellvpp.numerics.arrays import BATTERY, SOLAR
 from cellvpp.protocol import entries
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.requests import ListUnresponsive
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.simulator.field_events import CloudEdge, FieldLink, MeterFault, UnresponsiveDevices
 from cellvpp.simulator.field_settings import FieldSettings
@@ -206,3 +208,16 @@ def test_falling_sunlight_takes_no_more_than_the_curtailment():
     cloud = CloudEdge(at_s=30, solar_systems=2400, ramp_s=20, irradiance=0.0)
     run = start_run(64, (Target(0, -50),), [cloud], polled_fraction=0.7)
     assert max(post.report.expected_mw for post in run.play_to_end().desk) < 0
+
+
+def test_short_leases_are_renewed_in_time_over_slow_links():
+    scenario = Scenario(
+        duration_s=48,
+        grid=GridSpec(homes=300, cells=3, feeders=1),
+        field=FieldSettings("realistic"),
+        timing=Timing(envelope_lease_s=9, lease_extension_s=0),
+    )
+    run = VirtualRun(VirtualCluster(scenario))
+    run.cluster.run_for(16)
+    run.cluster.environment.field_records.clear()
+    assert count_unforced_lapses(run.play_to_end()) == 0
