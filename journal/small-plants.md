@@ -62,6 +62,8 @@ overstate it, which [cloud-ramps.md](cloud-ramps.md) had declined. We chose that
 
 - **A cell's summed range, in equal parts.** The one home that stayed offline had more than its part (7200387).
 - **A reboot for every home without an acknowledgement.** One lost frame doubled the shortfall.
+- **A discount that could pass zero.** Live, 7 of 59 reports had a `delivered_mw` of the wrong sign.
+- **A ramp's error without a bound.** It reached 574 MW on 14 homes (8103276). The offers now bound it.
 - **No confirmation polls on slow links.** Homes stopped alternating with offline, but the error rose to 1.20 MW.
 - **Gaps between a slow home's leases, from the age of its reading.** The error rose to 4.4 MW: that age is not a delay.
 

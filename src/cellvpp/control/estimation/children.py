@@ -43,6 +43,10 @@ class OfferTable:
         # A child's power is divided among its cells by their numbers of solar systems.
         sizes = np.maximum(index.layout.device_counts[cells, SOLAR], 1.0)
         self._cell_weights = sizes / sum_by_parent(sizes, cell_start).repeat(self.cell_counts)
+        first_s = np.minimum.reduceat(self._extension_s, cell_start[:-1]).repeat(self.cell_counts)
+        is_first = self._extension_s == first_s
+        first_weights = sum_by_parent(self._cell_weights * is_first, cell_start)
+        self._range_factors = is_first / first_weights.repeat(self.cell_counts)
         child_count = len(self.cell_counts)
         self._offers, self._forecast = create_offers(child_count), create_forecast(child_count)
         self._step_s = compute_leads_s(index.timing)[1]
@@ -260,7 +264,9 @@ class OfferTable:
         range_w = weights * offers.lapse_range_w[children].T - split_by_side(polled_w).T
         lapsed_w = weights * self._doubt_w[children].T + [fallback_w, -fallback_w]
         lapsed_w = np.maximum(np.minimum(lapsed_w, range_w), split_by_side(fallback_w).T)
-        range_w = (range_w - lapsed_w).clip(0)
+        # The weights are approximate, so the first cell to lapse has all range beyond the mean.
+        mean_w = split_by_side(lapse_w - polled_w).T
+        range_w = mean_w + (range_w - lapsed_w - mean_w).clip(0) * self._range_factors[cells]
         earliest_s = self.earliest_expiry_s[children] + self._extension_s[cells]
         leased = Holders(
             rows=np.arange(len(counts)).repeat(counts),

@@ -271,6 +271,7 @@ class Tracker:
             bias_w += split_by_side(late_w - delivered_w)
         # A ramp may also end halfway, and the corrections that follow it then do too.
         drift_w = self._trend.compute_error_w(end_s) + split_by_side(step_w / 2)
+        drift_w = drift_w.clip(max=offers.available_w.sum())  # no correction exceeds the offers
         drift_w = np.outer(weights * max(stopped, follows_baseline), drift_w)
         home_w = doubt.MAX_FREQUENT_BIAS_W / self._context.topology.layout.home_start[-1]
         estimate.delivered_w[:] = delivered_w
