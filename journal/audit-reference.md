@@ -43,3 +43,14 @@ Seed 8002744 was the controller's fault. Its rows treat a feeder's phases separa
 the rating on one phase, import on the others took the feeder from 89% to 104%, and commanded absorption from 102% to 108%. An excess
 now lowers the other phases' ratings, and a cell does not absorb if its feeder's rating binds first. All cells of two generated
 30,000-home grids still absorb.
+
+## The response that readings can have seen
+
+The live box took each inverter's strongest absorption of the last 12 to 24 s, as the case most favourable to the controller. On three
+phases it is the worst case for another phase. It failed 8110113 and 8110159 (`--no-reserve`) on absorption that had ended before the
+readings, and 8110206 on absorption that began after them. A finding must now also hold under the weakest recent response and the
+present one, as it must under every recent load.
+
+Still failing, and real: export provokes absorption, a dispatch reverses the power, and the absorption takes 10 s to end. Import then
+takes a cell of one to three homes to 1.0659 pu against 1.06 (8017739), or to 0.9371 pu (8110104, `--no-reserve`). No reading shows
+that absorption in time. A reserve for it would be like the 0.01 pu margin, which cost 8 points of solar energy.

@@ -1,12 +1,12 @@
 """Checks the box of the live envelopes on the true network, where growth has made it worse.
 
 The audit does not know which readings a round used. So a constraint fails only if it is violated
-under every load and source that the readings can have seen.
+under every load, source and volt-var response that the readings can have seen.
 """
 
 from collections import defaultdict
 from collections.abc import Generator, Iterator
-from itertools import chain
+from itertools import product
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -29,7 +29,7 @@ class LeaseRound(NamedTuple):
     previous_limits_w: Int32Array
     polled_s: float  # when the gateway sent the newest readings that the round can have used
     absorbed_var_per_kw: Int32Array | None = None
-    curve_var: Float32Array | None = None
+    curve_var: Float32Array | None = None  # (3, homes) see `compute_recent_curve_var`
 
 
 def create_closed_limits_w(home_count: int) -> Int32Array:
@@ -41,7 +41,7 @@ def create_live_box(network: ShardNetwork, lease_round: LeaseRound) -> Box:
     return Box.from_ratings(network.grid, lease_round.limits_w)._replace(
         maximum_w=network.grid.homes.battery_w + network.world.compute_clear_sky_w(),
         absorbed_var_per_kw=lease_round.absorbed_var_per_kw,
-        curve_var=lease_round.curve_var,
+        curve_var=None if lease_round.curve_var is None else lease_round.curve_var[0],
     )
 
 
@@ -117,13 +117,16 @@ class LiveBoxChecker:
             since_s = lease_round.polled_s - network.get_max_reading_age_s(feeder)
             for past in network.history.iterate_past(feeder, since_s):
                 yield feeder.check_case(box.build_corner(corner, past), past.load_alone, band)
-            if box.curve_var is not None:  # it is in every corner, so no envelope can remove it
-                for past in chain([present], network.history.iterate_past(feeder, since_s)):
-                    idle_var = past.load_alone.reactive_var + box.curve_var
-                    idle = past.load_alone._replace(reactive_var=idle_var)
-                    reference = feeder.measure_reference(past.load_alone, idle)
-                    measured = feeder.measure_constraints(box.build_corner(corner, past))
-                    yield feeder.find_violated(measured, reference, band)
+            if box.curve_var is None or lease_round.curve_var is None:
+                return
+            # The response is in every corner, so no envelope can remove it.
+            conditions = present, *network.history.iterate_past(feeder, since_s)
+            for past, curve_var in product(conditions, lease_round.curve_var[:, feeder.homes]):
+                load = past.load_alone
+                idle = load._replace(reactive_var=load.reactive_var + curve_var)
+                reference = feeder.measure_reference(load, idle)
+                responding = box._replace(curve_var=curve_var).build_corner(corner, past)
+                yield feeder.find_violated(feeder.measure_constraints(responding), reference, band)
 
         is_violated = intersect_masks(is_checked, iterate_failure_criteria())
         context = "in the worst case of the held envelopes"
