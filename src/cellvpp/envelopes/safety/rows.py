@@ -227,11 +227,13 @@ class CellRows:
     def limit_ports(
         self, held_w: tuple[Int32Array, Int32Array], limits_w: Int32Array, margin_pu: Float32Array
     ) -> Float32Array:
-        """Return the reach that other cells' rows admit now. A grant knows only their older N."""
+        """Return the reach that other cells and the MV ratings admit now. A grant's N is older."""
         tiers, (charges_w, previous_w) = self.tiers, held_w
         upper_w = np.maximum(charges_w, limits_w)
         trees = self.create_feeder_trees(upper_w)
-        room = np.full((2, len(trees.branches), trees.phase_count, 2), UNLIMITED, np.float32)
+        rating_va = tiers.derate_feeders(np.ones(tiers.feeder_count, np.float32))
+        room_w = _compute_feeder_flow_room(tiers, self.state.feeders, rating_va)
+        room = np.stack([np.full_like(room_w, UNLIMITED), room_w])
         usage_pu = compute_usage(self.trees, charges_w, reach=self.reach)[VOLTAGE]
         tolerance_pu = self.compute_tolerance_pu(usage_pu, margin_pu)
         np.minimum.at(room[VOLTAGE], tiers.port_nodes, tolerance_pu)
@@ -239,11 +241,8 @@ class CellRows:
             np.ceil(tiers.sum_ports(each_w, self.reach)).astype(np.int32)
             for each_w in (charges_w, previous_w, upper_w)
         )
-        reach = Reach(
-            np.zeros(port_w.shape, np.float32), np.full(port_w.shape, UNLIMITED, np.float32)
-        )
-        port_w = limit_growth(trees, room, reach, (charged_w, last_w), port_w, is_gradual=False)
-        return port_w.astype(np.float32)
+        reach, held_w = _create_port_reach(port_w.shape), (charged_w, last_w)
+        return limit_growth(trees, room, reach, held_w, port_w, is_gradual=False).astype(np.float32)
 
     def _subtract_allowance(
         self, allowance_pu: Float32Array, margin_pu: Float32Array | float
@@ -277,14 +276,9 @@ class FeederRows:
         self._default_total_w = default_total_w
         self.tiers, self.state, self.floor = tiers, state, floor
         self.trees = add_absorption(tiers.feeders.trees, base_w)
-        self.reach = Reach(np.zeros_like(floor.budget_w), np.full_like(floor.budget_w, UNLIMITED))
+        self.reach = _create_port_reach(floor.budget_w.shape)
         rating_va = tiers.derate_feeders(rating_factor)
-        # Behind delta windings a phase carries (4 a + b + c) / 6, so an excess in a limits b and c.
-        excess_va = (np.hypot(state.flow_w.clip(0), state.flow_var) - rating_va).clip(0)
-        shared_va = (rating_va - 2 * excess_va.max(axis=(1, 2), keepdims=True)).clip(0)
-        room_w = _compute_flow_room(state, shared_va)
-        room_w[..., EXPORT] /= tiers.export_va_per_w[1]
-        room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
+        room_w = _compute_feeder_flow_room(tiers, state, rating_va)
         floor_flow_w = compute_usage(self.trees, floor.budget_w)[FLOW]
         total_flow_w = compute_usage(self.trees, self._divide_totals(floor.total_w))[FLOW]
         self._total_room: Float32Array = np.stack(
@@ -359,9 +353,25 @@ class FeederRows:
         return np.asarray(port_w.reshape(2, -1, self.trees.phase_count).min(axis=2))
 
 
+def _create_port_reach(shape: tuple[int, ...]) -> Reach:
+    return Reach(np.zeros(shape, np.float32), np.full(shape, UNLIMITED, np.float32))
+
+
 def _compute_flow_room(state: TierState, rating_va: Float32Array) -> Float32Array:
     active_w = np.sqrt(np.maximum(rating_va**2 - state.flow_var**2, 0))
     return np.asarray(np.maximum(active_w - state.flow_w, 0))
+
+
+def _compute_feeder_flow_room(
+    tiers: Tiers, state: TierState, rating_va: Float32Array
+) -> Float32Array:
+    """Behind delta windings a phase carries (4 a + b + c) / 6, so an excess in a limits b and c."""
+    excess_va = (np.hypot(state.flow_w.clip(0), state.flow_var) - rating_va).clip(0)
+    shared_va = (rating_va - 2 * excess_va.max(axis=(1, 2), keepdims=True)).clip(0)
+    room_w = _compute_flow_room(state, shared_va)
+    room_w[..., EXPORT] /= tiers.export_va_per_w[1]
+    room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
+    return room_w
 
 
 @kernel
