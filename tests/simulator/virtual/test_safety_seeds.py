@@ -11,6 +11,9 @@ SEEDS = {
     "import-beside-a-feeder-phase-that-load-fills": 8002744,
     "new-home-with-a-large-load": 8001746,
     "volt-var-response-that-outlasts-its-export": 8003384,
+    "grant-from-before-the-first-load-reading": 8030877,
+    "default-that-moves-under-a-derate": 8032464,
+    "cell-below-its-default-grant-in-a-model-change": 8031022,
 }
 
 

@@ -71,9 +71,9 @@ class GrantLoop:
             return None
         _, request = self._newest
         state, floor = TierState(*request.feeder_state), request.demand.get_floor()
-        default_total_w = np.maximum(
-            self.ledger.default_charges[:BAND], self.target_defaults[:BAND]
-        )
+        charges = self.ledger.default_charges[:BAND]
+        raised = np.maximum(charges, self.target_defaults[:BAND])
+        default_total_w = np.where(self._evaluate_default_totals(raised), raised, charges)
         return self.row_type(
             self._model.tiers,
             state,
@@ -120,15 +120,14 @@ class GrantLoop:
         proposal = proposal._replace(limits=grant.to_rows(bands))
         return ledger.finish_round(proposal, self._is_slow, now_s)
 
+    def _evaluate_default_totals(self, grants: Int32Array) -> BoolArray:
+        """Mark the cells whose feeder fits the model's default totals, which any derate leaves."""
+        fits = self.sum_budgets(grants) <= self.sum_budgets(self._model.feeders.default_grants)
+        return np.repeat(fits.all(axis=1), np.diff(self._model.grid.mv.connection_start))
+
     def _evaluate_defaults(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
-        """Default grants outlast any derate, which leaves a feeder the model's default totals."""
-        model = self._model
-        is_inside = (
-            self.sum_budgets(grants) <= self.sum_budgets(model.feeders.default_grants)
-        ).all(1)
-        is_inside = is_inside.repeat(np.diff(model.grid.mv.connection_start))
-        fits: BoolArray = np.logical_and.reduceat(is_inside, self._tree_start[:-1])[feeders]
-        return fits & model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], feeders)
+        fits = np.logical_and.reduceat(self._evaluate_default_totals(grants), self._tree_start[:-1])
+        return self._model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], feeders) & fits[feeders]
 
     def _describe_bands(self, rows: FeederRows, grant: Grant) -> Int32Array:
         """Return the band rows of N plus the allowances, which record what the round assumed."""
