@@ -112,7 +112,10 @@ class GrantLoop:
         )
         target = add_leased_rows(self.target_defaults), desired
         proposal = ledger.start_round(target, present, self._evaluate_defaults, now_s)
-        held = np.maximum(proposal.charges, residuals), proposal.previous
+        # A new model or an upgrade leaves no budgets. To keep what a cell uses is no growth.
+        previous, is_new = proposal.previous, np.zeros(residuals.shape, np.bool_)
+        is_new[GRANT_ROW_COUNT:] = (previous == ledger.defaults)[GRANT_ROW_COUNT:].all(axis=0)
+        held = np.maximum(proposal.charges, residuals), np.where(is_new, residuals, previous)
         grant = rows.limit_round(
             *(Grant.from_rows(grants, self._phase_count) for grants in (proposal.limits, *held))
         )
