@@ -243,6 +243,9 @@ class EnvelopeIssuer:
         grant = self.grants.get_planned_grant(self._context.now_s)
         usable = self.get_usable_grant(rows, select_limits(is_leased, defaults_w, charges_w))
         rows.calibrate_gains(grant.allowance_pu, np.maximum(limits_w, charges_w))
+        # A lapsed home is on its default, so its previous limit would be growth for it.
+        is_on_default = (self._telemetry.status == LAPSED) & (self._unconfirmed_since_s == np.inf)
+        previous_w = select_limits(is_on_default & is_leased, self.ledger.defaults, previous_w)
         masks = [is_leased]
         if Horizon.SLOW in self._classes:
             masks.append(is_leased & ~self._is_polled)
