@@ -33,6 +33,8 @@ from cellvpp.numerics.vectorisation import get_span
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018
 _LEAST_GROWTH_ROOM_PU: Final = 0.001  # the rest covers the AC error at a voltage beyond its limit
+# Both shrink to nothing this far beyond a limit, where a voltage collapse amplifies every effect.
+_COLLAPSE_PU: Final = 0.4
 
 # A cell's gains are calibrated once a voltage row is this full, and again when the reach or the
 # load of a port has moved by this fraction.
@@ -86,7 +88,9 @@ class CellRows:
         self.trees = add_absorption(tiers.cells.trees, base_w)
         self.reach = Reach.from_load(state.load_w, capacity_w)
         self._roots = self.trees.bus_start[:-1]
-        self._voltage_room_pu = np.maximum(state.cells.voltage_room_pu, LEAST_ROOM_PU)
+        room_pu = state.cells.voltage_room_pu
+        self._least_share = (1 + room_pu / _COLLAPSE_PU).clip(0, 1)
+        self._voltage_room_pu = np.maximum(room_pu, LEAST_ROOM_PU * self._least_share)
         # A rating limits current. Homes that export at the rating are above their transformer's N.
         planning = tiers.planning
         above_limit_pu = state.cells.voltage_room_pu[self._roots, :, ::-1] * np.array(
@@ -96,7 +100,7 @@ class CellRows:
         voltage_pu = self.trees.expand_to_buses(planning.voltage_min_pu + above_limit_pu)
         self._flow_room_w = _compute_flow_room(state.cells, tiers.cell_rating_va * voltage_pu)
         self._above_limit_pu = above_limit_pu
-        self._flow_room_w[..., EXPORT] /= tiers.export_va_per_w[0]
+        self._flow_room_w[..., EXPORT] /= tiers.cell_export_va_per_w
 
     def compute_room(
         self, allowance_pu: Float32Array, margin_pu: Float32Array | float = 0.0
@@ -125,7 +129,8 @@ class CellRows:
 
     def compute_margin_pu(self, doubt_pu: Float32Array | float) -> Float32Array:
         """Return the part of each voltage row that growth leaves unused for `doubt_pu`."""
-        room_pu = np.maximum(self.state.cells.voltage_room_pu - doubt_pu, _LEAST_GROWTH_ROOM_PU)
+        least_pu = _LEAST_GROWTH_ROOM_PU * self._least_share
+        room_pu = np.maximum(self.state.cells.voltage_room_pu - doubt_pu, least_pu)
         return np.asarray(self._voltage_room_pu - room_pu)
 
     def compute_coupling(self) -> Float32Array:
@@ -369,7 +374,7 @@ def _compute_feeder_flow_room(
     excess_va = (np.hypot(state.flow_w.clip(0), state.flow_var) - rating_va).clip(0)
     shared_va = (rating_va - 2 * excess_va.max(axis=(1, 2), keepdims=True)).clip(0)
     room_w = _compute_flow_room(state, shared_va)
-    room_w[..., EXPORT] /= tiers.export_va_per_w[1]
+    room_w[..., EXPORT] /= tiers.feeder_export_va_per_w
     room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
     return room_w
 

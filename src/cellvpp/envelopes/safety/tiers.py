@@ -182,19 +182,10 @@ class Tiers:
 
     def derate_export(self, is_absorbing: BoolArray) -> None:
         """Make the ratings cover the reactive power of the cells that are marked."""
-        trees, feeders, solar_w = (
-            self.cells.trees,
-            self.feeders.trees,
-            self.grid.homes.solar_w.astype("f4"),
-        )
-        absorbing_w = solar_w * trees.expand_to_connections(is_absorbing)
-        below_w = compute_usage(feeders, self.sum_ports(np.stack([absorbing_w, solar_w])))[FLOW]
-        shares = (
-            trees.expand_to_buses(is_absorbing)[:, None],
-            below_w[..., 0] / below_w[..., 1].clip(1),
-        )
-        # By LV and by MV bus, and phase:
-        self.export_va_per_w = [1 + np.float32(_ABSORBING_VA_PER_W - 1) * share for share in shares]
+        trees, margin = self.cells.trees, np.float32(_ABSORBING_VA_PER_W - 1)
+        self.cell_export_va_per_w = 1 + margin * trees.expand_to_buses(is_absorbing)[:, None]
+        # Delta windings also add up to 14% of current from an importing phase to an exporting one.
+        self.feeder_export_va_per_w = 1 + margin * (trees.phase_count > 1)
 
 
 def _divide_reserved_load(lv: Forest) -> Float32Array:
