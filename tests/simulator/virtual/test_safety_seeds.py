@@ -14,6 +14,10 @@ SEEDS = {
     "grant-from-before-the-first-load-reading": 8030877,
     "default-that-moves-under-a-derate": 8032464,
     "cell-below-its-default-grant-in-a-model-change": 8031022,
+    "lapsed-homes-after-an-outage": 8120052,
+    "load-near-a-voltage-collapse": 8052539,
+    "export-beside-an-importing-feeder-phase": 8050983,
+    "first-generator-of-a-home": 8052485,
 }
 
 

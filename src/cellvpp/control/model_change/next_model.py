@@ -87,7 +87,11 @@ class NextModel:
         self._homes_by_cell = LimitScaler(home_start)
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
         is_unchanged = mark_unchanged_feeders(old, new)
+        # A home that gets its first generator may need a negative default on the same network.
+        old_default_w = remap_array(active.cells.signed_defaults_w, self._old_homes, axis=1)
+        is_stopped = ((model.cells.signed_defaults_w < 0) & (old_default_w >= 0)).any(axis=0)
         self._is_unchanged = is_unchanged[first_feeders]
+        self._is_unchanged[self._homes_by_feeder.find_parents(is_stopped)] = False
         self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
         self._largest_w = model.register.cap_w
         self._rating_factor = np.ones(len(new.feeders), np.float32)
