@@ -18,6 +18,7 @@ SEEDS = {
     "load-near-a-voltage-collapse": 8052539,
     "export-beside-an-importing-feeder-phase": 8050983,
     "first-generator-of-a-home": 8052485,
+    "absorption-from-the-previous-model": 8120453,
 }
 
 

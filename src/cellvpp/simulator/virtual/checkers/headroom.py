@@ -38,6 +38,8 @@ class HeadroomChecker:
         self._scopes = cluster.fleet.machine.simulations[live.shard.id].gateways.scopes
         # Like its limits, an envelope's absorption counts from the time that it is sent.
         self._absorbed_var_per_kw = np.zeros(grid.home_count, np.int32)
+        if (held := self._network.world.absorbed_var_per_kw) is not None:  # from the previous model
+            self._absorbed_var_per_kw[:] = held
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
 
