@@ -8,6 +8,7 @@ from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.physics_digest import mark_unchanged_feeders
+from cellvpp.model.proposal import check_withholding
 from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
@@ -20,6 +21,7 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
+from tests.control.model_change.test_changes import collect_state
 
 GRID = GridSpec(homes=600, cells=6, feeders=4, phases=3)
 
@@ -121,3 +123,21 @@ def test_leases_tolerate_more_noise_the_longer_a_preparation_lasts():
 
     first_w, *_, last_w = (run_round(0.0) for _ in range(40))
     assert 0 < find_tolerated_rise_pu(first_w) < find_tolerated_rise_pu(last_w) - 0.003
+
+
+def test_adding_one_home_to_a_three_phase_grid_needs_no_option_and_keeps_the_export():
+    cluster = start_cluster(
+        grid=GridSpec(homes=1200, cells=6, feeders=2, phases=3), is_watched=False
+    )
+    cluster.run_for(40)
+    index, store = compile_change(cluster, added_homes=1), cluster.settings.store
+    check_withholding(cluster.topology.index, index, store)
+    start_change(cluster, index)
+
+    totals_w = []
+    for _ in range(30):
+        totals_w.append(collect_state(cluster, lambda homes: homes.equipment.powers.actual_w).sum())
+        cluster.run_for(1)
+
+    assert cluster.fleet.machine.index.version == index.version
+    assert min(totals_w) > 0.9 * totals_w[0]

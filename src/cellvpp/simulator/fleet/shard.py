@@ -102,7 +102,7 @@ class ShardSimulation:
         self._recorder.append(ModelSwitch(*self._recorder.create_header(), version, feeder_ids))
         self.homes.audit.repeat_records()
         self._apply_transition(self._started_s)
-        self.homes.update_change_range()
+        list(self._solve_step())  # meters must not read a solution of other loads and powers
         self.homes.schedule_worst_case_check(0.0)
         if predecessor._next_interval is not None:
             self.start_sampling(predecessor._next_interval)
@@ -167,8 +167,8 @@ class ShardSimulation:
     def _start_step(self) -> None:
         self._scheduler.start_task(0, self._run_step())
 
-    def _run_step(self) -> Iterator[None]:
-        homes, step_s = self.homes, self._settings.physics_step_s
+    def _solve_step(self) -> Iterator[None]:
+        homes = self.homes
         self._step_homes()
         self._record_limited_power()
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
@@ -196,6 +196,10 @@ class ShardSimulation:
             homes.audit.check_step(solution, injections, feeders)
         if row_time_s is not None:
             self._record_trace(row_time_s, injections, export_limit_w)
+
+    def _run_step(self) -> Iterator[None]:
+        step_s = self._settings.physics_step_s
+        yield from self._solve_step()
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
         self._skipped_step_count += min(
