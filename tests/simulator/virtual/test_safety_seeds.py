@@ -19,6 +19,7 @@ SEEDS = {
     "export-beside-an-importing-feeder-phase": 8050983,
     "first-generator-of-a-home": 8052485,
     "absorption-from-the-previous-model": 8120453,
+    "old-default-beside-slow-leases": 8120866,
 }
 
 

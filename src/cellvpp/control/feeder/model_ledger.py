@@ -12,7 +12,9 @@ from cellvpp.control.model_change.next_bounds import PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import LedgerImage, compute_total_charges, create_empty_image, is_empty
+from cellvpp.leases.transition import select_horizon
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.numerics.arrays import GRANT_ROW_COUNT, Int32Array
@@ -40,7 +42,7 @@ def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImag
         grants = PlannedBounds(model).compute_needed_grants(envelopes.default_charges, cells)
         image = image._replace(defaults=defaults, default_charges=grants)
     if envelopes.slow_charges is not None:
-        grants = cover_limits(envelopes.slow_charges)
+        grants = cover_limits(compute_total_charges(select_horizon(envelopes, Horizon.SLOW)))
         image = image._replace(slow_limits=grants, slow_charges=grants)
     return widen_image(image)
 
