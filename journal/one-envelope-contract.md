@@ -29,6 +29,8 @@ commanded absorption, and get no credit for a response that has not been measure
 
 ## The frontier
 
+[A later account](joint-plans.md) has newer figures for the results and the frontier. Its planner replaces the feeder's damping.
+
 Solar curtailed in whole runs with seed 77, before the margins on growth: 4 minutes of the town, and 30 minutes of ENWL 3-1 with
 one-minute loads.
 

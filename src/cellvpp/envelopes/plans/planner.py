@@ -19,14 +19,11 @@ from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 
 # A plan leaves this much of each voltage row unused, so that noise does not stop growth.
 _MARGIN_PU: Final = 0.0005
 _MAX_MARGIN_FRACTION: Final = 0.1
-# A polled home is charged its largest limit for minutes, so its plan must tolerate more noise.
-_POLLED_NOISE_PU: Final = 0.002
 # A tree is planned again once a row that limits it has moved this far, or its demand has.
 _DEADBAND_PU: Final = 0.002
 _DEADBAND_FRACTION: Final = 0.02
@@ -59,12 +56,9 @@ class CellPlanner:
 
     def __init__(self, tiers: Tiers, inherited_w: Int32Array) -> None:
         self._tiers, trees = tiers, tiers.cells.trees
-        self._cell_start, home_start = tiers.grid.mv.connection_start, trees.connection_start
-        is_polled = tiers.grid.get_contracts().lease_class == POLLED_CLASS
-        polled_shares = np.add.reduceat(is_polled, home_start[:-1]) / np.diff(home_start)
-        noise_pu = trees.expand_to_buses(_POLLED_NOISE_PU * polled_shares.astype(np.float32))
-        noise_pu = np.pad(noise_pu, (0, len(tiers.feeders.trees.branches)))
-        self._noise_pu = np.tile(noise_pu[:, None, None], (trees.phase_count, 2))
+        self._cell_start = tiers.grid.mv.connection_start
+        shape = len(trees.branches) + len(tiers.feeders.trees.branches), trees.phase_count, 2
+        self._margin_pu: Float32Array | float = UNLIMITED  # as of the last check of the rows
         self._rating_factor = np.ones(tiers.feeder_count, np.float32)
         self._is_planned = np.zeros(len(self._cell_start) - 1, np.bool_)
         self._token_count = _MAX_TOKEN_COUNT
@@ -74,10 +68,10 @@ class CellPlanner:
         self.limits_w = self._floors_w = inherited_w
         self._requests: Requests | None = None
         self._terminals = _Terminals(*np.zeros((3, *self._tolerance_pu.shape), np.float32))
-        self._prices = np.zeros((3, *self._noise_pu.shape), np.float32)
+        self._prices = np.zeros((3, *shape), np.float32)
         self._is_full = np.zeros(self._prices.shape, np.bool_)
-        self._lowest_slack, self._highest_slack = np.zeros((2, 2, *self._noise_pu.shape), "f4")
-        self._lacks_reserve = np.zeros(self._noise_pu.shape, np.bool_)
+        self._lowest_slack, self._highest_slack = np.zeros((2, 2, *shape), "f4")
+        self._lacks_reserve = np.zeros(shape, np.bool_)
 
     def discard_plans(self, cells: Int32Array) -> None:
         self._is_planned[self._cell_start.searchsorted(cells, side="right") - 1] = False
@@ -104,7 +98,9 @@ class CellPlanner:
             return
         rows = JointRows(cell_rows, requests, self._rating_factor, extra_pu)
         rows.select_trees(is_outdated | has_token)
-        usage, margin_pu = rows.compute_usage(self.limits_w), _choose_margins(rows, issued_w)
+        usage, newest_pu = rows.compute_usage(self.limits_w), _choose_margins(rows, issued_w)
+        # A margin counts from its second sample, so that a brief outage lowers no budget.
+        margin_pu, self._margin_pu = np.minimum(newest_pu, self._margin_pu), newest_pu
         if has_token:
             slack = rows.room - usage.rows
             slack[VOLTAGE] -= margin_pu
@@ -180,7 +176,7 @@ class CellPlanner:
 
     def _subtract_margins(self, room: Float32Array, margin_pu: Float32Array) -> Float32Array:
         usable: Float32Array = room.copy()
-        noise_pu = np.minimum(_MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU + self._noise_pu)
+        noise_pu = np.minimum(_MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU)
         usable[VOLTAGE] -= margin_pu + noise_pu * (margin_pu > 0)  # planning bounds have neither
         return usable
 
@@ -315,7 +311,7 @@ class CellPlanner:
         slack = rows.room - rows.compute_usage(self.limits_w).rows
         slack[VOLTAGE] -= margin_pu
         deadband = rows.room * np.float32(_DEADBAND_FRACTION)
-        deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu
+        deadband[VOLTAGE] = _DEADBAND_PU
         np.copyto(self._is_full, free < deadband[[VOLTAGE, FLOW, VOLTAGE]], where=is_planned)
         spare = np.stack([np.minimum(free[VOLTAGE], free[STEP]), free[FLOW]])
         lowest = np.maximum(slack - spare - deadband, (slack - deadband) * (slack < 0))

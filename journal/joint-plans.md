@@ -1,0 +1,96 @@
+# Where the room goes, and one plan per feeder
+
+The [three rows](one-envelope-contract.md) curtailed 31 to 43% of a three-phase town while its voltage peaked at 1.08 pu.
+Unless stated, figures are solar curtailed in the scorecard's scenarios with 6,000 homes. Tuning used seeds 1 to 4.
+
+## The account
+
+Each figure is the mean over the binding upper rows, weighted by price times usage, in 0.001 pu, at the end of a run of e58cedf1.
+
+| case | share of the price | room above N | allowance | own box | own expected power | change bound |
+| --- | --- | --- | --- | --- | --- | --- |
+| town | box 72%, lower coincidence 10%, step 9%, ratings 9% | 64 | 24 | 38 | 15 | 23 |
+| town, curves | step 74%, box 23% | 67 | 21 | 37 | 23 | 27 |
+| ENWL 3-1 | box 64%, lower coincidence 36% | 74 | 0 | 72 | 48 | 21 |
+| Melbourne | box 84%, ratings 16% | 47 | 0 | 45 | 20 | 19 |
+| `cre21` | box 43%, step 36%, budgets and ratings 21% | 18 | 7 | 10 | 3 | 12 |
+
+So the rows were full. The 0.02 pu that looks unused is the difference between the box and the expected power: the box lets two
+phases stop while the third exports, and the neutral then carries that phase's current. That is the promise itself.
+
+| removed by itself, seed 1 | town | with curves | ENWL 3-1 | with curves | `cre21`, curves |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 29.8% | 37.8% | 46.0% | 50.0% | 70.5% |
+| the 0.01 pu for a reboot, in N | | 29.9% | | 45.3% | 47.1% |
+| both reserves | 29.3% | 39.7% | 42.4% | 50.0% | |
+| the margins on growth | 26.8% | | 45.9% | | |
+| rule 6 across cells | 27.9% | | | | |
+| fairness (`max-total`) | 26.3% | | 41.3% | | |
+| all of those but rule 6 | 24.2% | 25.3% | 39.4% | 40.8% | |
+
+Removing the reserves made the town with curves *worse*. Plans ignored the margin that the check of growth keeps. One row inside
+its margin stops the growth of its whole feeder, while limits still fall. The plan served 69% of the need, and leases 61%.
+
+On the five real feeders, with today's planner, the mean distance from the optimum is:
+
+| | default | no reserves | and `max-total` |
+| --- | --- | --- | --- |
+| with commanded absorption | 24.0 points | 22.9 | |
+| at unity power factor, as polled homes are | 33.5 | 33.3 | 27.7 |
+
+So the goal of 30 points for polled homes needs less fairness or a smaller box. None of these short runs had an excursion, so
+they do not show what the reserves prevent.
+
+## Decisions
+
+| choice | reason |
+| --- | --- |
+| The reboot margin is part of the change bound. | In N, all three rows paid it on top of the change bound. A reboot is a disturbance, and removes active power too. |
+| The cell head solves a feeder and its cells at once. The feeder grants that plan, and checks it as before. | Cells and feeder had negotiated for 60 to 100 s, with two plans per cell and a damped loop. The first full plan is now the final one. |
+| A plan leaves the margin of growth free, below the defaults if need be. | With at most 0.004 pu of it, EV power served was 66.9% against 70.1%. Uneven towns lose 1.4 points by it, and 70% polled 1.3. |
+| A margin counts from its second sample, and never takes other cells' issued limits. | One sample with a fifth of the homes offline had a margin of 0.093 pu, and cut the budgets by 43%. |
+| A home pays 0.15 of the price of its effect through the MV tree. | See below. |
+| Defaults leave other cells up to 0.75 of a row. | `wrong-records` curtailed 65.5, 63.8 and 63.6% at 0.5, 0.75 and 0.9. |
+| One token bucket serves a shard, and the solver can stop between iterations. | A joint solve takes 20 to 80 iterations, and 50 ms or more on `cre21`. With a bucket per feeder, half were solved in every round. |
+
+| mean of four seeds, after the reboot margin moved | two tiers | joint, at the full MV price |
+| --- | --- | --- |
+| town; uneven | 31.9%; 33.6% | 29.8%; 32.7% |
+| town with curves | 31.7% | 31.0% |
+| `cre21` | 78.7% | 76.3% |
+| `wrong-records` | 66.1% | 62.7% |
+| EV power served at 19:00 | 70.5% | 72.8% |
+
+`benchmarks.node_cost`, one pair of runs on a busy machine: 576 and 603 ns balanced, and 1,376 and 1,374 ns with three phases.
+The planner grew by about 170 lines, where we had expected it to shrink.
+
+Exact proportional fairness across a feeder lets its weakest cell hold back the batteries of all others:
+
+| share of the MV price, 9,000 homes | two tiers | 1 | 0.5 | 0.3 | 0.15 |
+| --- | --- | --- | --- | --- | --- |
+| upward offer, balanced and ideal | 6.18 MW | 4.43 | 4.85 | 5.18 | 5.69 |
+| balanced and realistic | 3.54 | 2.79 | 2.99 | 3.20 | 3.47 |
+| three-phase and realistic | 1.08 | 0.96 | 1.09 | 1.19 | 1.32 |
+| solar need served, balanced and ideal | 29.3 | 28.6 | 28.7 | 28.8 | 28.7 |
+| three-phase and realistic | 23.3 | 24.8 | 25.0 | 25.1 | 25.1 |
+
+So the ideal balanced grid lost 8% of its offer and 2% of its solar. We did not measure what the lower price costs weak cells.
+
+## Wrong guesses
+
+- A linear program on the box rows served 46% of `cre21` and 68% of `wrong-records`, against 24% and 41%. We blamed the two tiers,
+  and joint plans gained 2 to 4 points. The program has no margins, no reserves and no fairness, and drops far homes' self-supply.
+- A weight of 1/8 for flexibility, in place of 1/16, cost 0.9 points at noon and 2.7 at 19:00. Only `max-total` has it.
+- A wider margin for polled homes did nothing: 54.7% with 0.002 pu and 54.5% without, over four runs. It is deleted.
+- Planning for unconfirmed room, or a margin of 0.0015 pu for noise, gained nothing.
+
+## What remains
+
+- **Polled homes:** the plan serves 67% of the need and leases 58%, because some row of the feeder is usually inside its margin.
+  Without that margin across cells, curtailment falls from 42.8 to 39.5%. We kept it, because the audit uses the true load.
+- **Curves:** the box counts only measured absorption. A linear program on the box rows curtails 16% of the town's need and 37% of
+  `cre21`'s, with no margin, reserve or fairness. The goals of 20% and 30% need credit for a response that has yet to happen.
+- **`smr8`:** load alone holds buses at 1.11 pu, so all devices together may add 0.001 pu there, and about 100 kW do. The
+  optimum of 81% assumes that regulators cancel the rise above them. The box assumes no response.
+- **A 9 s outage of all devices** lowered limits for 35 s. A home that missed a round may not grow while its charge exceeds a row.
+- **Single-phase cells:** `small.dss` of defect B8 gets a median of 5.3 kW where about 8 are safe. In B9, 3 of 25 homes get no import.
