@@ -69,6 +69,10 @@ def test_policies_match_their_closed_forms(policy, expected_w):
     planning = create_planning(policy=policy, default_export_kw=0)
     limits_w = plan_limits(grid, planning, create_demand(grid, 30_000))
     assert limits_w[EXPORT] == pytest.approx(expected_w, abs=300)
+    near_w, far_w = limits_w[EXPORT]
+    near_pu = 1.1 - 4e-6 * far_w / 1.1
+    source_pu = near_pu - 4e-6 * (near_w / near_pu + far_w / 1.1)  # that gives the far bus 1.1 pu
+    assert source_pu >= 1
 
 
 def test_check_of_defaults_is_monotone_and_refuses_a_multiple(models):

@@ -176,7 +176,7 @@ class CellPlanner:
 
     def _subtract_margins(self, room: Float32Array, margin_pu: Float32Array) -> Float32Array:
         usable: Float32Array = room.copy()
-        noise_pu = np.minimum(_MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU)
+        noise_pu = np.minimum(_MAX_MARGIN_FRACTION * (room[VOLTAGE] - margin_pu), _MARGIN_PU)
         usable[VOLTAGE] -= margin_pu + noise_pu * (margin_pu > 0)  # planning bounds have neither
         return usable
 
@@ -333,5 +333,6 @@ def _choose_margins(rows: JointRows, issued_w: Int32Array) -> Float32Array:
         cells.compute_margin_pu(cells.state.doubt_pu) / cells.gains.values
     )
     shared_pu = rows.expand_terminals(cells.compute_terminal_effect_pu(issued_w))
-    is_affordable = margin_pu + shared_pu < rows.room[VOLTAGE] + _MARGIN_PU
-    return np.where(is_affordable, margin_pu, margin_pu.clip(max=_DEADBAND_PU))
+    least_pu = (_MAX_MARGIN_FRACTION * rows.room[VOLTAGE]).clip(max=_DEADBAND_PU)
+    is_affordable = margin_pu + shared_pu < rows.room[VOLTAGE] + least_pu.clip(max=_MARGIN_PU)
+    return np.where(is_affordable, margin_pu, np.minimum(margin_pu, least_pu))
