@@ -129,8 +129,9 @@ class GrantLoop:
         return np.repeat(fits.all(axis=1), np.diff(self._model.grid.mv.connection_start))
 
     def _evaluate_defaults(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
-        fits = np.logical_and.reduceat(self._evaluate_default_totals(grants), self._tree_start[:-1])
-        return self._model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], feeders) & fits[feeders]
+        model, is_inside = self._model, self._evaluate_default_totals(grants)
+        fits: BoolArray = np.logical_and.reduceat(is_inside, self._tree_start[:-1])[feeders]
+        return fits & model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], feeders)
 
     def _describe_bands(self, rows: FeederRows, grant: Grant) -> Int32Array:
         """Return the band rows of N plus the allowances, which record what the round assumed."""

@@ -13,7 +13,6 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
-from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows, Gains
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
@@ -71,7 +70,6 @@ class MeasuredBounds:
     def __init__(self, active: ShardModel, model: ShardModel, old_homes: Int32Array) -> None:
         self._active, self._model, self._old_homes = active, model, old_homes
         self._estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
-        self._default_total_w = model.feeders.default_grants[:BAND]  # charged to every cell
         self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
 
@@ -105,7 +103,6 @@ class MeasuredBounds:
         rows, default_w = self._rows, self._model.cells.signed_defaults_w
         feeder_rows = self._create_feeder_rows(rating_factor, default_w, limits_w)
         least = rows.compute_least_grant(limits_w)
-        least = least._replace(total_w=np.maximum(least.total_w, self._default_total_w))
         default_pu = feeder_rows.compute_allowance_pu(feeder_rows.floor.budget_w)
         excess_pu = np.maximum(default_pu - feeder_rows.floor.allowance_pu, 0)
         slack_pu = least.allowance_pu + excess_pu - feeder_rows.compute_allowance_pu(least.budget_w)
@@ -137,5 +134,4 @@ class MeasuredBounds:
     ) -> FeederRows:
         rows, floor = self._rows, self._rows.compute_least_grant(floors_w)
         state, base_w = rows.state.feeders, rows.sum_unabsorbed_export(limits_w)
-        default_total_w = np.maximum(floor.total_w, self._default_total_w)
-        return FeederRows(rows.tiers, state, rating_factor, floor, default_total_w, base_w)
+        return FeederRows(rows.tiers, state, rating_factor, floor, floor.total_w, base_w)

@@ -87,12 +87,7 @@ class NextModel:
         self._homes_by_cell = LimitScaler(home_start)
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
         is_unchanged = mark_unchanged_feeders(old, new)
-        # A home that gets its first generator may need a negative default on the same network.
-        old_default_w = remap_array(active.cells.signed_defaults_w, self._old_homes, axis=1)
-        is_stopped = ((model.cells.signed_defaults_w < 0) & (old_default_w >= 0)).any(axis=0)
         self._is_unchanged = is_unchanged[first_feeders]
-        self._keeps_defaults = self._is_unchanged.copy()
-        self._keeps_defaults[self._homes_by_feeder.find_parents(is_stopped)] = False
         self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
         self._largest_w = model.register.cap_w
         self._rating_factor = np.ones(len(new.feeders), np.float32)
@@ -106,7 +101,7 @@ class NextModel:
             np.diff(cell_start)
         )
         self._arrival_w = np.zeros((2, 2, len(self._arriving)), np.int32)
-        self._has_fitted = self._keeps_defaults.copy()  # since `_arrival_w` last rose
+        self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last rose
         default_w = model.cells.signed_defaults_w[:, self._arriving]
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), default_w, default_w
@@ -211,7 +206,7 @@ class NextModel:
     def _evaluate_fit(
         self, bounds: PlannedBounds | MeasuredBounds, limits_w: Int32Array, feeders: Int32Array
     ) -> BoolArray:
-        fits = (self._keeps_defaults if bounds is self._planned else self._is_unchanged)[feeders]
+        fits = self._is_unchanged[feeders]
         if len(changed := feeders[~fits]):
             fits[~fits] = bounds.evaluate_fit(self._rating_factor, limits_w, changed)
         return fits

@@ -33,8 +33,8 @@ from cellvpp.numerics.vectorisation import get_span
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018
 _LEAST_GROWTH_ROOM_PU: Final = 0.001  # the rest covers the AC error at a voltage beyond its limit
-# Both shrink to nothing this far beyond a limit, where a voltage collapse amplifies every effect.
-_COLLAPSE_PU: Final = 0.4
+# From this far beyond a limit, a voltage collapse amplifies every effect. Both end at twice it.
+_COLLAPSE_PU: Final = 0.2
 
 # A cell's gains are calibrated once a voltage row is this full, and again when the reach or the
 # load of a port has moved by this fraction.
@@ -89,7 +89,7 @@ class CellRows:
         self.reach = Reach.from_load(state.load_w, capacity_w)
         self._roots = self.trees.bus_start[:-1]
         room_pu = state.cells.voltage_room_pu
-        self._least_share = (1 + room_pu / _COLLAPSE_PU).clip(0, 1)
+        self._least_share = (2 + room_pu / _COLLAPSE_PU).clip(0, 1)
         self._voltage_room_pu = np.maximum(room_pu, LEAST_ROOM_PU * self._least_share)
         # A rating limits current. Homes that export at the rating are above their transformer's N.
         planning = tiers.planning

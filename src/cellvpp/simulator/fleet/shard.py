@@ -169,8 +169,6 @@ class ShardSimulation:
 
     def _solve_step(self) -> Iterator[None]:
         homes = self.homes
-        self._step_homes()
-        self._record_limited_power()
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
         homes.equipment.loads.set_reactive_power(
@@ -199,6 +197,8 @@ class ShardSimulation:
 
     def _run_step(self) -> Iterator[None]:
         step_s = self._settings.physics_step_s
+        self._step_homes()
+        self._record_limited_power()
         yield from self._solve_step()
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
