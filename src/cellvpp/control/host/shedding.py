@@ -54,7 +54,7 @@ class LoadShedder:
 
     @property
     def longest_stall_s(self) -> float:
-        """The longest delay of one step, in this window and the previous one."""
+        """The longest delay of one step, since the previous window or the start of shedding."""
         return max(self._stall_s, self._previous_stall_s)
 
     def is_shed(self, priority: Priority) -> bool:
@@ -75,7 +75,9 @@ class LoadShedder:
         if now_s >= self._window_start_s + LOAD_WINDOW_S:
             self._revise_shedding(now_s - self._window_start_s)
             self._window_start_s, self._delays_s = now_s, dict.fromkeys(Priority, 0.0)
-            self._previous_stall_s, self._stall_s = self._stall_s, 0.0
+            # Shed work returns in bursts, several windows apart.
+            kept_s = self._previous_stall_s if self.shed_count else 0.0
+            self._previous_stall_s, self._stall_s = max(self._stall_s, kept_s), 0.0
 
     def _revise_shedding(self, window_s: float) -> None:
         # Delays grow towards the lowest priority, so each count is of the lowest priorities.
