@@ -17,6 +17,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.plans.planner import CellPlanner
+from cellvpp.envelopes.plans.requests import Requests
+from cellvpp.envelopes.safety.grants import CellDemand
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
@@ -127,12 +130,21 @@ class _NominalNeighbourCellRows(CellRows):
         return 0 * super().compute_terminal_effect_pu(limits_w)
 
 
+class _NominalNeighbourPlanner(CellPlanner):
+    """Requests no spare budget, whose allowance would cover the neighbours by accident."""
+
+    def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
+        demand = super().describe_demand(rows, requests)
+        return demand._replace(spare_w=0 * demand.spare_w)
+
+
 class NominalNeighbourCellHead(CellHead):
     """Takes each cell's allowance as granted, whatever the other cells have leased."""
 
     def __init__(self, context: HeadContext, state: CellState, model: ShardModel) -> None:
         super().__init__(context, state, model)
-        self.envelopes.row_type = _NominalNeighbourCellRows
+        self.envelopes.row_type, planner = _NominalNeighbourCellRows, self.envelopes.planner
+        planner.cells = _NominalNeighbourPlanner(model.tiers, planner.desired_w)
 
 
 class NominalNeighbourFeederHead(FeederHead):

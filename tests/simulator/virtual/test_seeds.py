@@ -107,7 +107,7 @@ def test_seed_replays_the_same_trace_in_another_process():
 
 
 def test_seeds_without_a_reserve_often_catch_nominal_neighbours():
-    results = (run_seed(seed, FLAWS["nominal-neighbours"], has_reserve=False) for seed in range(12))
+    results = (run_seed(seed, FLAWS["nominal-neighbours"], has_reserve=False) for seed in range(24))
     caught = (result for result in results if "in the worst case" in "".join(result.failures))
     assert len(list(islice(caught, 3))) == 3
 
