@@ -333,6 +333,5 @@ def _choose_margins(rows: JointRows, issued_w: Int32Array) -> Float32Array:
         cells.compute_margin_pu(cells.state.doubt_pu) / cells.gains.values
     )
     shared_pu = rows.expand_terminals(cells.compute_terminal_effect_pu(issued_w))
-    least_pu = (_MAX_MARGIN_FRACTION * rows.room[VOLTAGE]).clip(max=_DEADBAND_PU)
-    is_affordable = margin_pu + shared_pu < rows.room[VOLTAGE] + least_pu.clip(max=_MARGIN_PU)
-    return np.where(is_affordable, margin_pu, np.minimum(margin_pu, least_pu))
+    is_affordable = margin_pu + shared_pu < rows.room[VOLTAGE] + _MARGIN_PU
+    return np.where(is_affordable, margin_pu, margin_pu.clip(max=_DEADBAND_PU))

@@ -49,7 +49,7 @@ _MAX_TOTAL: Final = 2  # weights follow the allocation, which converges to the L
 _FLEXIBILITY_WEIGHT: Final = 1 / 16  # relative to a need; twice that under `max-total`
 # A home pays this much of the price of its voltage effect through the MV tree. At the full price,
 # the weakest cell takes a quarter of its feeder's upward offer. See journal/joint-plans.md.
-_SHARED_PRICE_FRACTION: Final = 0.15
+_SHARED_PRICE_FRACTION: Final = 0.05
 _TARGET_USAGE: Final = 0.996
 _TOLERANCE: Final = 0.01  # of a row's usage, and of the share of spending on unused room
 _MAX_ITERATION_COUNT: Final = 60  # after which prices only rise, for as many again at most
