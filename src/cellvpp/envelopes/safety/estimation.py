@@ -32,8 +32,8 @@ from cellvpp.numerics.arrays import (
     Int32Array,
 )
 
-# Up to this much of the relief from volt-var absorption counts as a change: a reboot removes it.
-_ABSORPTION_STEP_PU: Final = 0.01
+# Of the relief from volt-var absorption, this much does not count, because a reboot removes it.
+_ABSORPTION_MARGIN_PU: Final = 0.01
 # A reading is frozen if it has not changed while the model of its voltage has moved this far.
 _FROZEN_MOVEMENT_PU: Final = 0.006
 _READ_TIME_ERROR_S: Final = 4.0  # from the varying delay of the frames that repeat one reading
@@ -141,11 +141,10 @@ class StateEstimator:
             injected_va = injected_va - np.complex64(1j) * readings.absorbed_var
             absorbing = measured = self._solve_tiers(injected_va, idle.tap_pu)
             lowered_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0)
-            model_pu[..., EXPORT] = absorbing.voltage_pu
+            margin_pu = lowered_pu.clip(max=_ABSORPTION_MARGIN_PU)
+            model_pu[..., EXPORT] = absorbing.voltage_pu + margin_pu
             # Absorption on a high phase does not end when it lowers another.
             model_pu[..., IMPORT] += lowered_pu * (absorbing.voltage_pu < 1)
-            rise_pu = step[VOLTAGE, ..., EXPORT]
-            np.maximum(rise_pu, lowered_pu.clip(max=_ABSORPTION_STEP_PU), out=rise_pu)
             yield
         if residual_pu is None:
             if readings.device_va.any():
