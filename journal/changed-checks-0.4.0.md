@@ -202,3 +202,9 @@ A second reader accepted 4fa6cf2, 3614f2d, 26d058c and the live check's baseline
 | a6826e4 | three mutations of the live record are larger | Accepted: they were vacuous in some runs, and no check changed |
 | 11f9ccd | after a fleet's restart, true power moved toward `expected_mw` by up to `fallback_mw` | **Rejected:** the report supplied its own truth |
 | cf7fa30 | such reports are not compared for 300 s instead | Accepted, as **less coverage:** the restarted fleet does not know those lapses |
+| 5ec7f9d | the live box passes if it holds under any recent volt-var response | Accepted, and **looser:** the audit does not know which response the readings saw |
+| 2d16d7f | the simulator solves the network when its model changes | Accepted: meters had read a solution of other loads |
+
+These had no second reader: 92bbb73, 29367c9, 70c93dd, the 900 readers of the overload benchmark, and the following. Since
+joint plans, the seeds caught the flaw of nominal neighbours in 0 of 12. A spare budget's allowance covered the neighbours, so
+the flaw now requests none. That gives 2 of the first 12 and 6 of 24. The test takes 3 of 24, where it took 3 of 12: **weaker.**

@@ -58,3 +58,10 @@ index has each cell's device count, so an element is a range of cursors.
 
 Sorted tables used to keep their row order through a refresh, so that no row moved under the reader. The heading then
 claimed an order that the values no longer had. They now sort at each refresh, and the focus follows its row.
+
+## A Stop that a renewal undid
+
+A browser test failed once on a loaded machine. One console read the newest report, another posted Stop, and the first then
+renewed. The second saw a newer target and yielded, so the plant never stopped. No order of reads and posts in the page can close
+that gap. Letting Stop insist would fight a desk that really takes over. So the dispatcher decides: a renewal carries
+`seen_sequence`, and is refused if another client has posted since. The test now delays a renewal past the Stop.

@@ -76,6 +76,16 @@ Exact proportional fairness across a feeder lets its weakest cell hold back the 
 
 So the ideal balanced grid lost 8% of its offer and 2% of its solar. We did not measure what the lower price costs weak cells.
 
+That loss failed two fault tests. With a quarter of a town offline, the rest had delivered all 18.2 MW that were asked of them:
+
+| | share 0.15 | 0.1 | 0.05 | 0.02 | 0.15, flexibility at 1/12 | at 1/8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| true change, for a target of 6 MW | 4.4 | 5.4 | 6.1 | 6.1 | 5.4 | 6.1 |
+| baseline before the fault, MW | 76.0 | 76.0 | 75.8 | 75.7 | 75.7 | 75.1 |
+
+The share is now 0.05, chosen on those two tests alone. The other figures here are for 0.15. Our first guess was the margin
+for offline homes' load; removing it changed nothing.
+
 ## Wrong guesses
 
 - A linear program on the box rows served 46% of `cre21` and 68% of `wrong-records`, against 24% and 41%. We blamed the two tiers,

@@ -123,3 +123,9 @@ target, no lapse, no missed deadline and no violation, but skipped 4,070 physics
 | audit records | 76 | 153 | 231 | 313 | 320 MB an hour |
 
 Memory was flat in the second half. I did not find which process grew before that, and the run was too short to reach history's bounds.
+
+## An election under overload
+
+With every node at twice its capacity, a feeder's head was deposed 29 s into the load. A node's failure timeout covered its
+stalls of the last 4 to 8 s, but shed work runs every 16 s. The longest stall is now kept while anything is shed. No head moves
+in that test any more, but peers still request votes in bursts, so the timeout does not cover every gap between heartbeats.

@@ -491,3 +491,6 @@ Balanced Ruvela (a6826e4, seed 8111, load 8 of 32) recovered from all 15 faults 
 - Finding 30 still reproduces. There, `baseline_mw` is now also 5.0 during the cut, for a true 13.5.
 - A model change on overloaded nodes lapsed every lease of three-phase Ruvela.
 - The discount of finding 38 is now only clipped at zero. It had also given 1.75 MW for a true 5.59.
+- The finished record of balanced Ruvela passes 41 of 50 checks. It also fails `history_covers_service`, `leases_continue`,
+  `net_export_estimate`, and **`homes_obey_expiry` (P1)** in 20 of 10,853 frames. The printed cases follow the restart of two
+  nodes. We do not know whether the product or the check is wrong.
