@@ -94,8 +94,42 @@ for offline homes' load; removing it changed nothing.
 - A wider margin for polled homes did nothing: 54.7% with 0.002 pu and 54.5% without, over four runs. It is deleted.
 - Planning for unconfirmed room, or a margin of 0.0015 pu for noise, gained nothing.
 
+## Results
+
+`python -m benchmarks.scorecard ROW --homes 6000 --seed 4711`, before the noise margin was bounded by the room left for growth:
+
+| case | goal | measured |
+| --- | --- | --- |
+| noon (even, uneven cells); with curves; 70% polled | 28%; 20%; 38% | 31.9, 28.4; 30.1, 31.1; 52.1, 49.6 |
+| EV power served | 70% | 59.8, 75.0 |
+| real feeders; with curves; polled; both, in points | 22; 22; 30; 26 | 25.4; 30.4; 43.1; 38.7 |
+| `cre21`; with curves | 75.2%; 30% | 77.7; 59.4 |
+| `wrong-records`; `heat-wave`, in points | 15 | 23.0; 1.3 |
+
+On this seed the two-tier planner was better in the even town: 48.9% with polled homes, and 65.6% of EV power. One lower row has
+no room for growth there. The joint plan fits its feeder into the 0.001 pu that growth may use, where the old one held 0.0018.
+
+`python -m benchmarks.regulated_feeders SCRIPT --live` had no audit finding in four runs:
+
+| network | largest excess in OpenDSS, noon; 18:30 | curtailed at noon; after the step | optimum |
+| --- | --- | --- | --- |
+| `cre21` with its tap changer | none; none | 67 to 78%; 79 to 90% | 50%; 67% |
+| `smr8` | 0.0006; 0.0045 pu | 99%; 100% | 81%; 100% |
+
+With equal taps the 0.0045 pu is zero, in a virtual run: under load alone OpenDSS moves a tap that the devices' import keeps still.
+Imports compiled in 3 to 11 s once the kernels were cached, and power flows agreed within 0.0008 pu.
+
+A study now keeps its best round, and repairs its box along the gradient of the worst corner. With 30 kW requests its share of
+the linear program went from 38 to 66% on CSIRO J, from 76 to 99% on O, and from 77 to 86% on Melbourne. CIGRE LV stays at 71%.
+
 ## What remains
 
+- **ENWL 2-1 with curves has live-box findings,** at about 1.101 pu with seeds 4711 and 7, while true voltage stays below 1.09.
+  The two-tier planner had them too once the reboot margin had moved, at 1.108 pu. Absorption on one phase gives that phase more
+  room and takes it from another, so limits run away to 51, 136 and 38 kW. The rows were then 0.002 pu below AC, and most findings
+  follow the swing back. Margins of 10 and 20% of the absorption's effect did not remove them, nor did gains that include it.
+- **The margins of growth across cells** are the largest removable loss. Capping them at 0.0008 pu in rule 6, and at 0.004 pu in
+  plans, took 70% polled from 49.5 to 41.1% over four runs, and `cre21` with curves from 59 to 48%. We ran no seeds with that.
 - **Polled homes:** the plan serves 67% of the need and leases 58%, because some row of the feeder is usually inside its margin.
   Without that margin across cells, curtailment falls from 42.8 to 39.5%. We kept it, because the audit uses the true load.
 - **Curves:** the box counts only measured absorption. A linear program on the box rows curtails 16% of the town's need and 37% of
@@ -104,3 +138,9 @@ for offline homes' load; removing it changed nothing.
   optimum of 81% assumes that regulators cancel the rise above them. The box assumes no response.
 - **A 9 s outage of all devices** lowered limits for 35 s. A home that missed a round may not grow while its charge exceeds a row.
 - **Single-phase cells:** `small.dss` of defect B8 gets a median of 5.3 kW where about 8 are safe. In B9, 3 of 25 homes get no import.
+
+## The reboot margin is back in N
+
+Because of the findings on ENWL 2-1, the box row keeps the 0.01 pu again, as the design has it. It costs 0 to 3 points on the real
+feeders, and 16 on `cre21`. We have not shown that it is the cure: once the share of the MV price was 0.05 and the audit accepted
+any recent volt-var response, seeds 4711, 7, 8 and 9 had no finding with the margin in either place.
