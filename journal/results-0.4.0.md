@@ -5,13 +5,32 @@ had one machine with 8 cores each, and were made once unless stated.
 
 | figures in the manual | commit |
 | --- | --- |
-| three-phase Ruvela, its tracking, and the scorecard | a39084c |
-| seeds | a39084c with the fix of [record symbols](parallel-compilation.md#two-layouts-under-one-symbol) |
-| `town` beside its baselines | 3f3e225 |
-| balanced tracking | 9a37c9f |
+| three-phase Ruvela, `town`, the real feeders and the cloud | d272a72 |
+| seeds: 600 from each of 8700000, 8701000 ... 8704000, and 2,000 from 8707000 | d272a72 |
+| the hours of tracking, seed 5207 | 6f19d4c |
+| `make run` on one and two cores | see [load shedding](load-shedding.md) |
+| capacity released | before [joint plans](joint-plans.md), which has some later figures |
 | cost, and 4 cores | 799c1c1 |
 
-## Whole hours
+## Failing seeds
+
+93 of 4,200 failed on e58cedf, and 18 of 5,000 on d272a72. [Changed checks](changed-checks-0.4.0.md) explain part of that.
+
+| failure | seeds |
+| --- | --- |
+| voltage; headroom; an exception | 8700460, 8701207; 8708917; 8701318 |
+| false reports | 8707148, 8707609, 8708380 |
+| off target after the faults | 8702126, 8702281, 8707244, 8707595, 8707691, 8707983, 8708514, 8708740, 8708851 |
+| a cell stays unavailable | 8703005, 8704387 |
+
+## Three sites
+
+Three-phase Ruvela ran for 15 minutes on 6a1e78b, on nine machines of 2 cores in three sites, 60 ms apart with 1% loss. The target
+moved within 500 MW, and one model change activated. The faults were two power losses, two pauses of 14 s, a host's and two sites'
+partitions of 15 s, and the loss of a site's nodes for 120 s plus another power loss. There was no violation and no unforced lapse.
+166 of 225 intervals were on target, 4 deadlines were missed, and latency had a p99 of 2.2 s. No run without faults was made.
+
+## Earlier hours
 
 An hour could only start before the last fixes, on a branch close to 9449b9c.
 
@@ -23,8 +42,8 @@ An hour could only start before the last fixes, on a branch close to 9449b9c.
 | three-phase | full | 596 | 52.0 MW | 63.6 MW | 100% | 2 of voltage |
 | balanced, 70% polled | 60% | 293 | 14.4 MW | 22.6 MW | 66.6% | 117 false reports |
 
-The three-phase range was 620 MW wide then, so its 100% says little. It is now about 40 MW. The polled hour is not
-diagnosed. Its first run of false reports is near report 457, so the clean ten minutes on later code do not show a fix.
+The three-phase range was 620 MW wide then, so its 100% says little. It is now about 40 MW. The polled hour has
+[its own entry](polled-hour.md).
 
 ## Safety against capacity at Ruvela's size
 
