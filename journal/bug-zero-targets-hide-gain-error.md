@@ -1,9 +1,19 @@
 # Recurring zero targets hide a gain error
 
-**Found by** an independent test of 22063992, which caused it. With 15% unresponsive devices and targets of -1.2, -1.2, -1.2 and 0 MW, one a
-second, 36 of 36 ranges missed the true change. Its parent missed none.
+**Found by** an independent test of 22063992, which made it worse. With 15% unresponsive devices and targets of -1.2, -1.2, -1.2 and 0 MW,
+one a second, 36 of 36 ranges missed the true change. Its parent missed none, but did miss with a zero every other 4 s.
 
-**Cause.** A zero target's reading always matches, so `FieldDetector` restarts its timer.
+**Cause.** The reading of a zero or small target matches whatever the devices' gain is. Such a reading ended a mismatch in `FieldDetector`,
+and also ended feedback in `Tracker`.
 
-**Open.** Ignoring readings whose confirmed change is near zero is untried, so there is no cost.
-**Expected failure:** `test_gain_error_is_detected_between_recurring_zero_targets`.
+**Fix.** A mismatch keeps its relative error, for each gateway and direction. Only a matching reading that is large enough to have shown
+that error removes it. Feedback ends only once no lasting mismatch remains.
+
+**Failed attempt.** Changing the detector alone started feedback, and the next small target ended it.
+
+**Cost.** After a false alarm, a shard reads its meters every second until a target of similar size and direction refutes the alarm,
+instead of until any matching reading. A new head does not inherit the mismatch, and needs two readings to find it again.
+
+**Tests,** in `tests/control/cell/tracking/test_closed_loop.py`: `test_gain_error_is_detected_between_recurring_zero_targets`,
+`test_gain_error_is_detected_if_every_other_target_is_too_small_to_show_it` and
+`test_feedback_ends_only_on_a_change_that_is_large_enough_to_show_the_gain_error`.

@@ -309,7 +309,6 @@ def test_brief_mismatch_starts_no_feedback_although_it_spans_several_targets():
     assert not head.tracker.is_learning
 
 
-@mark_known_issue("the reading of a zero target always matches, and so ends the mismatch")
 def test_gain_error_is_detected_between_recurring_zero_targets():
     field = FieldSettings("ideal", unresponsive_fraction=0.15)
     cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=3, feeders=1), field=field))
@@ -320,3 +319,53 @@ def test_gain_error_is_detected_between_recurring_zero_targets():
         cluster.run_for(1)
     (head,) = cluster.list_heads(cluster.topology.shards[0].cell_group)
     assert head.tracker.is_learning
+
+
+@pytest.mark.parametrize("other_target_mw", [0, -0.002])
+def test_gain_error_is_detected_if_every_other_target_is_too_small_to_show_it(other_target_mw):
+    field = FieldSettings("ideal", unresponsive_fraction=0.15)
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=3, feeders=1), field=field))
+    cluster.wait_until_ready()
+    cluster.start_scenario()
+    for target_mw in (-0.3, other_target_mw) * 3:
+        cluster.post_target(target_mw)
+        cluster.run_for(4)
+    (head,) = cluster.list_heads(cluster.topology.shards[0].cell_group)
+    assert head.tracker.is_learning
+
+
+def test_matching_reading_between_two_brief_mismatches_prevents_feedback():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=3, feeders=1)))
+    cluster.wait_until_ready()
+    (head,) = cluster.list_heads(cluster.topology.shards[0].cell_group)
+    factor = [1]
+    alter_frames(
+        cluster, MeterReading, lambda frame: replace(frame, change_w=factor[0] * frame.change_w)
+    )
+
+    for factor[0], target_mw in (2, -0.3), (1, -0.1), (2, -0.3), (1, -0.1):
+        cluster.post_target(target_mw)
+        cluster.run_for(4)
+
+    assert not head.tracker.is_learning
+
+
+def test_feedback_ends_only_on_a_change_that_is_large_enough_to_show_the_gain_error():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=3, feeders=1)))
+    cluster.wait_until_ready()
+    (head,) = cluster.list_heads(cluster.topology.shards[0].cell_group)
+    factor = [0.85]
+    alter_frames(
+        cluster,
+        MeterReading,
+        lambda frame: replace(frame, change_w=(factor[0] * frame.change_w).astype(np.int32)),
+    )
+    learning_states = []
+
+    for factor[0], target_mw, count in (0.85, -0.3, 2), (1, -0.002, 5), (1, -0.3, 5):
+        for _ in range(count):
+            cluster.post_target(target_mw)
+            cluster.run_for(4)
+        learning_states.append(head.tracker.is_learning)
+
+    assert learning_states == [True, True, False]

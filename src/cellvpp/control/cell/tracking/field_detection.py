@@ -1,5 +1,7 @@
 """Decides whether a shard's devices follow their setpoints exactly."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from cellvpp.control.cell.tracking.readings import ShardReading
@@ -10,14 +12,24 @@ from cellvpp.numerics.arrays import BoolArray, Int32Array
 from cellvpp.protocol.gateway_frames import NO_ANSWER
 
 
+class _Mismatch(NamedTuple):
+    start_s: float
+    relative_error: float  # of the newest reading that showed it
+    has_lasted: bool
+
+
 class FieldDetector:
-    """A mismatch must last, because one event can explain all readings that are close in time."""
+    """A mismatch must last, because one event can explain all readings that are close in time.
+
+    It lasts until a reading refutes it. A change that is too small to show the same relative error
+    refutes nothing, and neither does a change in the other direction, which other devices make.
+    """
 
     def __init__(self, is_direct: BoolArray, dispatch_interval_s: float) -> None:
         self._is_direct = is_direct
         # Two readings at the usual rate of targets, less their jitter.
         self._min_duration_s = 0.75 * dispatch_interval_s
-        self._mismatch_starts_s: dict[int, float] = {}  # of consecutive readings, by gateway id
+        self._mismatches: dict[tuple[int, bool], _Mismatch] = {}  # by gateway id and direction
 
     def detect_mismatch(
         self, gateway: GatewayScope, reading: ShardReading, answers_w: Int32Array, now_s: float
@@ -28,9 +40,27 @@ class FieldDetector:
         cells = (reading.home_count[gateway.cells] == answer_counts) & np.isfinite(change_w)
         direct_w = answers_w * (has_answer & self._is_direct[gateway.homes])
         confirmed_w = sum_spans(direct_w, gateway.home_start)[cells].sum()
-        tolerance_w = compute_tolerance_w(confirmed_w, len(gateway.home_indices)) / 2
-        if abs(change_w[cells].sum() - confirmed_w) > tolerance_w:
-            start_s = self._mismatch_starts_s.setdefault(gateway.id, now_s)
-            return now_s >= start_s + self._min_duration_s
-        self._mismatch_starts_s.pop(gateway.id, None)
-        return False
+        error_w, home_count = abs(change_w[cells].sum() - confirmed_w), len(gateway.home_indices)
+        key = gateway.id, bool(confirmed_w > 0)
+        if error_w <= compute_tolerance_w(confirmed_w, home_count) / 2:
+            self._remove_if_refuted(key, confirmed_w, error_w, home_count)
+            return False
+        start_s = self._mismatches[key].start_s if key in self._mismatches else now_s
+        has_lasted = now_s >= start_s + self._min_duration_s
+        self._mismatches[key] = _Mismatch(start_s, error_w / max(abs(confirmed_w), 1), has_lasted)
+        return has_lasted
+
+    def refute_mismatches(self, reading: ShardReading, command_w: float) -> bool:
+        """Apply a `reading` that matches `command_w`. Return whether no mismatch has lasted."""
+        error_w = abs(reading.direct_change_w.sum() - command_w)
+        for key in [key for key in self._mismatches if key[1] == (command_w > 0)]:
+            self._remove_if_refuted(key, command_w, error_w, int(reading.home_count.sum()))
+        return not any(mismatch.has_lasted for mismatch in self._mismatches.values())
+
+    def _remove_if_refuted(
+        self, key: tuple[int, bool], change_w: float, error_w: float, home_count: int
+    ) -> None:
+        if mismatch := self._mismatches.get(key):
+            expected_error_w = mismatch.relative_error * max(abs(change_w), 1)
+            if expected_error_w - error_w > compute_tolerance_w(change_w, home_count) / 4:
+                del self._mismatches[key]

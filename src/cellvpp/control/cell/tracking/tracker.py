@@ -1,7 +1,7 @@
 """Chooses the commands of one shard, and predicts what its reachable homes make of them.
 
-    exact --late answers, or two readings that contradict the answers--> learning
-    learning --readings that show an exact and instant response--> exact
+    exact --late answers, or readings that keep contradicting the answers--> learning
+    learning --an exact and instant response, large enough to refute those readings--> exact
 
 Both states use the same control law. While the field is exact, the response is instant and the
 residual zero, so setpoints sum to the shares. While it learns, it reads the meters every second.
@@ -315,7 +315,8 @@ class Tracker:
         self._reading = reading
         if is_usable.any():
             self._checkpoints.verify_age(reading, is_usable)
-        if self.observer.is_exact(reading):
+        command_w = float(self.observer.commands.band_w.sum())
+        if self.observer.is_exact(reading) and self._detector.refute_mismatches(reading, command_w):
             self._reset_response()
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
