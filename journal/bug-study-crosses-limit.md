@@ -10,6 +10,4 @@
 
 **Test.** `test_study_keeps_a_bus_with_little_room_inside_its_limit`.
 
-**Open, in defaults.** After an undervoltage, `relax_constraints` lets other cells' default import lower every bus of the violated cell by
-0.002 pu. One went from 0.9403 to 0.9393 pu. No fix was attempted. Withholding on the whole feeder, as for an overvoltage, would cost all of its
-default import. `test_defaults_take_no_bus_across_the_lower_limit` is an expected failure.
+Defaults had [the same fault](bug-defaults-cross-limit.md).

@@ -62,11 +62,14 @@ def test_bus_just_inside_its_limit_above_a_violated_bus_keeps_slack():
     assert cell_arrays.network.branches["relaxation"][..., IMPORT].all()
 
 
-def test_weak_cell_withholds_import_in_its_own_cell_only(tmp_path):
+@pytest.mark.parametrize(("resistance_ohm", "min_import_kw"), [(1.5, 1), (6, 0)])
+def test_weak_cell_withholds_limits_in_its_own_cell_and_defaults_on_its_feeder(
+    tmp_path, resistance_ohm, min_import_kw
+):
     network = copy_example(
         tmp_path,
         buses=["hut,0.415", "island,0.415,1.0"],
-        branches=["service,hill-4,hut,6,0,100"],
+        branches=[f"service,hill-4,hut,{resistance_ohm},0,100"],
         homes=["hermit,hut,ABC", "islander,island,A"],
     )
 
@@ -74,9 +77,11 @@ def test_weak_cell_withholds_import_in_its_own_cell_only(tmp_path):
 
     *feeder, islander = study.envelopes
     assert (islander.import_limit_kw, islander.binding_constraint) == (10, "request")
+    assert islander.default_import_kw > 0
     for envelope in feeder:
         if envelope.bus.startswith("mill"):
-            assert envelope.import_limit_kw >= envelope.default_import_kw > 0
+            assert envelope.import_limit_kw >= min_import_kw and envelope.default_import_kw == 0
+            assert "import: withheld" not in envelope.binding_constraint
         else:
             assert envelope.import_limit_kw == envelope.default_import_kw == 0
             assert "import: withheld" in envelope.binding_constraint

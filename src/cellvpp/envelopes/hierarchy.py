@@ -45,7 +45,7 @@ class CellModel:
         grants = np.empty((GRANT_ROW_COUNT, len(cells)), np.int64)
         compute_least_grants(self.arrays, limits_w, cells, grants)
         if self.withholding.violations:
-            is_forbidden = (~self.withholding.is_allowed & (limits_w != 0)).any(axis=0)
+            is_forbidden = (~self.withholding.is_default_allowed & (limits_w != 0)).any(axis=0)
             first_homes = self.arrays.network.connection_start[:-1]
             is_unsafe = np.logical_or.reduceat(is_forbidden, first_homes)
             grants[BAND:, is_unsafe[cells]] = np.iinfo(np.int32).max

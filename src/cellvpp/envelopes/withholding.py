@@ -4,6 +4,9 @@ No default can keep such a constraint, so the models relax it. In exchange, ever
 whose power worsens it gets no default in that direction. Under a zero export limit a home still
 supplies its own load, which moves voltages as export does, so its default forbids that too. No
 limit bounds self-supply, so an overvoltage withholds export in the feeder's other cells as well.
+
+Some smaller load puts a violated constraint exactly at its limit, where any harmful power crosses
+it. So defaults are also withheld in every other cell whose power reaches it through the MV network.
 """
 
 from collections.abc import Sequence
@@ -25,7 +28,7 @@ _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 
 _MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this
 # Radians by which load can turn the phases, and so reverse a nearly reactive mutual impedance.
 _MAX_ANGLE_SWING: Final = 0.2
-# Squared voltage, about 0.002 pu, by which all remaining limits together may move a relaxed bound.
+# Squared voltage, about 0.002 pu, by which the margins of harmless limits may move a relaxed bound.
 _RELAXATION: Final = 0.0036
 
 
@@ -33,6 +36,7 @@ class Withholding(NamedTuple):
     violations: tuple[Violation, ...] = ()
     # (2, homes) the index in `violations` for which a limit is zero, or -1; (2, 1) if none is
     cause: Int32Array = np.full((2, 1), -1, np.int32)
+    is_default_allowed: BoolArray = np.ones((2, 1), np.bool_)  # from `withhold_defaults`
 
     @property
     def is_allowed(self) -> BoolArray:
@@ -46,9 +50,18 @@ NO_WITHHOLDING: Final = Withholding()
 
 
 def withhold_capacity(
-    previous: Withholding, violations: Sequence[Violation], mv: Network, lv: Network
+    previous: Withholding,
+    violations: Sequence[Violation],
+    mv: Network,
+    lv: Network,
+    *,
+    is_feeder_wide: bool = False,
 ) -> Withholding:
-    """Add `violations` to `previous`. A home's cause is in its own cell if one there applies."""
+    """Add `violations` to `previous`. A home's cause is in its own cell if one there applies.
+
+    Unless `is_feeder_wide`, a cell's violation withholds only export that raises an overvoltage in
+    the other cells.
+    """
     cause = np.broadcast_to(previous.cause, (2, len(lv.connection_bus))).copy()
     cell_cause = np.full((2, len(mv.connection_bus)), -1, np.int32)
     for index, violation in enumerate(violations, start=len(previous.violations)):
@@ -59,12 +72,28 @@ def withhold_capacity(
             _assign_cause(cell_cause, index, mv, tree, is_violated)
             continue
         _assign_cause(cause, index, lv, tree, is_violated)
-        if violation.kind == "overvoltage":
+        if is_feeder_wide:
+            _assign_cause(cell_cause, index, mv, *_refer_to_feeder(mv, tree, is_violated))
+        elif violation.kind == "overvoltage":
             import_cause = cell_cause[IMPORT].copy()
             _assign_cause(cell_cause, index, mv, *_refer_to_feeder(mv, tree, is_violated))
             cell_cause[IMPORT] = import_cause
     inherited = cell_cause.repeat(np.diff(lv.connection_start), axis=1)
     return Withholding((*previous.violations, *violations), np.where(cause < 0, inherited, cause))
+
+
+def withhold_defaults(withholding: Withholding, mv: Network, lv: Network) -> Withholding:
+    """Return `withholding`, allowing only the defaults that worsen no relaxed constraint.
+
+    A bus that is just inside its limit, in a tree with a violation, is relaxed too.
+    """
+    relaxed = []
+    for violation in withholding.violations:
+        branches = get_branches(mv if violation.level == "mv" else lv, violation.tree)
+        is_relaxed = violation.is_violated.copy()
+        is_relaxed[:, VOLTAGE] |= branches["relaxation"] > 0
+        relaxed.append(violation._replace(is_violated=is_relaxed))
+    return withholding._replace(is_default_allowed=_mark_harmless_homes(relaxed, mv, lv))
 
 
 def mark_withheld_generation(withholding: Withholding, mv: Network, lv: Network) -> BoolArray:
@@ -77,8 +106,7 @@ def mark_withheld_generation(withholding: Withholding, mv: Network, lv: Network)
         for violation in withholding.violations
         if violation.kind != "overload" or violation.is_violated[..., EXPORT].any()
     ]
-    cause = withhold_capacity(NO_WITHHOLDING, violations, mv, lv) if violations else NO_WITHHOLDING
-    return np.asarray(~cause.is_allowed[EXPORT])
+    return np.asarray(~_mark_harmless_homes(violations, mv, lv)[EXPORT])
 
 
 def relax_constraints(check: TreeCheck) -> None:
@@ -87,6 +115,12 @@ def relax_constraints(check: TreeCheck) -> None:
     shortfall = (check.excess[:, VOLTAGE] + _RELAXATION).clip(0)
     check.branches["relaxation"] += shortfall * is_side_violated
     check.branches["is_rating_waived"] |= check.is_violated[:, THERMAL]
+
+
+def _mark_harmless_homes(violations: Sequence[Violation], mv: Network, lv: Network) -> BoolArray:
+    if not violations:
+        return NO_WITHHOLDING.is_allowed
+    return withhold_capacity(NO_WITHHOLDING, violations, mv, lv, is_feeder_wide=True).is_allowed
 
 
 def _refer_to_feeder(mv: Network, cell: int, is_violated: BoolArray) -> tuple[int, BoolArray]:

@@ -1,5 +1,7 @@
 """Planned limits and reserves against an AC power flow, at buses that are near a voltage limit."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -13,7 +15,12 @@ from cellvpp.grid.model import FIXED_LOAD_W, FIXED_ROW_COUNT
 from cellvpp.model.build.assembly import build_models
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from checks.promises.physics import locate_connections, solve_voltages
-from tests.envelopes.model_support import build_single_cell, create_planning, study_limits
+from tests.envelopes.model_support import (
+    build_single_cell,
+    create_planning,
+    list_indices,
+    study_limits,
+)
 from tests.grid.support import build_whole_grid
 from tests.known_issues import mark_known_issue
 
@@ -141,7 +148,6 @@ def test_study_keeps_a_bus_with_little_room_inside_its_limit():
     assert export_w.any() and solve_lv_voltages_pu(grid, load_w, export_w).max() <= 1.1
 
 
-@mark_known_issue("an undervoltage withholds default import only in its own cell")
 def test_defaults_take_no_bus_across_the_lower_limit():
     grid, planning = (
         build_whole_grid(seed=1, homes=90, cells=3, feeders=1),
@@ -155,6 +161,33 @@ def test_defaults_take_no_bus_across_the_lower_limit():
     is_inside = solve_lv_voltages_pu(grid, load_w)[buses] >= 0.94
 
     assert solve_lv_voltages_pu(grid, load_w, -import_w)[buses][is_inside].min() >= 0.94
+
+
+@pytest.mark.parametrize(("limit_pu", "sign"), [(0.94, -1), (1.1, 1)])
+def test_defaults_worsen_no_bus_that_a_load_within_the_bound_puts_at_its_limit(limit_pu, sign):
+    grid, planning = build_coupled_feeder(), create_planning(load_kw=1)
+    grid = scale_first_cell(
+        grid, (limit_pu + 0.004) / solve_lv_voltages_pu(grid, 0 * LIGHT_LOAD_W)[0, 0]
+    )
+    export_w, import_w = build_models(grid, planning)[1].signed_defaults_w
+
+    for load_w, phases in product(np.linspace(0, 1000, 6), range(8)):
+        load_w, is_exporting = np.full(90, load_w), grid.lv.connection_phases & phases > 0
+        device_w = np.where(is_exporting, (export_w + load_w).clip(0), -import_w)
+        load_alone_pu = solve_lv_voltages_pu(grid, load_w)
+        allowed_pu = np.maximum(sign * load_alone_pu, sign * limit_pu) + 1e-6
+        assert (sign * solve_lv_voltages_pu(grid, load_w, device_w) <= allowed_pu).all()
+
+
+def test_stored_default_of_another_cell_does_not_fit_a_model_with_an_undervoltage():
+    grid, planning = build_coupled_feeder(), create_planning(load_kw=1)
+    stored_w = build_models(scale_first_cell(grid, 1.03), planning)[1].default_limits_w
+    stored_w[:, : grid.lv.connection_start[1]] = 0
+    feeders, cells = build_models(scale_first_cell(grid, 0.93), planning)
+
+    grants = cells.compute_least_grants(stored_w // 10, list_indices(3)).astype(np.int32)
+
+    assert not feeders.evaluate_fit(grants, list_indices(1)).any()
 
 
 def test_undervoltage_of_the_assumed_load_leaves_a_study_import_in_other_cells():

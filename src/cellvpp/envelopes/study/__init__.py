@@ -188,7 +188,8 @@ def _iterate_constraints(
     for feeder in range(grid.feeder_count):
         for cell, budget_causes in describe_full_branches(feeder_rows, grants, feeder).items():
             ceilings_w = {"the connection's contractual cap": grid.get_contracts().cap_w}
-            _, causes = withholding.select_homes(slice(*grid.lv.connection_start[cell : cell + 2]))
+            homes = slice(*grid.lv.connection_start[cell : cell + 2])
+            causes = withholding.select_homes(homes).cause
             for cause in np.unique(causes[causes >= 0]):
                 description = withholding.violations[cause].describe()
                 ceiling_w = np.where(withholding.cause == cause, 0, NO_CAP)

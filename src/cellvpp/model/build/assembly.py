@@ -25,6 +25,7 @@ from cellvpp.envelopes.withholding import (
     Withholding,
     relax_constraints,
     withhold_capacity,
+    withhold_defaults,
 )
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid
 from cellvpp.model.build.calibration import Calibration
@@ -51,7 +52,9 @@ _MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coars
 def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
     """Build both models, with no defaults for homes that would worsen an unavoidable violation."""
     arrays, withholding = assemble_arrays(grid, planning, may_withhold=True)
-    defaults_w = compute_defaults(planning, *arrays, _compute_usable_w(grid, withholding))
+    withholding = withhold_defaults(withholding, arrays[0].network, arrays[1].network)
+    usable_w = _compute_usable_w(grid, withholding) * withholding.is_default_allowed
+    defaults_w = compute_defaults(planning, *arrays, usable_w)
     (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, arrays, defaults_w)
     if checks:
         raise UnsafeNetworkError(list_violations(checks, grid))
