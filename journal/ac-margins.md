@@ -101,4 +101,5 @@ A study removes most of this: see [study-refinement.md](study-refinement.md).
 - The feeder carries the worst LV loss that a budget can cause, about 20% of it. A preset feeder whose
   rating binds on import is loaded to 89 to 95% in AC.
 
-These margins now bound only defaults, and are fitted to two boxes: see [defaults.md](defaults.md).
+These margins now bound only defaults, and are fitted to two boxes: see [defaults.md](defaults.md). Larger stored defaults
+[need more](bug-uneven-stored-defaults.md).

@@ -45,7 +45,7 @@ def find_equal_limits(models, request_w):
         return np.maximum(np.minimum(request_w, cap_w[:, None]), cell_model.default_limits_w)
 
     def check_safety(limits_w):
-        grants = cell_model.compute_least_grants(limits_w, cells)
+        grants = cell_model.compute_fitted_grants(limits_w, cells)
         grants = grants.clip(cell_model.default_grants, np.iinfo(np.int32).max).astype(np.int32)
         return feeder_model.evaluate_fit(grants, np.zeros(1, np.int32))[0]
 

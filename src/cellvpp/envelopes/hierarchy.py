@@ -4,6 +4,8 @@
 thread at a time.
 """
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.envelopes.safety.defaults import (
@@ -16,6 +18,9 @@ from cellvpp.envelopes.safety.defaults import (
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 from cellvpp.numerics.arrays import EXPORT, GRANT_ROW_COUNT, BoolArray, Int32Array, Int64Array
+
+# How many times a three-phase cell counts a limit's excess over the model's default.
+_EXCESS_WEIGHT: Final = 2
 
 
 class CellModel:
@@ -36,6 +41,19 @@ class CellModel:
 
     def compute_least_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
         """Return the least grants under which `limits_w` are safe, of shape (4, len(cells)).
+
+        The margins for phase coupling are fitted to the model's defaults, and a few larger limits
+        need more. So on three phases, the bands count every excess over a default twice.
+        """
+        grants = self.compute_fitted_grants(limits_w, cells)
+        excess_w = (limits_w - self.default_limits_w).clip(0)
+        if self.arrays.network.branches["resistance_pu"].shape[1] > 1 and excess_w.any():
+            weighted_w = limits_w + (_EXCESS_WEIGHT - 1) * excess_w
+            grants[BAND:] = self.compute_fitted_grants(weighted_w, cells)[BAND:]
+        return grants
+
+    def compute_fitted_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
+        """Like `compute_least_grants`, for limits that are about equal within each cell.
 
         A cell with a positive limit in a withheld direction needs a band that no feeder grants.
         A negative limit needs as much as 0, because load may be zero.

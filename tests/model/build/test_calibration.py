@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.grid.model import Homes
 from cellvpp.model.build.assembly import build_models
 from checks.envelopes.ac_defaults import check_defaults
 from checks.workloads.public_networks import OPENDSS_PATHS, export_without_large_loads
@@ -76,6 +77,41 @@ def test_every_vertex_of_the_defaults_is_safe_whatever_their_ceiling(seed):
     defaults_w = build_models(grid, planning)[1].default_limits_w
     voltage_pu = solve_vertices_pu(grid.lv, defaults_w, planning)
     assert defaults_w.all() and 0.94 <= voltage_pu.min() <= voltage_pu.max() <= 1.10
+
+
+def draw_sparse_box(rng):
+    """Return fractions of shape (2, homes), of which about half are 0 and the largest is 1."""
+    fractions = rng.random((2, HOME_COUNT)) ** 2 * (rng.random((2, HOME_COUNT)) < 0.5)
+    fractions[rng.integers(2), rng.integers(HOME_COUNT)] = 1
+    return fractions
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_vertex_of_the_defaults_is_safe_with_uneven_devices(seed):
+    rng = np.random.default_rng(seed)
+    grid = build_unbalanced_cell(rng)
+    solar_w, charger_w = np.int32(30_000 * draw_sparse_box(rng))
+    grid = grid._replace(homes=Homes(solar_w, 0 * solar_w, 0 * solar_w, charger_w))
+    planning = create_planning(load_kw=0.4 * (seed % 3), default_export_kw=30, default_import_kw=30)
+    defaults_w = build_models(grid, planning)[1].default_limits_w
+    voltage_pu = solve_vertices_pu(grid.lv, defaults_w, planning)
+    assert defaults_w.any() and 0.94 <= voltage_pu.min() <= voltage_pu.max() <= 1.10
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_vertex_of_the_largest_uneven_stored_defaults_that_fit_is_safe(seed):
+    rng, planning = np.random.default_rng(seed), create_planning(load_kw=0.3 * (seed % 3))
+    grid, indices = build_unbalanced_cell(rng), list_indices(1)
+    feeder_model, cell_model = build_models(grid, planning)
+    for fractions in (draw_sparse_box(rng) for _ in range(5)):
+        largest_w = 0
+        for bit in reversed(range(16)):
+            stored_w = np.int32(fractions * (largest_w + 2**bit))
+            grants = cell_model.compute_least_grants(stored_w, indices).astype(np.int32)
+            largest_w += 2**bit * feeder_model.evaluate_fit(grants, indices)[0]
+        voltage_pu = solve_vertices_pu(grid.lv, np.int32(fractions * largest_w), planning)
+        assert largest_w > planning.default_export_kw * 1000
+        assert 0.94 <= voltage_pu.min() <= voltage_pu.max() <= 1.10
 
 
 @pytest.mark.parametrize("seed", range(6))

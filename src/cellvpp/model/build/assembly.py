@@ -77,7 +77,7 @@ def _reserve_defaults(
     feeder_arrays, cell_arrays = arrays
     cells = np.arange(grid.cell_count, dtype=np.int32)
     feeders = np.arange(grid.feeder_count, dtype=np.int32)
-    grants = CellModel(cell_arrays).compute_least_grants(limits_w, cells).astype(np.int32)
+    grants = CellModel(cell_arrays).compute_fitted_grants(limits_w, cells).astype(np.int32)
     fits, bands = FeederModel(feeder_arrays).compute_loading(grants, feeders)
     feeder_arrays = feeder_arrays._replace(default_grants=grants)
     cell_arrays = cell_arrays._replace(

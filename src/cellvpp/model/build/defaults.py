@@ -65,7 +65,7 @@ def compute_defaults(
         return level_w.astype(np.int32).repeat(home_counts, axis=1).clip(max=request_w)
 
     def compute_grants(level_w: Float64Array) -> Int32Array:
-        return cell_model.compute_least_grants(compute_limits_w(level_w), cells).astype(np.int32)
+        return cell_model.compute_fitted_grants(compute_limits_w(level_w), cells).astype(np.int32)
 
     def evaluate_cells(level_w: Float64Array) -> BoolArray:
         return np.asarray((compute_grants(level_w)[BAND:] <= bands).all(0))
