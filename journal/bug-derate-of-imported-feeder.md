@@ -5,7 +5,7 @@
 **Cause.** A derate scaled the rating at the root of the feeder's tree. In a generated grid that is the first line. In an import it
 is the source's bus, whose rating is the placeholder of 1 GVA. The audit used the same rule, so it saw nothing.
 
-**Fix.** `compute_exit_ratings_va` gives an unrated first branch the sum of the first ratings on the paths to its homes. A derate
+**Fix.** An unrated first branch gets the sum of the first ratings on the paths to its homes. A derate
 scales that, and the audit holds a derated feeder to it. A feeder with no derate keeps its limits.
 
 **Cost.** Derates that are stored for imported feeders begin to bind at the upgrade.
@@ -41,11 +41,24 @@ The model does not mark switches, so a switch is a branch that drops under 0.03%
 
 **Test.** `tests/control/test_derate_scope.py`.
 
-## Open: LV cables behind an unrated transformer
+## LV cables behind an unrated transformer
 
 **Found by** an independent test. With no rating down to the LV busbar, and two cables of 100 kVA with 18 homes and 1, a derate to 0.5 left 78 kW.
 
-**Cause.** Only the feeder tier enforces derates, so it scales the cables' sum at the cell's port. Limiting the port to the lowest
-cable would be safe, but one small service cable would then stop the whole cell. A fix needs the factor in each grant, and in the cell's rows.
+**Cause.** Only the feeder tier enforced derates, so it scaled the cables' sum at the cell's port.
 
-**Test.** `test_derate_scales_each_cable_behind_an_unrated_transformer`, an expected failure.
+**Fix.** Grants already carry the factor. A cell head now applies the factor of its newest grants to each such cable's rows, in plans, in the
+check of each round, and in a model change. The port still limits the sum.
+
+**Cost.** One cable can no longer use another's share.
+
+**Test.** `test_derate_scales_each_cable_behind_an_unrated_transformer`.
+
+## The audit shared the planner's choice of ratings
+
+**Found by** reading the fixes above. Both used `find_exit_branches`, so the audit passed any error in it.
+
+**Fix.** `audit/derates.py` derives each feeder's derated rating by itself. It agreed with the old function on 36 random OpenDSS files. It
+still checks a feeder's total, not each cable.
+
+**Test.** `test_audit_fails_a_derate_that_stops_at_a_breaker`.

@@ -4,19 +4,20 @@ import numpy as np
 import pandapower as pp
 import pytest
 
+from cellvpp.audit.derates import compute_derate_ratings_va
 from cellvpp.audit.records import HeldEnvelopes
 from cellvpp.audit.run import audit_run
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid import substations
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
-from cellvpp.grid.substations import compute_exit_ratings_va, find_exit_branches
+from cellvpp.grid.substations import find_exit_branches
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.numerics.arrays import EXPORT
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 
 ZONE = "zone,grid,bar,2,3,10000"
 BREAKER = "breaker,grid,bar,0,0,12000"
@@ -86,7 +87,7 @@ def test_derate_of_cells_on_a_busbar_leaves_the_lines_of_other_feeders(tmp_path)
     assert list_scaled_branches(grid) == ["t0", "zone"]
     phase_count = grid.mv.resistance_pu.shape[1]
     cell_va = 100_000 * np.sqrt(3) * 230 / 410  # the rated current, at the nominal 230 V
-    assert compute_exit_ratings_va(grid) * phase_count == pytest.approx([cell_va, 2e5, 2e5])
+    assert compute_derate_ratings_va(grid) * phase_count == pytest.approx([cell_va, 2e5, 2e5])
 
 
 def test_derate_stops_at_a_line_that_supplies_a_cell_before_a_transformer(tmp_path):
@@ -109,17 +110,25 @@ def test_derate_scales_the_line_behind_a_pandapower_breaker(tmp_path):
 
     grid = open_grid(prepare_grid(GridSpec(network=str(path)), Planning(), tmp_path)[0]).grid
 
-    rating_va = compute_exit_ratings_va(grid) * grid.mv.resistance_pu.shape[1]
+    rating_va = compute_derate_ratings_va(grid) * grid.mv.resistance_pu.shape[1]
     assert rating_va == pytest.approx([np.sqrt(3) * 20_000 * 10], rel=1e-3)
 
 
-@mark_known_issue("a derate scales the sum of the LV cables behind an unrated transformer")
 def test_derate_scales_each_cable_behind_an_unrated_transformer(tmp_path):
     branches = ["line,grid,end,1,1,", "t,end,cell,0.004,0.004,"]
     branches += [f"{name},cell,cell-{name},0.004,0.004,100" for name in "ab"]
 
-    _, held_kw = run_derate(
+    records, held_kw = run_derate(
         prepare_network(tmp_path, 11, branches, (("cell-a", 18), ("cell-b", 1)))
     )
 
     assert held_kw[-1] <= FACTOR * 100 + 10  # the home on cable b has 10 kW
+    assert held_kw[-1] > 40 and audit_run(records).findings == []
+
+
+def test_audit_fails_a_derate_that_stops_at_a_breaker(tmp_path, monkeypatch):
+    monkeypatch.setattr(substations, "_MAX_SWITCH_DROP_PU", 0)
+
+    records, _ = run_derate(prepare_network(tmp_path, 11, [BREAKER, LINE, CELL]))
+
+    assert {finding.counter for finding in audit_run(records).findings} == {"headroom"}

@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
+from cellvpp.audit.derates import compute_derate_ratings_va
 from cellvpp.audit.dispatches import DispatchObserver
 from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.network.conditions import HISTORY_S
@@ -22,12 +23,7 @@ from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Grid
-from cellvpp.grid.substations import (
-    compute_exit_ratings_va,
-    find_outlets,
-    find_source_start,
-    join_feeders,
-)
+from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
 from cellvpp.market.devices import DeviceTable
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -136,7 +132,7 @@ class FieldAudit:
         rating_w = np.add.reduceat(exit_va, mv.bus_start[:-1], dtype=np.float64)
         feeders, outlets = find_outlets(self._grid)
         rating_w[feeders] = mv.rating_va[outlets] * mv.resistance_pu.shape[1]
-        exit_w = compute_exit_ratings_va(self._grid) * mv.resistance_pu.shape[1]
+        exit_w = compute_derate_ratings_va(self._grid) * mv.resistance_pu.shape[1]
         rating_w = np.where(rating_factor < 1, exit_w, rating_w)
         self._recorder.append(
             records.FeederRatings(

@@ -67,7 +67,6 @@ class ExitBranches(NamedTuple):
     cells: Int64Array  # those with no rated MV line on their path
     cell_feeders: Int64Array
     cell_rating_va: Float64Array  # per phase; with no rating in the cell, that of the devices
-    upstream_buses: Int64Array  # for `buses` and then `cells`, the nearest of `buses` above, or -1
 
 
 def find_exit_branches(grid: Grid) -> ExitBranches:
@@ -80,20 +79,18 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     is_final = is_rated & ~_mark_supply_equipment(grid, parents, cell_buses)
     if is_final[first_buses].all():
         no_cells, positions = np.zeros(0, np.int64), np.arange(len(first_buses))
-        return ExitBranches(
-            first_buses, positions, no_cells, no_cells, np.zeros(0), -np.ones_like(positions)
-        )
+        return ExitBranches(first_buses, positions, no_cells, no_cells, np.zeros(0))
     is_first = np.isin(np.arange(len(parents)), first_buses)
     is_open = np.zeros(len(parents) + 1, np.bool_)  # the next rating below the bus is scaled
-    exit_buses = np.full(len(parents) + 1, -1)  # the nearest scaled branch at or above each bus
+    is_scaled = np.zeros(len(parents), np.bool_)
     for bus, parent in enumerate(parents.tolist()):
         is_reached = is_first[bus] or is_open[parent]
         is_open[bus] = is_reached and not is_final[bus]
-        exit_buses[bus] = bus if is_reached and is_rated[bus] else exit_buses[parent]
+        is_scaled[bus] = is_reached and is_rated[bus]
     home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
     lv_va = _fill_ratings_va(grid.lv, home_w / grid.lv.resistance_pu.shape[1])
     cell_va, has_cell = lv_va[grid.lv.bus_start[:-1]], _mark_paths(parents, cell_buses)
-    buses = np.flatnonzero((exit_buses[:-1] == np.arange(len(parents))) & has_cell)
+    buses = np.flatnonzero(is_scaled & has_cell)
     cells = np.flatnonzero(is_open[cell_buses] & (cell_va > 0))
     return ExitBranches(
         buses,
@@ -101,7 +98,6 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         cells,
         mv.connection_start.searchsorted(cells, side="right") - 1,
         cell_va[cells],
-        exit_buses[np.append(parents[buses], cell_buses[cells])],
     )
 
 
@@ -124,18 +120,22 @@ def _mark_paths(parents: Int64Array, buses: Int64Array) -> BoolArray:
     return is_marked[:-1]
 
 
-def compute_exit_ratings_va(grid: Grid) -> Float64Array:
-    """Return the most per phase that the ratings which each feeder's derate scales can carry."""
-    exits = find_exit_branches(grid)
-    feeders = np.append(exits.bus_feeders, exits.cell_feeders)
-    ratings_va = np.append(grid.mv.rating_va[exits.buses], exits.cell_rating_va)
-    downstream_va = np.zeros(len(grid.mv.parent) + 1)
-    for index in reversed(range(len(ratings_va))):
-        if index < len(exits.buses) and (total_va := downstream_va[exits.buses[index]]):
-            ratings_va[index] = min(ratings_va[index], total_va)
-        downstream_va[exits.upstream_buses[index]] += ratings_va[index]
-    ratings_va[exits.upstream_buses >= 0] = 0
-    return np.asarray(np.bincount(feeders, ratings_va, grid.feeder_count), np.float64)
+def find_exit_cables(grid: Grid, exits: ExitBranches) -> tuple[Int64Array, Int64Array]:
+    """Return the LV buses with a path's first rating behind an unrated root, and their feeders."""
+    lv, buses, feeders = grid.lv, [], []
+    is_unrated = lv.rating_va[lv.bus_start[exits.cells]] >= UNRATED_VA
+    for cell, feeder in zip(exits.cells[is_unrated], exits.cell_feeders[is_unrated], strict=True):
+        start, stop = lv.bus_start[cell : cell + 2].tolist()
+        open_buses = {start}
+        for bus in range(start + 1, stop):
+            if start + int(lv.parent[bus]) not in open_buses:
+                continue
+            if lv.rating_va[bus] < UNRATED_VA:
+                buses.append(bus)
+                feeders.append(feeder)
+            else:
+                open_buses.add(bus)
+    return np.array(buses, np.int64), np.array(feeders, np.int64)
 
 
 def _fill_ratings_va(forest: Forest, connection_va: Float64Array) -> Float64Array:

@@ -87,6 +87,7 @@ class EnvelopeLoop:
         self._grant_request: GrantRequest | None = None
         self._awaited_sample: Sample | None = None  # whose round waits for its plan
         self._may_add_round = self._has_new_plan = False
+        self._rating_factor = np.ones(model.tiers.feeder_count, np.float32)  # of the newest grants
         self.row_type = CellRows
         self.sample: Sample | None = None  # the newest
         self.demand = DemandTracker(model, context.now_s, state.peak_sunlight)
@@ -116,8 +117,11 @@ class EnvelopeLoop:
         deadline_s = self._context.now_s + (0.0 if is_overloaded else self.issuer.direct_lease_s)
         was_valid = grants.is_valid_at(deadline_s)
         previous_w = grants.get_grants(self._context.now_s)[:BAND]
-        grants.accept(message)
-        self.planner.cells.derate_feeders(message.rating_factor)
+        if grants.accept(message):
+            self._rating_factor = message.rating_factor
+            self.planner.cells.derate_feeders(message.rating_factor)
+            if sample := self.sample:
+                sample.rows.derate_cables(message.rating_factor, sample.requests.defaults_w)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
         # A second round in one period is not worth its cost to a slow node, or with slow devices.
@@ -189,6 +193,7 @@ class EnvelopeLoop:
         rows = self.row_type(tiers, state, self.demand.capacity_w, self._gains, unabsorbed_w)
         demand = self.demand.limit_requests(is_absorbing)
         requests = self.planner.create_requests(demand, charges_w, self._state_estimator.is_outlier)
+        rows.derate_cables(self._rating_factor, requests.defaults_w)
         return Sample(readings, rows, requests, is_offline)
 
     def _plan_cells(self) -> Task:

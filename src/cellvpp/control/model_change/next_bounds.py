@@ -101,6 +101,7 @@ class MeasuredBounds:
     ) -> BoolArray:
         """The model's defaults always fit, even where load alone leaves no room."""
         rows, default_w = self._rows, self._model.cells.signed_defaults_w
+        rows.derate_cables(rating_factor, default_w)
         feeder_rows = self._create_feeder_rows(rating_factor, default_w, limits_w)
         least = rows.compute_least_grant(limits_w)
         default_pu = feeder_rows.compute_allowance_pu(feeder_rows.floor.budget_w)
@@ -121,6 +122,7 @@ class MeasuredBounds:
             self._rows,
             self._create_feeder_rows(rating_factor, reserved_w, leases_w),
         )
+        rows.derate_cables(rating_factor, reserved_w)
         tolerance_pu = np.maximum(feeder_rows.floor.allowance_pu - self._margin_pu, 0)
         grant = feeder_rows.reduce_grant(rows.compute_least_grant(leases_w), tolerance_pu)
         allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(

@@ -105,6 +105,21 @@ class CellRows:
         self._flow_room_w = _compute_flow_room(state.cells, tiers.cell_rating_va * voltage_pu)
         self._above_limit_pu = above_limit_pu
         self._flow_room_w[..., EXPORT] /= tiers.cell_export_va_per_w
+        self._underated_room_w = self._flow_room_w
+
+    def derate_cables(self, rating_factor: Float32Array, defaults_w: Int32Array) -> None:
+        """Replace the derates of the LV ratings. None goes below the flow of `defaults_w`."""
+        self._flow_room_w = self._underated_room_w
+        buses, rating_va = self.tiers.derate_cables(rating_factor)
+        if not len(buses):
+            return
+        room_w = _compute_flow_room(
+            TierState(*(each[buses] for each in self.state.cells)), rating_va
+        )
+        room_w[..., EXPORT] /= self.tiers.cell_export_va_per_w[buses]
+        default_w = compute_usage(self.trees, defaults_w, reach=self.reach)[FLOW, buses]
+        self._flow_room_w = self._flow_room_w.copy()
+        self._flow_room_w[buses] = np.minimum(self._flow_room_w[buses], room_w.clip(default_w))
 
     def compute_room(
         self, allowance_pu: Float32Array, margin_pu: Float32Array | float = 0.0

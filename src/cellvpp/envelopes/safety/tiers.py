@@ -28,8 +28,13 @@ from cellvpp.envelopes.safety.trees import (
     build_feeder_tier,
 )
 from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
-from cellvpp.grid.substations import ExitBranches, find_exit_branches, join_feeders
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
+from cellvpp.grid.substations import (
+    ExitBranches,
+    find_exit_branches,
+    find_exit_cables,
+    join_feeders,
+)
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.simd import load_vector
 from cellvpp.numerics.vectorisation import get_span
@@ -93,6 +98,12 @@ class Tiers:
         derated_va[self._exit_buses[factors < 1]] = exit_va[factors < 1]
         return derated_va
 
+    def derate_cables(self, rating_factor: Float32Array) -> tuple[Int64Array, Float32Array]:
+        """Return the LV buses that a derate scales, and their power at V_min, (buses, 1, 1)."""
+        factors = rating_factor[self._cable_feeders]
+        derated_va = self._cable_rating_va * factors[:, None, None]
+        return self._cable_buses[factors < 1], derated_va[factors < 1]
+
     def _set_source_bands(self) -> None:
         """The model has each source at the middle of its band. `feeder_prior_pu` has the rest."""
         grid, planning, trees = self.grid, self.planning, self.feeders.trees
@@ -146,6 +157,9 @@ class Tiers:
         self._exit_rating_va = rating_va[self._exit_buses]
         rating_va[ports] = UNLIMITED
         self._feeder_rating_va: Float32Array = rating_va
+        self._cable_buses, self._cable_feeders = find_exit_cables(grid, exits)
+        cable_va = grid.lv.rating_va[self._cable_buses, None, None]
+        self._cable_rating_va = cable_va * np.float32(planning.voltage_min_pu)
 
     def _set_change_bounds(self) -> None:
         """A tap's step and the whole range of unmetered power count as changes too."""

@@ -24,7 +24,8 @@ class HeldGrants:
         self.holders = create_holders(cell_count)
         self.expiry_s: Float64Array = np.full((len(Horizon), cell_count), -np.inf)
 
-    def accept(self, message: Grants) -> None:
+    def accept(self, message: Grants) -> bool:
+        """Return whether `message` has the newest grant of any cell."""
         is_accepted = accept_leases(
             self.holders,
             message.lease_id.pack(),
@@ -37,6 +38,7 @@ class HeldGrants:
         self.expiry_s[Horizon.FAST] -= self._unused_s * is_accepted
         self._grants = np.where(is_accepted, message.grants, self._grants)
         self.default_grants = np.where(is_accepted, message.default_grants, self.default_grants)
+        return bool(is_accepted.any())
 
     def is_valid_at(
         self, now_s: float | Float64Array, horizon: Horizon = Horizon.FAST

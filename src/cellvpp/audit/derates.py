@@ -1,0 +1,64 @@
+"""The rating that a derate scales, derived from the documented rule and not from the planner's."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.grid.model import UNRATED_VA, Grid
+from cellvpp.numerics.arrays import Float64Array
+
+_MAX_SWITCH_DROP_PU: Final = 3e-4  # at the branch's rating
+
+
+def compute_derate_ratings_va(grid: Grid) -> Float64Array:
+    """Return the most per phase that the ratings which each feeder's derate scales can carry."""
+    return np.array([_compute_feeder_rating_va(grid, each) for each in range(grid.feeder_count)])
+
+
+def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
+    """A line's rating replaces those below it. Any other branch carries no more than they do."""
+    mv, buses = grid.mv, slice(*grid.mv.bus_start[feeder : feeder + 2])
+    parents, ratings_va = mv.parent[buses], mv.rating_va[buses]
+    is_busbar, is_outlet = (
+        np.resize(numbers, len(mv.parent))[buses] > 0
+        for numbers in (grid.substations.busbar, grid.substations.supply_busbar)
+    )
+    impedance_pu = np.hypot(mv.resistance_pu[buses], mv.reactance_pu[buses]).max(axis=(1, 2))
+    is_switch = (impedance_pu * ratings_va < _MAX_SWITCH_DROP_PU) & ((parents >= 0) | is_outlet)
+    capacity_va = np.zeros(len(parents))
+    # A bus is direct if it reaches a cell without passing a busbar.
+    has_cell, is_direct = np.zeros((2, len(parents)), np.bool_)
+    for cell in range(*mv.connection_start[feeder : feeder + 2]):
+        bus = mv.connection_bus[cell]
+        capacity_va[bus] += _compute_cell_rating_va(grid, cell)
+        has_cell[bus] = is_direct[bus] = True
+    for bus in reversed(np.arange(len(parents))):
+        is_direct[bus] &= not is_busbar[bus]
+        if has_cell[bus] and ratings_va[bus] < UNRATED_VA:
+            is_line = is_direct[bus] and not is_switch[bus]
+            capacity_va[bus] = min(ratings_va[bus], np.inf if is_line else capacity_va[bus])
+        if (parent := parents[bus]) >= 0:
+            capacity_va[parent] += capacity_va[bus]
+            has_cell[parent] |= has_cell[bus]
+            is_direct[parent] |= is_direct[bus]
+    return float(capacity_va[is_outlet.argmax()])
+
+
+def _compute_cell_rating_va(grid: Grid, cell: int) -> float:
+    """Sum the first rating on each home's path. A home with none counts with its devices."""
+    lv, homes, first_bus = grid.lv, grid.homes, grid.lv.bus_start[cell]
+    if lv.rating_va[first_bus] < UNRATED_VA:
+        return float(lv.rating_va[first_bus])
+    rated_buses, unrated_w = set(), 0.0
+    for home in range(*lv.connection_start[cell : cell + 2]):
+        device_w = homes.battery_w[home] + max(homes.solar_w[home], homes.ev_charger_w[home])
+        bus, rated_bus = lv.connection_bus[home], None
+        while bus >= 0:
+            if lv.rating_va[first_bus + bus] < UNRATED_VA:
+                rated_bus = first_bus + bus
+            bus = lv.parent[first_bus + bus]
+        if rated_bus is None:
+            unrated_w += device_w
+        elif device_w:
+            rated_buses.add(rated_bus)
+    return float(lv.rating_va[list(rated_buses)].sum() + unrated_w / lv.resistance_pu.shape[1])
