@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import ssl
 from datetime import UTC, datetime, timedelta
 from unittest.mock import Mock
@@ -128,9 +129,12 @@ async def test_wait_succeeds_during_the_restarts_after_a_revocation(operator, re
         assert await asyncio.to_thread(run_cli, "wait", "--data-dir", operator.path) == 0
 
 
+@pytest.mark.parametrize("has_new_ca_file", [False, True])
 @pytest.mark.parametrize("node_id", [2, 3])
 @run_async
-async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_id):
+async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_id, has_new_ca_file):
+    old_ca_file = shutil.copy(operator.ca_file, operator.path / "old-ca.pem")
+    ca_file = operator.ca_file if has_new_ca_file else old_ca_file
     old_tls = load_tls_contexts(get_host_directory(operator, "a"), f"node-{node_id}").api
     tokens = run_rekey(operator, "--revoke-node", 3)
     requests = []
@@ -141,7 +145,7 @@ async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_i
 
     async with await asyncio.start_server(record_request, "127.0.0.1", 0, ssl=old_tls) as server:
         url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        config = ClientConfig([url], tokens.dispatch, str(operator.ca_file))
+        config = ClientConfig([url], tokens.dispatch, str(ca_file))
         async with Client(config, timeout_s=1) as client:
             with pytest.raises(ApiError) as raised:
                 await client.post_target(1)
@@ -151,11 +155,25 @@ async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_i
     assert raised.value.is_outcome_unknown != is_revoked
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a standard TLS client does not check revocation",
-)
+@pytest.mark.parametrize("is_renewed", [False, True])
+@run_async
+async def test_standard_tls_client_accepts_the_other_nodes_after_a_revocation(operator, is_renewed):
+    old_tls = load_tls_contexts(get_host_directory(operator, "a"), "node-2").api
+    old_client_tls = ssl.create_default_context(cafile=operator.ca_file)
+    run_rekey(operator, "--revoke-node", 3)
+    new_tls = load_tls_contexts(get_host_directory(operator, "a"), "node-2").api
+    client_tls = ssl.create_default_context(cafile=operator.ca_file)
+    client_tls.verify_flags |= ssl.VERIFY_X509_STRICT
+    server = await asyncio.start_server(
+        lambda _, writer: writer.close(), "127.0.0.1", 0, ssl=new_tls if is_renewed else old_tls
+    )
+    async with server:
+        for tls in (old_client_tls, client_tls):
+            _, writer = await asyncio.open_connection(*server.sockets[0].getsockname(), ssl=tls)
+            assert (("commonName", "node-2"),) in writer.get_extra_info("peercert")["subject"]
+            writer.close()
+
+
 @run_async
 async def test_standard_tls_client_refuses_a_revoked_certificate(operator):
     old_tls = load_tls_contexts(get_host_directory(operator, "a"), "node-3").api

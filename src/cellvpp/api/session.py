@@ -22,6 +22,12 @@ KEEP_ALIVE_TIMEOUT_S: Final = 60.0  # below the server's, so that the client clo
 TRANSFER_TIMEOUT_S: Final = 20.0  # without progress
 STREAM_IDLE_TIMEOUT_S: Final = 2.0  # a live node writes to a stream several times a second
 _CHUNK_BYTES: Final = 1 << 16
+_EXCLUDED_NAME_CODE: Final = 48  # OpenSSL's X509_V_ERR_EXCLUDED_VIOLATION
+
+
+def _create_revocation_error(name: str) -> ssl.SSLCertVerificationError:
+    message = f"the certificate of {name or 'this node'} is revoked"
+    return ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
 
 
 def _create_tls_context(config: ClientConfig) -> ssl.SSLContext | bool:
@@ -32,12 +38,16 @@ def _create_tls_context(config: ClientConfig) -> ssl.SSLContext | bool:
 
     class RevocationCheckingConnection(ssl.SSLObject):
         def do_handshake(self) -> None:
-            super().do_handshake()
+            try:
+                super().do_handshake()
+            except ssl.SSLCertVerificationError as error:
+                if error.verify_code != _EXCLUDED_NAME_CODE:
+                    raise
+                raise _create_revocation_error(" or ".join(sorted(revoked_names))) from error
             certificate: Any = self.getpeercert()
             name = dict(attributes[0] for attributes in certificate["subject"]).get("commonName")
             if name in revoked_names:
-                message = f"the certificate of {name} is revoked"
-                raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
+                raise _create_revocation_error(str(name))
 
     try:
         context = ssl.create_default_context(cafile=config.ca_file)

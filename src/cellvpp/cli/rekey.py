@@ -61,8 +61,8 @@ def run_command(
         )
     elif overlap is not None:
         typer.echo(
-            "A restarted node refuses the old tokens. Give each desk its new token and URLs "
-            "after the first node's restart, and before the last."
+            "A restarted node refuses the old tokens. Give each desk its new token, URLs and "
+            "ca.pem after the first node's restart, and before the last."
         )
     if overlap is not None and (names := [person.name for person in tokens.previous[0].people]):
         typer.echo(f"Personal tokens end with the old ones. Issue new ones to: {', '.join(names)}")

@@ -1,6 +1,7 @@
 """A cluster's private certificate authority."""
 
 import ipaddress
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Final
@@ -35,6 +36,25 @@ def extract_certificate(pem: bytes) -> bytes:
     return x509.load_pem_x509_certificate(pem).public_bytes(_PEM)
 
 
+def create_trust_anchor(authority_pem: bytes, revoked_names: Sequence[str]) -> bytes:
+    """Return the authority's certificate as PEM, with constraints that exclude `revoked_names`.
+
+    TLS clients ignore revocation lists by default, but check name constraints. These are on the
+    subject, because a DNS name such as `node-3` can also be another node's address.
+    """
+    if not revoked_names:
+        return extract_certificate(authority_pem)
+    authority, key = _load_authority(authority_pem)
+    validity = authority.not_valid_after_utc - datetime.now(UTC)
+    subtrees = [x509.DirectoryName(_create_name(name)) for name in revoked_names]
+    builder = (
+        _start_certificate(authority.subject, key, validity, is_authority=True)
+        .issuer_name(authority.subject)
+        .add_extension(x509.NameConstraints(None, subtrees), critical=True)
+    )
+    return builder.sign(key, hashes.SHA256()).public_bytes(_PEM)
+
+
 def read_expiry_s(path: Path) -> float:
     """Return the Unix time at which the certificate in the PEM file `path` expires."""
     return x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc.timestamp()
@@ -54,10 +74,7 @@ def issue_certificate(
     validity: timedelta = CERTIFICATE_VALIDITY,
 ) -> bytes:
     """Return a new key and certificate as PEM. Without `server_address` it cannot be a server's."""
-    authority = x509.load_pem_x509_certificate(authority_pem)
-    authority_key = serialization.load_pem_private_key(authority_pem, password=None)
-    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
-        raise InputError("the certificate authority's key is not an elliptic curve key")
+    authority, authority_key = _load_authority(authority_pem)
     names: list[x509.GeneralName] = [x509.DNSName(name)]
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if server_address is not None:
@@ -75,6 +92,14 @@ def issue_certificate(
         .add_extension(key_identifier, critical=False)
     )
     return _encode_pem(key, builder.sign(authority_key, hashes.SHA256()))
+
+
+def _load_authority(pem: bytes) -> tuple[x509.Certificate, ec.EllipticCurvePrivateKey]:
+    certificate = x509.load_pem_x509_certificate(pem)
+    key = serialization.load_pem_private_key(pem, password=None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise InputError("the certificate authority's key is not an elliptic curve key")
+    return certificate, key
 
 
 def _create_name(common_name: str) -> x509.Name:

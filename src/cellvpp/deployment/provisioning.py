@@ -16,6 +16,7 @@ from cellvpp.deployment.certificates import (
     AUTHORITY_NAME,
     choose_validity,
     create_authority,
+    create_trust_anchor,
     extract_certificate,
     issue_certificate,
 )
@@ -30,6 +31,7 @@ from cellvpp.deployment.manifest import encode_manifest
 from cellvpp.errors import InputError
 from cellvpp.model.index import load_index
 from cellvpp.runtime.tokens import Tokens, generate_tokens, rotate_tokens
+from cellvpp.runtime.transport.handshake import Peer
 
 
 def get_host_directory(operator: ClusterDirectory, host_name: str) -> ClusterDirectory:
@@ -56,7 +58,6 @@ def initialise_cluster(
             operator.save_tokens(generate_tokens())
             authority = create_authority(config.cluster_id)
             write_file_atomically(operator.get_key_file(AUTHORITY_NAME), authority)
-            write_file_atomically(operator.ca_file, extract_certificate(authority), 0o644)
             _write_host_directories(operator, authority, list_host_names(config))
     return operator.load_config()
 
@@ -202,6 +203,8 @@ def _write_host_directories(
 ) -> None:
     """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
     config = operator.load_config()
+    revoked_names = [Peer("node", node_id).name for node_id in config.revoked_nodes]
+    write_file_atomically(operator.ca_file, create_trust_anchor(authority, revoked_names), 0o644)
     for host_name in rekeyed_host_names:
         directory = get_host_directory(operator, host_name)
         write_file_atomically(directory.host_file, encode_toml(HostIdentity(host_name)))
