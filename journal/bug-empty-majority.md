@@ -18,10 +18,9 @@ catches up restarted nodes, because its old log hid that they were empty.
 **Cost.** These losses now need an operator, also if the survivor happens to have every entry. A gateway that reports an
 earlier cluster's lease stops a new cluster until `recover`, once.
 
-**Remains.** Old copies on most disks of a group, within one epoch, look like a complete log. A new cluster accepts
-targets, with sequences from 1, until a gateway reports.
+Old copies, and the time before a gateway reports, were [a separate bug](bug-old-disks.md).
 
 **Tests.** `test_majority_with_empty_disks_waits_for_an_operator`, and `accept_lost_disks` in
 `tests/control/cluster/test_recovery.py`. Four tests there expected service to resume unasked; they now require the wait.
 The reproduction script now stops early, because it reads from a group that waits.
-`test_hosts_with_empty_disks_wait_for_recover` replaces it on real processes.
+`checks.recovery.lost_disks` and `test_hosts_with_empty_disks_wait_for_recover` replace it on real processes.

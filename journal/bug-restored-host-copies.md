@@ -13,9 +13,8 @@ counts as blank. The rule needs no stored flag, so it also covers tombstones and
 
 **Test.** `test_majority_that_returns_with_the_output_of_restore_waits_for_recover`.
 
-**Open.** If every node gets the same output again, no disk shows that it has served, and sequences repeat. A gateway's higher
-epoch does not show it either, because a new restore can meet one too (see `bug-restored-counters.md`).
-`test_output_of_restore_that_is_deployed_again_on_every_node_reuses_no_sequence` is an expected failure.
+If every node gets the same output again, no disk shows that it has served. That is a second restore of the same backup, and
+its [sequences start from the clock](bug-old-disks.md) at the first election.
 
 **Caused by the fix,** and found by an independent test: a spare node's tombstone from before a recovery counted as a lost disk, so a power cut
 while it joined needed a second `recover`. A claim now renews it (`test_spare_node_does_not_count_as_a_lost_disk_after_a_recovery`).

@@ -80,7 +80,6 @@ def test_one_node_that_returns_with_the_output_of_restore_needs_no_recover(clust
     assert check_dispatch(cluster) == sequence + 1
 
 
-@pytest.mark.xfail(strict=True, reason="no disk shows that the output of `restore` has served")
 def test_output_of_restore_that_is_deployed_again_on_every_node_reuses_no_sequence(cluster):
     index = restore_and_copy_disks(cluster)
     lost_sequence = check_dispatch(cluster)

@@ -73,6 +73,7 @@ class Replica:
         self.vote_floor = stored.vote_floor
         self.machine = machine
         self.applied_index = self.log.base.log_index
+        self.reformed_term = 0  # of the newest applied formation or re-formation; 0 if unknown
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
         self._outbox = outbox
@@ -177,9 +178,11 @@ class Replica:
         log = self.log
         while self.applied_index < log.commit_index:
             self.applied_index += 1
-            payload = log.get_entry(self.applied_index).payload
-            if isinstance(payload, bytes):
-                self.machine.apply(self.applied_index, payload)
+            entry = log.get_entry(self.applied_index)
+            if isinstance(entry.payload, bytes):
+                self.machine.apply(self.applied_index, entry.payload)
+            elif isinstance(entry.payload, Membership) and entry.payload.is_unanimous:
+                self.reformed_term = entry.term
 
     def create_snapshot(self) -> Snapshot:
         log, index = self.log, self.applied_index

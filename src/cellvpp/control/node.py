@@ -19,6 +19,7 @@ from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.cluster.directory import Cluster
+from cellvpp.control.cluster.gateway_evidence import GatewayEvidence
 from cellvpp.control.cluster.model_activation import ModelActivator
 from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
@@ -60,6 +61,8 @@ from cellvpp.protocol.messages import (
     Reply,
     RoleMessage,
     Shares,
+    WitnessNotice,
+    WitnessQuery,
 )
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import (
@@ -141,11 +144,14 @@ class ControlNode:
             self._estimate_takeover_s,
         )
         self.cluster = Cluster(settings, self.replicas, self._scheduler)
-        self._recovery = RecoveryGuard(self.replicas, self.role_replicas)
         self._connectivity = Connectivity(settings, self.replicas, self._scheduler)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
+        self._evidence = GatewayEvidence(
+            self.replicas, self.role_replicas, self._scheduler, self._outbox, lambda: self.settings
+        )
+        self._recovery = RecoveryGuard(self.replicas, self.role_replicas, self._evidence)
         self._router = Router(settings, self._scheduler, self._outbox)
         self.frame_queue = FrameQueue(self._scheduler)
         self._reads = FrameQueue(self._scheduler)
@@ -166,9 +172,8 @@ class ControlNode:
         match message:
             case Call():
                 self._handle_call(message)
-            case HeadToken(group, child_group, token):
-                if head := self.get_head(group):
-                    head.context.child_tokens[child_group] = LeaseRequest(token, now_s)
+            case HeadToken():
+                self._store_child_token(message, now_s)
             case HeadMessage():
                 self._deliver_to_head(message, now_s)
             case Reply():
@@ -180,6 +185,8 @@ class ControlNode:
                 node_id, time = self.settings.node_id, self.settings.read_wall_clock()
                 reading = ClockReading(DISPATCHER_GROUP, node_id, time, model_version=version)
                 self._outbox.send_to_node(sender, reading)
+            case WitnessQuery() | WitnessNotice():
+                self._evidence.handle_message(sender, message)
             case HeadroomRecord() | HistorySample():
                 self._outbox.store_record(message)
             case ModelMessage():
@@ -297,11 +304,16 @@ class ControlNode:
         if isinstance(head, CellHead):
             head.handle_frame(frame.gateway, frame)
             if isinstance(frame, Telemetry):
-                self._recovery.verify_cell_epoch(head.context, frame.gateway, frame)
+                self._evidence.verify_cell_log(head.context, frame)
         if isinstance(frame, Telemetry):
+            self._evidence.record_version(frame)
             head = self.get_head(DISPATCHER_GROUP)
             if isinstance(head, DispatcherHead):
                 head.lease_probe.handle_telemetry(shard, frame.gateway, frame)
+
+    def _store_child_token(self, message: HeadToken, now_s: float) -> None:
+        if head := self.get_head(message.group):
+            head.context.child_tokens[message.child_group] = LeaseRequest(message.token, now_s)
 
     def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
         if isinstance(message, Shares):
@@ -338,7 +350,7 @@ class ControlNode:
 
     def _handle_call(self, call: Call) -> None:
         if isinstance(call.request, PostTarget):
-            if self._recovery.is_skip_pending:
+            if not self._recovery.admit_target():
                 return  # the caller's router sends it again
             self._rebalancing.record_target(call.request.request_id, self._scheduler.now_s)
             self._scheduler.pause_tasks()
@@ -421,6 +433,7 @@ class ControlNode:
         if isinstance(state, FeederState):
             return self._roles.feeder(context, state, model)
         self._scheduler.urgent_groups.add(group)  # a dispatch may be waiting for its first offers
+        self._evidence.start_cell_epoch(context, state)
         return self._roles.cell(context, state, model)
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:

@@ -1,6 +1,6 @@
 """What every lease carries, and the clock arithmetic of rules 1 and 8."""
 
-from typing import NamedTuple, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
@@ -30,6 +30,9 @@ class LeaseId(NamedTuple):
     @classmethod
     def unpack(cls, packed: int) -> "LeaseId":
         return cls(*divmod(packed, 1 << 32))
+
+
+NO_LEASE_ID: Final = LeaseId(0, 0)
 
 
 class LeaseRequest(NamedTuple):

@@ -61,6 +61,11 @@ class CounterBounds(NamedTuple):
         )
 
 
+def compute_sequence_bound(now: datetime) -> int:
+    """Return the lowest sequence at which a restore at `now` can start."""
+    return _add_elapsed_count(0, _MAX_SEQUENCES_PER_S, now, _ORIGIN)
+
+
 def compute_version_bound(now: datetime) -> int:
     """Return the lowest model version that a restore at `now` can choose."""
     return _add_elapsed_count(0, _MAX_EPOCHS_PER_S, now, _ORIGIN)

@@ -6,6 +6,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from cellvpp.grid.ids import GridIds
+from cellvpp.leases.terms import LeaseId
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.numerics.arrays import (
     GRANT_ROW_COUNT,
@@ -44,6 +45,7 @@ class LeaseRound(Entry, frozen=True, tag=1):
     retired_conditions: Any = None  # stored by 0.3.0
     grant_row_count: int = GRANT_ROW_COUNT  # for a feeder group; 0.3.0 and earlier had no others
     peak_sunlight: float = 1.0  # for a cell group, see `DemandTracker`; 0.4.0 stored none
+    sent_id: LeaseId | None = None  # for a cell group; `NO_LEASE_ID` if it goes to no gateway
 
 
 class UnreachableChildren(NamedTuple):
@@ -314,6 +316,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     energy: EnergyDigest | None = None
     peak_sunlight: float = 1.0
     offline_loads: OfflineLoads | None = None
+    sent_id: LeaseId | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

@@ -24,7 +24,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.errors import ProtocolError
-from cellvpp.leases.terms import LeaseClass, LeaseId, Token
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseClass, LeaseId, Token
 from cellvpp.numerics.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
 
 # Values of `Telemetry.status`.
@@ -131,6 +131,7 @@ class Telemetry(GatewayFrame, frozen=True):
     # While a cap hides a device's `preferred_w`: the age of the reading that it is repeated from.
     preferred_age_ms: OptionalPerDevice = None
     import_limit_includes_load: Annotated[UInt8Array | None, "homes"] = None  # 0 or 1
+    setpoints_id: LeaseId = NO_LEASE_ID  # the highest in any `Setpoints`
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""

@@ -180,6 +180,14 @@ class LimitProgress(HeadMessage, frozen=True):
     table: LimitTable | None  # if the dispatcher has an older one
 
 
+class WitnessQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """From a re-formed dispatcher to every node, until it gets a `WitnessNotice`."""
+
+
+class WitnessNotice(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Says that a gateway has reported to the sender, and knew of no entry that its log lacks."""
+
+
 class ClockQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
     """From the dispatcher to every node, while an operator limit is due to expire."""
 
@@ -292,6 +300,8 @@ NodeMessage = (
     | Reply
     | Beacon
     | ClockQuery
+    | WitnessQuery
+    | WitnessNotice
     | HeadroomRecord
     | HistorySample
     | consensus.ConsensusMessage
@@ -304,6 +314,8 @@ def is_bulk(message: NodeMessage | HistoryMessage) -> bool:
         message,
         HeadMessage
         | ClockQuery
+        | WitnessQuery
+        | WitnessNotice
         | ModelMessage
         | FileRequest
         | FileChunk

@@ -1,13 +1,18 @@
 """A cluster that has lost committed entries reuses no epoch and no sequence."""
 
+from datetime import UTC, datetime
+
 import pytest
 
 from cellvpp.control.cluster.operations import REVOKED_DRAIN_COUNT
+from cellvpp.control.cluster.recovery import RECOVERY_SEQUENCE_STEP
+from cellvpp.leases.terms import NO_LEASE_ID
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import LEASED, GatewayFrame
 from cellvpp.protocol.requests import DrainNode, ListReports, RecoverGroups, Refusal
 from cellvpp.protocol.views import Report, ReportPage, Status
-from tests.control.support import hold_messages, start_cluster
+from cellvpp.simulator.virtual import cluster as cluster_module
+from tests.control.support import hold_messages, restart_every_node, start_cluster
 from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S, hold_packets
 
@@ -140,8 +145,7 @@ def test_homes_accept_leases_after_every_disk_is_lost(disk):
     lose_disks(cluster, range(3), disk)
     cluster.run_for(22)
     start_all_nodes(cluster)
-    if disk == "empty":
-        accept_lost_disks(cluster, DISPATCHER_GROUP)
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
     cluster.run_for(15)
     post_and_verify_target(cluster)
 
@@ -184,7 +188,6 @@ def test_concurrent_drains_leave_enough_nodes_for_the_replicas():
     assert any(isinstance(response, Refusal) for response in responses)
 
 
-@mark_known_issue("an old copy of a disk looks like a complete log")
 def test_old_copies_on_every_disk_reuse_no_sequence():
     cluster = start_cluster()
     cursor = cluster.post_target(-0.1).sequence
@@ -195,7 +198,6 @@ def test_old_copies_on_every_disk_reuse_no_sequence():
     assert not isinstance(response, Report) or response.sequence > cursor
 
 
-@mark_known_issue("only a gateway can tell an emptied cluster from a new one")
 def test_cluster_with_empty_disks_reuses_no_sequence_before_a_gateway_reports():
     cluster = start_cluster()
     cursor = cluster.post_target(-0.1).sequence
@@ -205,6 +207,80 @@ def test_cluster_with_empty_disks_reuses_no_sequence_before_a_gateway_reports():
     cluster.run_for(10)
     response = cluster.post_target(-0.2)
     assert not isinstance(response, Report) or response.sequence > cursor
+
+
+@pytest.mark.parametrize("lost_entry", ["dispatch", "round"])
+@pytest.mark.parametrize("restart_count", [0, 1])
+def test_old_copies_on_every_disk_wait_for_recover(lost_entry, restart_count):
+    cluster = start_cluster()
+    if lost_entry == "dispatch":
+        cluster.post_target(-0.1)
+    else:
+        cluster.run_for(2 * cluster.settings.timing.renewal_s)
+    hold_messages(cluster, GatewayFrame)
+    lose_disks(cluster, range(3), "stale")
+    start_all_nodes(cluster)
+    for _ in range(restart_count):
+        cluster.run_for(4)
+        restart_every_node(cluster)
+    cluster.network.drop_rules.clear()
+
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
+    cluster.run_for(15)
+    assert post_and_verify_target(cluster).sequence > RECOVERY_SEQUENCE_STEP
+
+
+@mark_known_issue("every process is in the state of an ordinary restart")
+def test_old_disks_with_restarted_gateways_reuse_no_sequence():
+    cluster = start_cluster()
+    cursor = cluster.post_target(-0.1).sequence
+    lose_disks(cluster, range(3), "stale")
+    for simulation in cluster.fleet.machine.simulations.values():
+        for gateway in simulation.gateways.members.values():
+            gateway.telemetry._envelope_id = gateway.telemetry._setpoints_id = NO_LEASE_ID
+    start_all_nodes(cluster)
+    cluster.run_for(10)
+    response = cluster.post_target(-0.2)
+    assert not isinstance(response, Report) or response.sequence > cursor
+
+
+def test_restart_after_an_accepted_loss_needs_no_second_recover():
+    cluster = start_cluster()
+    cluster.post_target(-0.1)
+    lose_disks(cluster, range(3), "stale")
+    start_all_nodes(cluster)
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
+    for _ in range(3):
+        restart_every_node(cluster)
+
+    post_and_verify_target(cluster)
+
+
+@pytest.mark.parametrize("disk", ["empty", "stale", "intact"])
+def test_sequences_rise_after_each_start_that_no_gateway_witnesses(disk, monkeypatch):
+    monkeypatch.setattr(cluster_module, "_START_DATE", datetime(2030, 1, 1, tzinfo=UTC))
+    cluster = start_cluster()
+    sequences = [cluster.post_target(-0.1).sequence]
+    hold_messages(cluster, GatewayFrame)
+    for _ in range(2):
+        lose_disks(cluster, range(3), disk)
+        start_all_nodes(cluster)
+        cluster.run_for(cluster.settings.timing.envelope_lease_s + 2)
+        sequences.append(cluster.post_target(-0.1).sequence)
+
+    assert sequences == sorted(set(sequences))
+
+
+def test_restart_with_late_gateways_skips_no_sequence():
+    cluster = start_cluster()
+    sequence = cluster.post_target(-0.1).sequence
+    hold_messages(cluster, GatewayFrame)
+    restart_every_node(cluster)
+    cluster.run_for(60)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(5)
+
+    assert cluster.post_target(-0.1).sequence == sequence + 1
 
 
 def test_revoked_node_stays_drained():

@@ -97,8 +97,7 @@ def test_lease_that_a_missed_change_lengthened_stays_charged(is_survivor_empty):
     assert report.sequence > RECOVERY_SEQUENCE_STEP
 
 
-@pytest.mark.xfail(strict=True, reason="the survivor's log holds the change, which gateways have")
-def test_homes_get_leases_after_a_recovery_that_loses_the_confirmation_of_a_held_change():
+def recover_during_held_change(is_confirmed):
     cluster = start_cluster(is_watched=False)
     index = compile_change(cluster, moved_cells=1)
     change = start_change(cluster, index, activation="on_confirmation").change
@@ -106,19 +105,31 @@ def test_homes_get_leases_after_a_recovery_that_loses_the_confirmation_of_a_held
     cluster.run_for(2)
     cluster.kill_node(0)
     cluster.run_for(5)
-    cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
-    wait_for_stage(cluster, "active")
+    if is_confirmed:
+        cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
+        wait_for_stage(cluster, "active")
     for node_id in (1, 2):
         cluster.kill_node(node_id)
     cluster.nodes[0].start()
     cluster.run_for(cluster.scenario.timing.lease_expiry_s + 2)
     cluster.send_request(RecoverGroups([1, 2]), Status, node_id=0)
     cluster.run_for(cluster.scenario.timing.lease_expiry_s + 30)
+    return cluster
+
+
+def test_homes_get_leases_after_a_recovery_that_loses_the_confirmation_of_a_held_change():
+    cluster = recover_during_held_change(is_confirmed=True)
 
     assert cluster.post_target(-0.01).unavailable_cell_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the simulated gateways send no telemetry in version 1")
+def test_change_that_was_never_confirmed_stays_held_after_a_recovery():
+    cluster = recover_during_held_change(is_confirmed=False)
+
+    assert get_model(cluster).change.stage == "prepared"
+    assert cluster.post_target(-0.01).unavailable_cell_count == 0
+
+
 def test_empty_cluster_waits_for_recover_after_a_model_change():
     cluster = start_cluster(is_watched=False)
     apply_change(cluster, moved_cells=1)

@@ -24,6 +24,7 @@ from cellvpp.leases.image import (
     raise_charges,
     remap_image,
 )
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
@@ -57,6 +58,7 @@ class CellState:
         self.model = ModelState()
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.peak_sunlight = 0.0  # of the newest round
+        self.sent_id: LeaseId | None = NO_LEASE_ID  # of the newest envelopes; 0.4.0 stored none
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
@@ -73,8 +75,9 @@ class CellState:
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
-            case LeaseRound(change, peak_sunlight=peak_sunlight):
+            case LeaseRound(change, peak_sunlight=peak_sunlight, sent_id=sent_id):
                 self.ledger, self.peak_sunlight = apply_change(self.ledger, change), peak_sunlight
+                self.sent_id = self.sent_id if sent_id == NO_LEASE_ID else sent_id
             case HomeDigest() as digest:
                 self.digest = digest
             case CurtailmentDigest() as curtailment:
@@ -112,6 +115,7 @@ class CellState:
             home_count=self.ledger.limits.shape[1],
             peak_sunlight=self.peak_sunlight,
             offline_loads=self.offline_loads,
+            sent_id=self.sent_id,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -123,6 +127,7 @@ class CellState:
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
+        self.sent_id = snapshot.sent_id
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
 
     def _apply_tracking_entry(self, entry: TrackingEntry) -> None:

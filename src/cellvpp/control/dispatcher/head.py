@@ -62,7 +62,7 @@ class DispatcherHead:
         self.lease_probe = LeaseProbe(context, offers)
         self._metering = MeteringLog(context, state, self.market)
         self.sequencer = Sequencer(context, state, self.market, self._metering.handle_report)
-        self._changes = ChangeCoordinator(context, state, self.market)
+        self.changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
         self._deferred_reads: list[Callable[[], None]] | None = []  # None once offers are complete
         context.call_later(context.timing.report_cutoff_s, self._resume_reads)
@@ -85,9 +85,9 @@ class DispatcherHead:
                 if is_new_head and self.market.has_heard_from_all():
                     self._resume_reads()
             case ModelLoaded():
-                self._changes.handle_loaded(message)
+                self.changes.handle_loaded(message)
             case ShardProgress():
-                self._changes.handle_progress(message)
+                self.changes.handle_progress(message)
             case LimitProgress() | ClockReading():
                 self._limits.handle_message(message)
             case MeteredBaseline():
@@ -116,10 +116,10 @@ class DispatcherHead:
                 log = self.state.operator_log
                 context.answer_confirmed_read(respond, lambda: log.list_page(page))
             case GetModel() as request:
-                answer = partial(self._changes.handle_request, request, respond)
+                answer = partial(self.changes.handle_request, request, respond)
                 context.confirm_leadership(context.guard_read(respond)(answer))
             case request if isinstance(request, ModelRequest):
-                self._changes.handle_request(request, respond)
+                self.changes.handle_request(request, respond)
             case request if isinstance(request, LimitRequest):
                 self._limits.handle_request(request, respond)
 

@@ -14,6 +14,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp.consensus.storage import HighWaterMarks
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
@@ -96,6 +97,12 @@ class ChangeCoordinator:
         elif LeaseId.unpack(progress.change_id).epoch <= context.epoch:
             group = context.topology.shards[progress.shard].cell_group
             context.send_to_head(AbortCommand(group, progress.change_id))
+
+    def handle_gateway_version(self, version: int) -> None:
+        """Only an activated version is polled, so a gateway that has it shows a lost decision."""
+        change = find_change_before_loss(self._state, self._context.high_water.marks)
+        if change and change.stage != "distributing" and version >= change.model.version:
+            self._commit_change(replace(change, stage="activating"))
 
     def _start_change(self, request: ApplyModel, respond: Respond) -> None:
         change, active = self._state.change, self._context.topology.index
@@ -335,6 +342,14 @@ class ChangeCoordinator:
             error=change.error,
             unready_gateways=self._list_unready_gateways() if change.is_open else [],
         )
+
+
+def find_change_before_loss(state: DispatcherState, marks: HighWaterMarks) -> ModelChange | None:
+    """Return the undecided change, if entries that a recovery has lost may have decided it."""
+    change = state.change
+    if change is None or change.is_decided or not change.is_open:
+        return None
+    return change if change.model.version < marks.model_version else None
 
 
 def _renumber_index(active: ModelIndex, version: int) -> ModelIndex:

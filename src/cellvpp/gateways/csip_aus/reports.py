@@ -97,7 +97,7 @@ class ShardReport:
         self._charging_w = charging_w.clip(-frame.ev_charger_w, 0)
         self._limits_w = self._compute_limits_at_reading(now_s, terms.settle_s)
 
-    def build_telemetry(self, token: Token, lease_id: LeaseId) -> Telemetry:
+    def build_telemetry(self, token: Token, lease_id: LeaseId, setpoints_id: LeaseId) -> Telemetry:
         rows, register = self._rows, self._register
         status = np.where(self._is_online, np.where(self._is_leased, LEASED, LAPSED), OFFLINE)
         preferred_w, offered_w, measured_w, read_s = np.full((4, KIND_COUNT, len(rows)), np.nan)
@@ -121,6 +121,7 @@ class ShardReport:
             *register.header,
             token=token,
             lease_id=lease_id,
+            setpoints_id=setpoints_id,
             status=status.astype(np.uint8),
             settled_epoch=(settled_id >> 32).astype(np.int32),
             settled_sequence=settled_id.astype(np.int32),

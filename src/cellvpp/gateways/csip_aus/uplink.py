@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
-from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
     Envelopes,
@@ -20,7 +20,6 @@ from cellvpp.protocol.gateway_frames import (
     check_lengths,
 )
 
-_NO_LEASE_ID: Final = LeaseId(0, 0)
 # Shards activate a model at different times. A home that moves keeps its name in between.
 _OLD_REGISTER_TIMEOUT_S: Final = 8.0
 
@@ -37,8 +36,8 @@ class _ShardState:
     registers: dict[int, ShardRegister] = field(default_factory=dict)  # by model version
     used_s: dict[int, float] = field(default_factory=dict)  # when each last arrived or was polled
     polled_version: int = ANY_VERSION
-    envelopes_id: LeaseId = _NO_LEASE_ID
-    setpoints_id: LeaseId = _NO_LEASE_ID
+    envelopes_id: LeaseId = NO_LEASE_ID
+    setpoints_id: LeaseId = NO_LEASE_ID
     meter_period_s: float = 0.0
     periodic_reading: _PendingReading | None = None
     dispatch_reading: _PendingReading | None = None
@@ -99,7 +98,7 @@ class Uplink:
                 due_s = min(due_s, shard.periodic_reading.due_s)
             shard.periodic_reading = _PendingReading(due_s, node_id, register, None)
         return self._create_report(register, now_s).build_telemetry(
-            Token(self._boot_id, now_s), shard.envelopes_id
+            Token(self._boot_id, now_s), shard.envelopes_id, shard.setpoints_id
         )
 
     def _update_terms(self) -> None:

@@ -170,6 +170,7 @@ class ShardGateway:
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if self._dispatch and self._dispatch.is_delivering(node_id, frame):
             return
+        self.telemetry.observe_setpoints(frame.lease_id)
         if not frame.revision:
             self._scheduler.pause_tasks()
         is_addressed = self._every_home

@@ -5,11 +5,11 @@ own poll counts for the next one, with those older values.
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
 from cellvpp.numerics.arrays import BoolArray, Selection
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
@@ -47,7 +47,7 @@ class TelemetryCollector:
         self.is_own[own_homes] = True
         self._needs_device_readings = self._needs_home_readings = False
         self._homes, self._link = homes, link
-        self._envelope_id = LeaseId(0, 0)
+        self._envelope_id = self._setpoints_id = NO_LEASE_ID
         self._polls: list[_Poll] = []
         self._received: TelemetryArrays = {}  # each home's newest answer, while the link has delay
         self._reports: TelemetryArrays = {}  # of the polled homes
@@ -57,6 +57,9 @@ class TelemetryCollector:
 
     def observe_envelopes(self, lease_id: LeaseId) -> None:
         self._envelope_id = max(lease_id, self._envelope_id)
+
+    def observe_setpoints(self, lease_id: LeaseId) -> None:
+        self._setpoints_id = max(lease_id, self._setpoints_id)
 
     def select_readings(self, poll: Poll) -> None:
         needs = poll.needs_device_readings, poll.needs_home_readings
@@ -114,8 +117,8 @@ class TelemetryCollector:
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
-        gateway, shard, model_version = header
-        return Telemetry(gateway, shard, model_version, token, self._envelope_id, **arrays)
+        fields: dict[str, Any] = {**arrays, "setpoints_id": self._setpoints_id}
+        return Telemetry(*header, token, self._envelope_id, **fields)
 
     def _receive_answers(self, now_s: float) -> None:
         has_answered, is_overdue = np.zeros((2, len(self._is_online)), np.bool_)

@@ -20,7 +20,7 @@ from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Proposal, Round
 from cellvpp.leases.selection import select_limits
-from cellvpp.leases.terms import LeaseClass, LeaseRequest
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseClass, LeaseRequest
 from cellvpp.leases.transition import Caps
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -228,7 +228,9 @@ class EnvelopeIssuer:
                 callback()
 
         change = encode_change(self._logged_image, lease_round.image)
-        context.commit(LeaseRound(change, peak_sunlight=self.peak_sunlight), send_round)
+        sent_id = lease_round.lease_id if frames else NO_LEASE_ID
+        entry = LeaseRound(change, peak_sunlight=self.peak_sunlight, sent_id=sent_id)
+        context.commit(entry, send_round)
 
     def _select_homes(self, horizon: Horizon) -> BoolArray:
         """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
