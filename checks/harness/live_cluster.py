@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import psutil
 
 from cellvpp.api.client import Client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
@@ -55,6 +56,13 @@ class LiveCluster(contextlib.ExitStack):
         process.terminate()
         assert process.wait() == 0
 
+    def kill_hosts(self, *names):
+        for name in names:
+            host = psutil.Process(self.supervisor.processes[name].pid)
+            for process in [host, *host.children()]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+
     def restart_host(self, name):
         self.stop_host(name)
         self.start_hosts(name)
@@ -63,9 +71,11 @@ class LiveCluster(contextlib.ExitStack):
     def run_command(self, *arguments):
         return run_cli(*arguments, "--data-dir", self.operator.path)
 
-    def call_api(self, operation):
+    def call_api(self, operation, timeout_s=60):
         async def run_operation():
-            async with Client(read_client_config(self.operator.path), timeout_s=60) as client:
+            async with Client(
+                read_client_config(self.operator.path), timeout_s=timeout_s
+            ) as client:
                 return await operation(client)
 
         return asyncio.run(run_operation())

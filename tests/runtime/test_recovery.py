@@ -5,7 +5,6 @@ import math
 import shutil
 import time
 
-import psutil
 import pytest
 
 from cellvpp.deployment.provisioning import get_host_directory
@@ -31,11 +30,7 @@ def is_every_cell_tracking(cluster):
 
 
 def kill_hosts(cluster, node_ids):
-    for node_id in node_ids:
-        host = psutil.Process(cluster.supervisor.processes[NODE_HOSTS[node_id]].pid)
-        for process in [host, *host.children()]:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.kill()
+    cluster.kill_hosts(*(NODE_HOSTS[node_id] for node_id in node_ids))
 
 
 def replace_disks(cluster, node_ids):

@@ -1,0 +1,1 @@
+"""Checks of `cellvpp recover` on a live cluster."""
