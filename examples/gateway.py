@@ -31,6 +31,7 @@ FORMATS = {UINT8: "B", INT32: "i", FLOAT32: "f", NARROW_INT32: "h"}
 UNKNOWN = {INT32: -(2**31), NARROW_INT32: -(2**15)}
 MAX_INT32 = 2**31 - 1
 OFFLINE, LAPSED, LEASED = 0, 1, 2
+VOLT_VAR_DISABLED = 4
 POLLED_CLASS = 1
 ANY_VERSION = 0
 BASELINE_MEMORY_S = 300.0
@@ -102,6 +103,7 @@ class Home:
         self.name, self.ratings_w, self.default_limits_w = name, ratings_w, tuple(default_limits_w)
         self.envelope, self.setpoints = Lease(), Lease()
         self.load_w = self.voltage_mpu = self.stored_wh = self.storable_wh = 0
+        self.has_volt_var = True
         self.preferred_w, self.minimum_w, self.maximum_w, self.measured_w = (
             dict.fromkeys(KINDS, 0) for _ in range(4)
         )
@@ -112,6 +114,7 @@ class Home:
         battery_w, charger_w, solar_w = self.ratings_w.values()
         available_w = int(0.8 * solar_w)
         self.load_w, self.voltage_mpu = 500, 1000
+        self.has_volt_var = False  # with real inverters: disable it, and read the setting back
         self.stored_wh = self.storable_wh = battery_w
         self_consumption_w = clamp_value(self.load_w - available_w, -battery_w, battery_w)
         self.preferred_w = {
@@ -318,11 +321,13 @@ class Shard:
             readings["measured_w"] = [home.measured_w[kind] for home, kind in devices]
         if frame.get("needs_home_readings"):
             readings["net_export_w"] = [home.total_w - home.load_w for home in homes]
+        capabilities = [VOLT_VAR_DISABLED * (not home.has_volt_var) for home in homes]
         reply(
             "Telemetry",
             token=[self._boot_id, read_clock_s()],
             lease_id=self._newest_lease_id,
             status=encode_array(UINT8, [home.get_status() for home in homes]),
+            capabilities=encode_array(UINT8, capabilities),
             stored_wh=register.sum_by_cell(lambda home: home.stored_wh),
             storable_wh=register.sum_by_cell(lambda home: home.storable_wh),
             **{name: encode_readings(values) for name, values in readings.items()},

@@ -1,11 +1,34 @@
 # Volt-var response moves another phase beyond its limit
 
-**Found by** seeds 7013082, 7011209 and 7013139. Volt-var response can take another phase to 1.19 pu, or a branch to 118% of its
-rating.
+**Found by** seeds 7013082, 7011209 and 7013139: 1.19 pu where load alone gives 1.075. The audit counted the response as load.
 
-**Cause.** See the test in `tests/control/cell/leasing/test_volt_var.py`.
+**Cause.** Inverters follow their volt-var curve at any active power, zero included. One phase's reactive power moves the others
+through the neutral. No envelope bounds it.
 
-**Open.** No fix has landed, so there is no cost.
+**Fix.** The gateway protocol now requires a home to disable the response, with or without a lease, and to report that in
+`capabilities`. Its only reactive power is then the commanded absorption that the rows already charge. The setting never expires, so it
+needs no ledger. Until it is reported, [import is reserved](bug-absorption-outlasts-reversal.md). The audit excuses no response.
 
-**Expected failure:** `test_response_on_one_phase_keeps_the_others_in_the_band`,
-`test_response_does_not_overload_a_transformer`.
+IEEE 2030.5 has `opModFixedVar`, and says that the reactive mode with the least var should take precedence. The CSIP-AUS client test
+procedures require only `opModEnergize` and five active power limits. So that gateway sends 0 var only to a client that declares the
+mode. No real inverter was tried. We could not read AS/NZS 4777.2 itself: the utility must check that its connection rules allow this.
+
+**The simulator** disables the response before a run, as it stores the defaults. `fixed_volt_var_fraction` keeps it. Seeds keep it on
+balanced grids, and `feeders-polled-curves` and the promise check's curves keep it too.
+
+**Cost.** Short scorecard, seed 1, with curves. Homes also lose the curve's relief of a voltage that load alone breaks.
+
+| measure | before | disabled | fixed |
+| --- | --- | --- | --- |
+| solar curtailed at noon (town, uneven) | 45.7%, 47.9% | 35.3%, 42.6% | 45.7%, 49.3% |
+| EV power served at 19:00 | 55.8%, 69.9% | 53.3%, 67.9% | 46.8%, 44.9% |
+| intervals on target at 19:00 | 100% | 100% | 100% |
+| five real feeders, points above the optimum | 35.1 | 25.4 | not run |
+| the same, all polled | 43.0 | not run | 43.0 |
+
+**Open: a response that cannot be disabled.** With every response fixed, 3 of the first 60 three-phase seeds with curves from 13300000
+fail the audit, and so do the seeds above. Zero active power already violates, so no limit helps. Only de-energising the inverters would,
+which was not built. The first 100 seeds with curves pass as drawn.
+
+**Tests.** `test_response_on_one_phase_keeps_the_others_in_the_band`, whose `fixed` case is an expected failure;
+`test_audit_reports_a_fixed_response_that_breaks_another_phase`; `tests/gateways/csip_aus/test_volt_var.py`.

@@ -1,11 +1,13 @@
-# Volt-var response overloads a branch: open
+# Volt-var response overloads a branch
 
-**Found by** seed 9650604: a feeder's first branch at 114.0% of its rating for over 30 s, where load alone gives 108.7%.
+**Found by** seed 9650604: a feeder's first branch at 114.0% of its rating for over 30 s, where load alone gives 108.7%. Seed 9771005
+had 110.6% against 83.5%.
 
-**Cause.** In a trace of 0.4.0, the feeder's devices had at most 2 W of active power each, and no import limit. Inverters above 240 V
-absorbed up to 360 var each by their own curves, which adds to the load's lagging current.
+**Cause.** Inverters above 240 V absorb by their own curves even with no active power, which adds to the load's lagging current.
+In 9650604 each device had at most 2 W. 9771005 passes with the response disabled, and fails with it fixed.
 
-**Why it is open.** No lower limit helps. The fix needs a lease or a setting that caps an inverter's reactive power, which the gateway
-protocol lacks. The same holds for a response on one phase that [raises another](audit-reference.md).
+**Fix and cost.** [Gateways disable the response.](bug-volt-var-moves-other-phase.md) One that stays enabled can still overload a branch:
+117.7% against 93.3% in the test, and 134.9% against 80.6% in seed 7013082.
 
-**Tests.** The expected failures in `test_volt_var.py`: 117.7% against 93.3%, and 1.1127 pu against 1.0804.
+**Tests.** `test_response_does_not_overload_a_transformer`, whose `fixed` case is an expected failure, and
+`test_devices_do_not_keep_a_transformer_overloaded`.

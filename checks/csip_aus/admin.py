@@ -45,8 +45,11 @@ class ScriptedIssuer(ControlIssuer):
     default = Limits(0, 0)
     ramp_rate = 27
 
-    def compute_scale(self, home: int | None, rating_w: int | None) -> DeviceScale:
-        return super().compute_scale(home, rating_w)._replace(ramp_rate=self.ramp_rate)
+    def compute_scale(
+        self, home: int | None, rating_w: int | None, supports_fixed_var: bool
+    ) -> DeviceScale:
+        scale = super().compute_scale(home, rating_w, supports_fixed_var)
+        return scale._replace(ramp_rate=self.ramp_rate)
 
     def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
         return self.default

@@ -34,6 +34,7 @@ LEASED: Final = 2  # holds a lease
 
 # Bits of `Telemetry.capabilities`.
 REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
+VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offline home
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`

@@ -125,7 +125,7 @@ def test_wrong_phase_moves_a_single_phase_lateral_as_a_whole():
 
 def test_response_settles_on_the_australian_curves_or_on_a_home_s_own_thresholds():
     voltage_mpu = np.rint(np.array([200, 213.5, 230, 249, 256.5, 265, 230]) / 0.23).astype(np.int32)
-    response = VoltageResponse(Register(*np.full((9, 7), 5000, np.int32)), True, True)
+    response = VoltageResponse(Register(*np.full((9, 7), 5000, np.int32)), np.full(7, True), True)
     response.state.thresholds_pu[REDUCE_OUTPUT, :, 6] = 0.99, 1.01
 
     for step in range(80):
@@ -144,7 +144,7 @@ def test_response_settles_on_the_australian_curves_or_on_a_home_s_own_thresholds
 def test_response_relieves_voltage_inside_the_ratings_and_the_envelopes(step_pu, sign):
     event = SourceVoltage(at_s=0, feeders=2, step_pu=step_pu)
 
-    head = run_world(24, event, volt_var=True, volt_watt=True)
+    head = run_world(24, event, volt_var=True, volt_watt=True, fixed_volt_var_fraction=1.0)
 
     *_, previous, step = head.list_records(TraceStep)
     passive = run_world(24, event).list_records(TraceStep)[-1]

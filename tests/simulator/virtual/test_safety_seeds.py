@@ -3,7 +3,6 @@
 import pytest
 
 from cellvpp.simulator.virtual.seeds.runner import run_seed
-from tests.known_issues import mark_known_issue
 
 SEEDS = {
     "residual-of-a-cut-cell-under-a-derate": 7201349,
@@ -21,6 +20,7 @@ SEEDS = {
     "first-generator-of-a-home": 8052485,
     "absorption-from-the-previous-model": 8120453,
     "old-default-beside-slow-leases": 8120866,
+    "volt-var-response-on-another-phase": 7013082,
 }
 
 
@@ -31,6 +31,5 @@ def test_seed_keeps_the_lease_and_headroom_promises(seed):
     assert [failure for failure in run_seed(seed).failures if failure.startswith(kinds)] == []
 
 
-@mark_known_issue("the cause is not traced", is_strict=False)
 def test_devices_do_not_keep_a_transformer_overloaded():
     assert [each for each in run_seed(9771005).failures if each.startswith("overload:")] == []

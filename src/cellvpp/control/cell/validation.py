@@ -53,6 +53,7 @@ from cellvpp.protocol.gateway_frames import (
     LEASED,
     OFFLINE,
     REACTIVE_CONTROL,
+    VOLT_VAR_DISABLED,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
@@ -191,7 +192,7 @@ class FrameValidator:
             for name, valid in _select_ranges(gateway, frame, ranges)
         }
         if frame.capabilities is not None:
-            readings["capabilities"] = frame.capabilities & REACTIVE_CONTROL
+            readings["capabilities"] = frame.capabilities & (REACTIVE_CONTROL | VOLT_VAR_DISABLED)
         return readings
 
     def _validate_powers(

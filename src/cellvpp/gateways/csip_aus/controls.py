@@ -41,6 +41,7 @@ class DeviceScale(NamedTuple):
     generation_w: int  # stands for no generation cap
     load_w: int  # stands for no load cap
     ramp_rate: int  # `setGradW`
+    supports_fixed_var: bool  # a setpoint of 0 var then replaces its volt-var response
 
 
 @dataclass(slots=True)
@@ -68,6 +69,7 @@ class Schedule:
     created_s: float  # any other control of its home was served before this monotonic time
     controls: list[Control] = field(default_factory=list)
     default_version: int = -1  # of the default that it fetched last
+    zero_var_since_s: float = math.inf  # since when every default that it fetched has set 0 var
 
 
 class ControlIssuer:
@@ -80,14 +82,16 @@ class ControlIssuer:
     def __init__(self, homes: HomeTable, unix_offset_s: float) -> None:
         self._homes, self.unix_offset_s = homes, unix_offset_s
 
-    def compute_scale(self, home: int | None, rating_w: int | None) -> DeviceScale:
+    def compute_scale(
+        self, home: int | None, rating_w: int | None, supports_fixed_var: bool
+    ) -> DeviceScale:
         """`setGradW` refers to the inverter's `rating_w`, but a limit can span every device's."""
         installed_w = [0, 0] if home is None else self._homes.rows["installed_w"][home].tolist()
         span_w = max(*installed_w, rating_w or 1)
         least_rating_w = rating_w or (installed_w[EXPORT] or span_w) / _MAX_OVERSIZING
         ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._homes.terms.settle_s, 1))
         ramp_rate = min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
-        return DeviceScale(rating_w or installed_w[EXPORT], span_w, ramp_rate)
+        return DeviceScale(rating_w or installed_w[EXPORT], span_w, ramp_rate, supports_fixed_var)
 
     def compute_unix_time(self, monotonic_s: float) -> int:
         return math.floor(monotonic_s + self.unix_offset_s)
@@ -100,6 +104,15 @@ class ControlIssuer:
         row["served_default_w"] = row["default_w"]
         schedule.default_version = int(row["default_version"])
         return Limits(*row["default_w"].tolist())
+
+    def record_var_mode(
+        self, schedule: Schedule, home: int | None, is_zero_var: bool, now_s: float
+    ) -> None:
+        """Call this when a default is served. `is_zero_var` says whether it sets 0 var."""
+        since_s = min(schedule.zero_var_since_s, now_s)
+        schedule.zero_var_since_s = since_s if is_zero_var else math.inf
+        if home is not None and not is_zero_var:
+            self._homes.rows["is_volt_var_disabled"][home] = False
 
     def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
         """Issue a control for the home's newest lease, and return all that have not ended."""
@@ -122,6 +135,7 @@ class ControlIssuer:
     def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
         """Withdraw the controls of a device that has moved to another home."""
         schedule.created_s, schedule.default_version = now_s, -1
+        schedule.zero_var_since_s = math.inf
         for control in schedule.controls:
             control.status, control.lease_id = EventStatusType.Cancelled, 0
             control.status_time = self.compute_unix_time(now_s)
@@ -166,6 +180,8 @@ class ControlIssuer:
                 and control.default_version <= schedule.default_version
             ):
                 row["settled_id"] = max(row["settled_id"], control.lease_id)
+                zero_var_time = schedule.zero_var_since_s + self.unix_offset_s
+                row["is_volt_var_disabled"] |= control.creation_time + 1 > zero_var_time
 
     def _issue_control(self, schedule: Schedule, home: int, now: int) -> None:
         row, controls, terms = self._homes.rows[home], schedule.controls, self._homes.terms

@@ -25,6 +25,8 @@ _PARSER: Final = etree.XMLParser(resolve_entities=False, remove_comments=True, r
 _NAMESPACES: Final = f'xmlns="{nsmap[""]}" xmlns:csipaus="{nsmap["csipaus"]}"'
 _MAX_POWER_VALUE: Final = 2**15 - 1
 _MAX_RAMP_TIME: Final = 2**16 - 1  # in 0.01 s
+# A `refType` of 1 makes the value a percentage of `setMaxW`.
+_ZERO_VAR: Final = "<opModFixedVar><refType>1</refType><value>0</value></opModFixedVar>"
 
 
 class DERCapability(der.DERCapability):
@@ -123,7 +125,8 @@ def _render_limits(limits: Limits, scale: DeviceScale, ramp_s: float | None = No
         "" if ramp_s is None else f"<rampTms>{min(round(100 * ramp_s), _MAX_RAMP_TIME)}</rampTms>"
     )
     return (
-        f"<DERControlBase>{ramp}{_render_power('opModImpLimW', limits.import_w)}"
+        f"<DERControlBase>{_ZERO_VAR * scale.supports_fixed_var}{ramp}"
+        f"{_render_power('opModImpLimW', limits.import_w)}"
         f"{_render_power('opModExpLimW', limits.export_w)}"
         f"{_render_power('opModGenLimW', generation_w)}"
         f"{_render_power('opModLoadLimW', load_w)}</DERControlBase>"

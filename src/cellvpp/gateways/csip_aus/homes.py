@@ -32,6 +32,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "default_w": np.zeros(2, np.int32),
     "default_version": np.int64(0),  # counts the changes of `default_w`
     "settled_id": np.int64(0),
+    "is_volt_var_disabled": False,  # its default sets 0 var, and such a control has settled
     "inherited_expiry_s": -np.inf,  # `served_expiry_s` as the previous process left it
 }
 # What the client has fetched or reported. These survive a restart, so none may release capacity.

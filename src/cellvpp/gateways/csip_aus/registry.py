@@ -29,6 +29,7 @@ class Registration(msgspec.Struct, frozen=True):
     usage_points: dict[str, UsagePoint] = {}  # by mRID
     rating_w: int | None = None  # `setMaxW`
     is_home_implied: bool = True  # False if its client chose `home_name` among several
+    supports_fixed_var: bool = False  # `opModFixedVar` is in its `modesSupported`
 
     def list_reading_ids(self) -> list[str]:
         """Return the mRIDs of the readings that the gateway uses."""
@@ -137,6 +138,11 @@ class Registry:
     def set_rating(self, device: Device, rating_w: int | None) -> None:
         if device.registration.rating_w != rating_w:
             self._store_registration(device, replace(device.registration, rating_w=rating_w))
+
+    def set_fixed_var_support(self, device: Device, is_supported: bool) -> None:
+        if device.registration.supports_fixed_var != is_supported:
+            registration = replace(device.registration, supports_fixed_var=is_supported)
+            self._store_registration(device, registration)
 
     def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
         """Devices may share reading mRIDs, but none may redefine a reading under another's mRID."""

@@ -27,6 +27,7 @@ from cellvpp.protocol.gateway_frames import (
     LEASED,
     NO_ANSWER,
     OFFLINE,
+    VOLT_VAR_DISABLED,
     Acknowledgement,
     HomeRegister,
     MeterReading,
@@ -138,6 +139,7 @@ class ShardReport:
             measured_w=_encode_values(measured_w[register.devices]),
             net_export_w=_encode_values(rows["site_export_w"]),
             net_export_var=_encode_values(rows["site_export_var"]),
+            capabilities=rows["is_volt_var_disabled"] * np.uint8(VOLT_VAR_DISABLED),
             fetch_age_ms=_encode_values(1000 * (token.time_s - fetched_s)),
             fetched_duration_ms=_encode_values(
                 1000 * (rows["started_expiry_s"] - fetched_s).clip(0)

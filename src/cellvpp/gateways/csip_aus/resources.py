@@ -162,7 +162,10 @@ class Resources:
         return self._homes.index_by_name.get(name) if name else None
 
     def _compute_scale(self, device: Device) -> DeviceScale:
-        return self._issuer.compute_scale(self._find_home(device), device.registration.rating_w)
+        home, registration = self._find_home(device), device.registration
+        return self._issuer.compute_scale(
+            home, registration.rating_w, registration.supports_fixed_var
+        )
 
     def _check_home(self, client: str, name: str | None) -> None:
         """Refuse a home of the client table that is not a polled home of this gateway."""
@@ -266,9 +269,10 @@ class Resources:
         return Reply(self._renderer.render_program(device.registration.lfdi, control_count))
 
     def _get_default(self, request: Request, device: Device) -> Reply:
-        limits = self._issuer.serve_default(device.schedule, self._find_home(device))
-        lfdi = device.registration.lfdi
-        return Reply(self._renderer.render_default(lfdi, limits, self._compute_scale(device)))
+        home, scale = self._find_home(device), self._compute_scale(device)
+        limits = self._issuer.serve_default(device.schedule, home)
+        self._issuer.record_var_mode(device.schedule, home, scale.supports_fixed_var, request.now_s)
+        return Reply(self._renderer.render_default(device.registration.lfdi, limits, scale))
 
     def _list_controls(self, request: Request, device: Device) -> Reply:
         lfdi, scale = device.registration.lfdi, self._compute_scale(device)
@@ -316,6 +320,8 @@ class Resources:
         document = parse_document(request.body, _DER_DOCUMENTS[name])
         if isinstance(document, der.DERSettings):
             self.registry.set_rating(device, _convert_rating_w(document))
+        elif isinstance(document, DERCapability):
+            self.registry.set_fixed_var_support(device, _supports_fixed_var(document))
         href = f"{device.href}/der/{name}"
         device.documents[name] = render_document(document.model_copy(update={"href": href}))
         return _NO_CONTENT
@@ -430,6 +436,14 @@ def _convert_rating_w(settings: der.DERSettings) -> int | None:
     if abs(multiplier) > 9 or not 0 <= value <= MAX_HOME_POWER_W / 10**multiplier:
         raise RequestError(f"setMaxW must be from 0 to {MAX_HOME_POWER_W} W")
     return round(value * 10.0**multiplier) or None
+
+
+def _supports_fixed_var(capability: DERCapability) -> bool:
+    try:
+        modes = int(capability.modesSupported or "0", 16)
+    except ValueError as error:
+        raise RequestError("modesSupported must be hexadecimal") from error
+    return bool(modes & der.DERControlType.OP_MOD_FIXED_VAR)
 
 
 def _find_control(device: Device, control_id: str, error_status: HTTPStatus) -> Control:

@@ -15,13 +15,17 @@ class Inverters:
         self, homes: Register, field: FieldSettings, generator: np.random.Generator
     ) -> None:
         self._has_ev_steps = field.create_model().has_ev_current_steps
-        self.response: VoltageResponse | None = None
-        if field.volt_var or field.volt_watt:
-            self.response = VoltageResponse(homes, field.volt_var, field.volt_watt)
         solar_homes = np.flatnonzero(homes.solar_w)
         count = int(field.noncompliant_fraction * len(solar_homes) + generator.random())
         self.noncompliant_homes = np.sort(generator.choice(solar_homes, count, replace=False))
         self.excess_solar_w = create_sparse_zeros(homes.solar_w.shape, np.int32)
+        # A gateway disables the response when it connects a home, if the inverters allow that.
+        self.has_volt_var = np.zeros(len(homes.solar_w), np.bool_)
+        if fraction := field.volt_var * field.fixed_volt_var_fraction:
+            self.has_volt_var = generator.random(len(homes.solar_w)) < fraction
+        self.response: VoltageResponse | None = None
+        if field.volt_var or field.volt_watt:
+            self.response = VoltageResponse(homes, self.has_volt_var, field.volt_watt)
 
     @property
     def has_overrides(self) -> bool:

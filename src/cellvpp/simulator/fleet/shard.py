@@ -342,7 +342,7 @@ def _create_homes(
         settle_delay_s,
         can_absorb=grid.lv.resistance_pu.shape[1] > 1,
     )
-    curves = inverters.response if settings.field.volt_var else None
+    curves = inverters.response if inverters.has_volt_var.any() else None
     world = TrueWorld(
         equipment.grid,
         settings.field.has_wrong_records,
@@ -350,7 +350,6 @@ def _create_homes(
         equipment.compute_clear_sky_w,
         curves.state.reactive_var if curves else None,
         leases.absorption.var_per_kw if leases.absorption else None,
-        partial(curves.compute_settled_var, equipment.powers) if curves else None,
     )
     audit = FieldAudit(
         grid,

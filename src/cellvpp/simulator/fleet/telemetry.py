@@ -15,6 +15,7 @@ from cellvpp.protocol.gateway_frames import (
     LAPSED,
     OFFLINE,
     REACTIVE_CONTROL,
+    VOLT_VAR_DISABLED,
     Poll,
     Telemetry,
 )
@@ -192,9 +193,10 @@ class TelemetryCollector:
         if self._needs_home_readings:
             arrays["net_export_w"], arrays["net_export_var"] = sensors.measure_net_export(indices)
             # An inverter has one reactive mode at a time.
-            can_absorb = bool(homes.leases.absorption) and not homes.inverters.response
-            capabilities = np.uint8(REACTIVE_CONTROL * can_absorb)
-            arrays["capabilities"] = homes.polled.is_direct.take(indices) * capabilities
+            absorption = np.uint8(REACTIVE_CONTROL * bool(homes.leases.absorption))
+            capabilities = homes.polled.is_direct.take(indices) * absorption
+            capabilities |= np.uint8(VOLT_VAR_DISABLED)
+            arrays["capabilities"] = capabilities * ~homes.inverters.has_volt_var.take(indices)
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)

@@ -11,7 +11,7 @@ import numpy as np
 
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import BATTERY, SOLAR, Float32Array, Int32Array
+from cellvpp.numerics.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
@@ -50,7 +50,7 @@ class InverterState(NamedTuple):
 class VoltageResponse:
     """The inverters of one shard. `state.thresholds_pu` may change at any time."""
 
-    def __init__(self, homes: Register, has_volt_var: bool, has_volt_watt: bool) -> None:
+    def __init__(self, homes: Register, has_volt_var: BoolArray, has_volt_watt: bool) -> None:
         home_count = len(homes.solar_w)
         self.state = InverterState(
             homes.solar_w,
@@ -62,7 +62,8 @@ class VoltageResponse:
             homes.charger_step_w,
         )
         self._time_s = -math.inf
-        self._ramps = [SUPPLY_VAR, ABSORB_VAR] * has_volt_var
+        self._has_volt_var = has_volt_var
+        self._ramps = [SUPPLY_VAR, ABSORB_VAR] * bool(has_volt_var.any())
         self._ramps += [REDUCE_OUTPUT, REDUCE_CHARGING] * has_volt_watt
 
     def follow_voltages(self, voltage_mpu: Int32Array, now_s: float) -> None:
@@ -71,17 +72,7 @@ class VoltageResponse:
         for ramp in self._ramps:
             thresholds_pu, effects = self.state.thresholds_pu[ramp], self.state.effects[ramp]
             _follow_ramp(thresholds_pu, _FULL_EFFECTS[ramp], voltage_mpu, gain, effects)
-
-    def compute_settled_var(
-        self, powers: HomePowers, homes: slice, voltage_pu: Float32Array
-    ) -> Float32Array:
-        """Return the `reactive_var` that `homes` would settle on at a constant `voltage_pu`."""
-        state, ramps = self.state, slice(ABSORB_VAR + 1)
-        start_pu, end_pu = state.thresholds_pu[ramps, :, homes].swapaxes(0, 1)
-        supply, absorption = ((voltage_pu - start_pu) / (end_pu - start_pu)).clip(0, 1)
-        share = _FULL_EFFECTS[SUPPLY_VAR] * supply - _FULL_EFFECTS[ABSORB_VAR] * absorption
-        solar_va = state.solar_va[homes] * (powers.maximum_w[SOLAR, homes] > 0)
-        return np.asarray(share * (solar_va + state.battery_va[homes]), np.float32)
+        self.state.effects[[SUPPLY_VAR, ABSORB_VAR]] *= self._has_volt_var
 
     def limit_powers(self, powers: HomePowers, state: ControllerState, has_ev_steps: bool) -> None:
         """Reduce `powers.actual_w`, and set the inverters' `solar_limit_w` and `reactive_var`."""

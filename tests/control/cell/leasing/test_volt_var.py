@@ -1,4 +1,4 @@
-"""Volt-var response to load, which no envelope bounds. Each case passes without the response."""
+"""Inverters with volt-var response, which their gateway disables unless it is fixed."""
 
 import pytest
 
@@ -10,13 +10,20 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
 from tests.control.cell.leasing.plant import Plant
 
+FIXED_RESPONSE = FieldSettings(volt_var=True, fixed_volt_var_fraction=1.0)
 UNBOUNDED_RESPONSE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no lease can limit an inverter's volt-var response"
+    strict=True, raises=AssertionError, reason="a fixed volt-var response needs no active power"
 )
-VOLT_VAR_CASES = [False, pytest.param(True, marks=UNBOUNDED_RESPONSE)]
+FIELDS = [
+    pytest.param(FieldSettings(), id="absent"),
+    pytest.param(FieldSettings(volt_var=True), id="disabled"),
+    pytest.param(FIXED_RESPONSE, id="fixed", marks=UNBOUNDED_RESPONSE),
+]
+ONE_PHASE_STREET = [1] * 6, 600, 200, 50
+FULL_TRANSFORMER = [1, 2, 3] * 2, 10, 15, 2200
 
 
-def start_plant(directory, monkeypatch, has_volt_var, phases, length_m, rating_kva, load_w):
+def start_plant(directory, monkeypatch, field, phases, length_m, rating_kva, load_w, **planning):
     """Return a home with solar and a battery on each of `phases`, at the end of one line."""
     script = f"""
 new circuit.street basekv=11 isc3=3000 isc1=2500
@@ -29,28 +36,37 @@ new line.l bus1=b0 bus2=b1 r1=0.5 x1=0.3 r0=2.5 x0=1.2 c1=0 c0=0 length={length_
     )
     (path := directory / "street.dss").write_text(script)
     spec = GridSpec(network=str(path), solar_penetration=1.0, battery_penetration=1.0)
-    spec, planning = prepare_grid(spec, Planning(), directory)
+    spec, planning = prepare_grid(spec, Planning(**planning), directory)
 
     def set_constant_load(_loads, _time_s, output_w):
         output_w[:] = load_w
 
     monkeypatch.setattr(Loads, "compute_power", set_constant_load)
-    field = FieldSettings(volt_var=has_volt_var)
     plant = Plant(3, spec, start_time="12:00", planning=planning, field=field)
     plant.run_for(40)
     return plant
 
 
-@pytest.mark.parametrize("has_volt_var", VOLT_VAR_CASES)
-def test_response_on_one_phase_keeps_the_others_in_the_band(tmp_path, monkeypatch, has_volt_var):
-    plant = start_plant(tmp_path, monkeypatch, has_volt_var, [1] * 6, 600, 200, load_w=50)
+def list_violations(plant):
+    records = plant.cluster.environment.field_records
+    return [record for _, record in records if isinstance(record, Violation)]
+
+
+@pytest.mark.parametrize("field", FIELDS)
+def test_response_on_one_phase_keeps_the_others_in_the_band(tmp_path, monkeypatch, field):
+    plant = start_plant(tmp_path, monkeypatch, field, *ONE_PHASE_STREET)
 
     assert plant.run_for(8) == 0
 
 
-@pytest.mark.parametrize("has_volt_var", VOLT_VAR_CASES)
-def test_response_does_not_overload_a_transformer(tmp_path, monkeypatch, has_volt_var):
-    plant = start_plant(tmp_path, monkeypatch, has_volt_var, [1, 2, 3] * 2, 10, 15, load_w=2200)
+@pytest.mark.parametrize("field", FIELDS)
+def test_response_does_not_overload_a_transformer(tmp_path, monkeypatch, field):
+    plant = start_plant(tmp_path, monkeypatch, field, *FULL_TRANSFORMER)
 
-    records = plant.cluster.environment.field_records
-    assert [record for _, record in records if isinstance(record, Violation)] == []
+    assert list_violations(plant) == []
+
+
+def test_audit_reports_a_fixed_response_that_breaks_another_phase(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+
+    assert "voltage" in {violation.kind for violation in list_violations(plant)}
