@@ -69,6 +69,11 @@ def test_stop_lasts_until_meters_show_it_and_yields_to_a_script(page, running_cl
     expect(progress).to_contain_text("Running again")
     click_button(page, "Stop")
     expect(progress).to_contain_text(re.compile("Stopping, unless .* posts again"))
+    expect(get_card(page, "Controlled by")).not_to_contain_text("Another client")
+    with page.expect_response(lambda response: response.request.method == "POST"):
+        click_button(page, "Stop")  # the second press must remember the other client
+    page.wait_for_event("response", lambda response: "/overview" in response.url)
+    assert progress.inner_text().startswith("Stopping, unless")
     call_client(running_cluster.data_directory, lambda client: client.post_target(-0.1))
     expect(progress).to_contain_text("Not stopped")
 

@@ -8,7 +8,8 @@ from playwright.sync_api import expect
 from cellvpp.runtime.credentials import read_client_config
 from tests.api.browser import edit_responses, get_card, open_page, open_view, search_text
 
-# Each of `reports` is `[client_id, target_mw, expected_mw, metered_mw]`, 4 s after the one before.
+# Each of `reports` is `[client_id, target_mw, expected_mw, metered_mw]` and an optional
+# `polled_mw`, 4 s after the one before.
 CREATE_STORE = """(reports) => {
     const store = { serverTimeMs: 4000 * reports.length, capacity: { home_count: 30000 } };
     store.reports = reports.map(([client_id, target_mw, expected_mw, metered_mw], sequence) => ({
@@ -16,6 +17,7 @@ CREATE_STORE = """(reports) => {
         ...{ issued_at: new Date(4000 * sequence).toISOString(), valid_for_s: 12 },
         ...{ target_net_export_mw: null, baseline_mw: 50, shortfall_mw: 0, overshoot_mw: 0 },
     }));
+    reports.forEach((values, index) => (store.reports[index].polled_mw = values[4] ?? 0));
     store.getActiveReport = () => store.reports.at(-1);
     return store;
 }"""
@@ -61,6 +63,23 @@ def test_stop_is_never_shown_as_complete_beside_another_target(page):
     assert describe_stop(settled, settled, ("other", -6, -6, None)) == "Not stopped"
     assert describe_stop(settled, ("script", -6, -6, None)) == "Not stopped"
     assert describe_stop(unsettled, ("other", -6, -6, 0)) == "Not stopped"
+
+
+def test_stop_is_pending_while_polled_homes_have_caps(page):
+    def describe_stop(*reports):
+        script = f"""async (reports) => {{
+            const {{ StopProgress }} = await import("/console/desk/stop.js");
+            const store = ({CREATE_STORE})(reports);
+            const progress = new StopProgress(store, store.reports[0]);
+            return [progress.describeProgress()[0].split(":")[0], progress.isPending];
+        }}"""
+        return page.evaluate(script, reports)
+
+    settled, offset = ("console", 0, 0, 0), ("console", 0, 0, 0, -3)
+    assert describe_stop(offset) == ["Stopping", True]
+    assert describe_stop(settled, *[offset] * 70) == ["Stopping", True]
+    assert describe_stop(*[offset] * 70, ("console", 0, 0, -3)) == ["Stopping", True]
+    assert describe_stop(*[offset] * 70, settled) == ["Stopped", False]
 
 
 def test_ranking_whose_refresh_is_overdue_turns_grey(page):

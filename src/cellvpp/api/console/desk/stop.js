@@ -1,6 +1,6 @@
 // The progress of a Stop, which is complete only once the meters show it.
 
-import { formatTime } from "../format.js";
+import { formatMw, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
   computeMeterToleranceMw,
@@ -19,9 +19,13 @@ export class StopProgress {
     Object.assign(this, { store, report, replacedReport });
   }
 
-  /** Only a report is metered, so the change of 0 MW is posted again while this is true. */
+  /**
+   * The change of 0 MW is posted again while this is true. Only a report is metered, and direct
+   * homes offset the caps of polled homes only while a target is live.
+   */
   get isPending() {
-    const elapsedMs = this.store.serverTimeMs - Date.parse(this.report.issued_at);
+    const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
+    const elapsedMs = this.store.serverTimeMs - Date.parse((capped ?? this.report).issued_at);
     return elapsedMs < METERING_TIMEOUT_MS && !this.#findSettledReport();
   }
 
@@ -46,6 +50,11 @@ export class StopProgress {
     if (replacedReport && store.serverTimeMs <= getExpiryMs(replacedReport)) {
       return [`Stopping, unless ${getClientName(replacedReport)} posts again.`, "warning"];
     }
+    const newest = this.#listOwnReports().at(-1);
+    if (newest && this.#hasCaps(newest)) {
+      const caps = formatMw(newest.polled_mw);
+      return [`Stopping: polled homes keep caps of ${caps} until their next poll.`, "warning"];
+    }
     const metered = settled ?? this.#listMeteredReports().at(-1);
     const reading = metered
       ? `the metered change was ${formatMetered(metered, metered.metered_mw)} after ${formatTime(metered.issued_at)}.`
@@ -62,16 +71,28 @@ export class StopProgress {
     return client_id !== this.report.client_id;
   }
 
-  #listMeteredReports() {
-    return this.#listReports().filter(
-      (report) => !this.#isForeign(report) && getMeteredMw(report) !== null,
-    );
+  #listOwnReports() {
+    return this.#listReports().filter((report) => !this.#isForeign(report));
   }
 
-  /** Return the first report whose metered change is zero, or steady within the meters' error. */
+  #listMeteredReports() {
+    return this.#listOwnReports().filter((report) => getMeteredMw(report) !== null);
+  }
+
+  #hasCaps(report) {
+    return Math.abs(report.polled_mw) > computeToleranceMw(report, this.store.capacity);
+  }
+
+  /**
+   * Return the first report whose metered change is zero, or steady within the meters' error. A
+   * reading can be older than a cap, so the report must also have no overshoot and no caps.
+   */
   #findSettledReport() {
     const { capacity } = this.store;
+    const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
     return this.#listMeteredReports().find((report, index, reports) => {
+      if (report.sequence <= capped?.sequence) return false;
+      if (report.overshoot_mw > computeMeterToleranceMw(report, capacity)) return false;
       const isNear = (powerMw) =>
         Math.abs(report.metered_mw - powerMw) <= computeToleranceMw(report, capacity);
       const isSmall = Math.abs(report.metered_mw) <= computeMeterToleranceMw(report, capacity);

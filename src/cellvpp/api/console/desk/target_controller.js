@@ -95,7 +95,9 @@ export class TargetController {
 
   /** End the renewal, and return the plant to its baseline at once. */
   async stopTarget() {
-    const [commandNumber, replacedReport] = [this.#startCommand(), this.getForeignReport()];
+    const commandNumber = this.#startCommand();
+    // Its client may post again, also if a later report, such as an earlier Stop, has replaced it.
+    const replacedReport = this.store.reports.findLast((report) => this.getForeignReport(report));
     this.#setTarget(null);
     const { report, expiresAtMs } = await this.#sendTarget(ZERO_CHANGE);
     if (commandNumber !== this.#commandCount) return;
