@@ -5,7 +5,7 @@ import pytest
 from cellvpp.errors import InputError
 from cellvpp.grid.names import encode_names
 from cellvpp.grid.profile_matching import match_profiles
-from cellvpp.grid.profiles import tabulate_profiles
+from cellvpp.grid.profiles import read_csv_profiles, tabulate_profiles
 from cellvpp.grid.series import read_series
 from cellvpp.simulator.fleet.metered_days import read_metered_days
 
@@ -124,3 +124,13 @@ def test_midnight_after_the_last_interval_of_its_date_ends_that_day(tmp_path):
 def test_column_that_is_not_what_its_title_says_is_refused(tmp_path, text, expected):
     with pytest.raises(InputError, match=expected):
         read_text(tmp_path, text)
+
+
+@pytest.mark.parametrize("name", ["30 Main St (A)", "30 Main St W", "Total", "Red Flag"])
+def test_column_with_exactly_a_home_name_has_its_readings(tmp_path, name):
+    (path := tmp_path / "loads.csv").write_text(f"time,other,{name}\n00:00,1,2\n00:30,1,3\n")
+
+    profiles = read_csv_profiles(path, encode_names(["other", name]))
+
+    assert profiles.names == ["other", name]
+    assert profiles.power_w[:, 1].tolist() == [2000, 3000]

@@ -132,11 +132,9 @@ def interpret_title(position: int, title: str) -> Column:
 
 def mark_home_column(column: Column, home_keys: Container[str]) -> Column:
     """Let a home's name, such as Price Rd, title its readings. `home_keys` are case-folded."""
-    is_quantity = column.role == Role.VALUE or _OTHER_QUANTITY.fullmatch(
-        normalise_name(column.title)
-    )
+    is_quantity = column.role in (Role.VALUE, Role.LABEL, Role.QUALITY)
     if is_quantity and column.title.casefold() in home_keys:
-        return column._replace(role=Role.VALUE, is_home=True)
+        return Column(column.position, column.title, Role.VALUE, column.title, is_home=True)
     return column
 
 
