@@ -44,7 +44,10 @@ class Profiles(NamedTuple):
     reactive_var: Float32Array | None = None  # likewise
     is_shared: bool = False  # no column names a home, so all homes take the columns in turn
     titles: tuple[str, ...] = ()  # `names` as a table spells them, with any unit
-    net_columns: tuple[int, ...] = ()  # metered net of solar power, or of load
+    # Their readings are lower bounds: net of solar power or of load, or without one channel.
+    net_columns: tuple[int, ...] = ()
+    # Each column in which a channel has a gap, with the sum of its other channels in every row.
+    partial_sums_w: tuple[tuple[int, Float32Array], ...] = ()
     notes: tuple[str, ...] = ()  # assumptions and warnings
 
     def find_columns(self, names: list[str]) -> Int64Array:
@@ -84,7 +87,7 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
         )
     if interval_s:
         times_s = (times_s[0] + interval_s * np.arange(row_count)).round(6)
-    power_w = np.zeros((row_count, len(by_meter)), np.float32)
+    power_w, partial_sums_w = np.zeros((row_count, len(by_meter)), np.float32), {}
     for column, channels in enumerate(by_meter):
         for series in channels:
             _check_range(path, series, file.findings)
@@ -94,6 +97,13 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
             file.findings.add("assumed: one channel replaces another", channels[0].title)
             parts_w[is_replaced] = 0
         power_w[:, column] = parts_w.clip(0).sum(axis=0)
+        if channels[1:] and np.isnan(parts_w).any():
+            partial_sums_w[column] = np.nansum(parts_w.clip(0), axis=0).astype(np.float32)
+    for name, channel in file.absent_channels:
+        statement = f"warning: NMIConfiguration lists {channel.upper()}, which has no readings"
+        file.findings.add(statement, name)
+        if not is_solar or _find_kind(channel) == "export":
+            net_names.add(name)
     names, titles = zip(*(channels[0][:2] for channels in by_meter), strict=True)
     return Profiles(
         names=list(names),
@@ -102,6 +112,7 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
         power_w=power_w,
         titles=titles,
         net_columns=tuple(column for column, name in enumerate(names) if name in net_names),
+        partial_sums_w=tuple(partial_sums_w.items()),
         notes=tuple(file.findings.format_lines(MAX_NAME_COUNT)),
     )
 

@@ -76,6 +76,18 @@ def test_load_is_unknown_in_a_gap_and_behind_a_meter_that_exports(tmp_path, grid
     assert load_w[:4].tolist() == [3000, UNKNOWN, UNKNOWN, UNKNOWN]
 
 
+def test_gap_of_one_channel_gives_no_more_import_than_the_other_channel_allows(tmp_path, grid):
+    rows = (
+        f"{time},{name},{channel},{power_kw}"
+        for name in np.strings.decode(grid.list_names("homes"))
+        for time, second_kw in (("0:00", 0), ("0:30", ""))
+        for channel, power_kw in (("E1", 5), ("E2", second_kw))
+    )
+    assert run_forecast(tmp_path, "time,home,channel,kW\n" + "\n".join(rows)) == 0
+    complete, partial = pl.read_csv(tmp_path / "limits.csv").partition_by("time_s")
+    assert partial["import_limit_kw"].sum() <= complete["import_limit_kw"].sum()
+
+
 def test_forecast_is_not_overwritten(tmp_path):
     assert run_forecast(tmp_path, "time_s,typical\n0,1", "loads.csv") == 2
 

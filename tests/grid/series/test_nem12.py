@@ -80,3 +80,37 @@ def test_event_that_starts_at_interval_zero_is_a_gap(tmp_path):
     profiles = read_records(tmp_path, build_channel("E1", 0.25, quality="V"), *events)
 
     np.testing.assert_equal(profiles.power_w[:3, 0], [np.nan, np.nan, 500])
+
+
+def build_day(configuration, suffix, day, value):
+    channel = build_channel(suffix, value).replace("E1E2B1", configuration)
+    return channel.replace("300,20260701", f"300,2026070{day}")
+
+
+@pytest.mark.parametrize(("plain_day", "expected_w"), [(1, [2000, 3000]), (3, [3000, 2000])])
+def test_channel_is_zero_on_a_day_on_which_it_is_not_installed(tmp_path, plain_day, expected_w):
+    days = ("E1", "E1", plain_day, 1), ("E1E2", "E1", 2, 1), ("E1E2", "E2", 2, 0.5)
+
+    profiles = read_records(tmp_path, *(build_day(*day) for day in days))
+
+    assert profiles.power_w[:, 0].tolist() == np.repeat(expected_w, 48).tolist()
+
+
+@pytest.mark.parametrize("configurations", [("E1E2", "E1E2"), ("E1", "E2")])
+def test_gap_of_one_channel_keeps_the_other_as_a_lower_bound(tmp_path, configurations):
+    first, second = configurations
+    days = *((first, "E1", day, 1) for day in (1, 2, 3)), *((second, "E2", n, 2) for n in (2, 3))
+
+    profiles = read_records(tmp_path, *(build_day(*day) for day in days))
+
+    assert np.isnan(profiles.power_w[:48]).all()
+    assert dict(profiles.partial_sums_w)[0][:48].tolist() == [2000] * 48
+
+
+@pytest.mark.parametrize("absent", ["E2", "B1"])
+def test_listed_channel_without_readings_makes_the_others_a_lower_bound(tmp_path, absent):
+    profiles = read_records(tmp_path, build_day(f"E1{absent}Q1K1", "E1", 1, 1))
+
+    assert profiles.net_columns == (0,)
+    assert any(f"lists {absent}, which has no readings" in note for note in profiles.notes)
+    assert read_records(tmp_path, build_day("E1Q1K1", "E1", 1, 1)).net_columns == ()

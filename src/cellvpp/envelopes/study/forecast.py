@@ -53,8 +53,11 @@ class LoadForecast:
                 "warning: in a gap, it has its share of the load bound", profiles.titles[column]
             )
         for column in profiles.net_columns:
-            statement = "warning: solar power hides its load, so it has its share of the load bound"
-            findings.add(f"{statement}, or its import if that is larger", profiles.titles[column])
+            statement = (
+                "warning: solar power or an absent channel hides its load, so it has its share of "
+                "the load bound, or its import if that is larger"
+            )
+            findings.add(statement, profiles.titles[column])
         return [*notes, *profiles.notes, *findings.format_lines(MAX_NAME_COUNT)]
 
     def get_load_w(self, row: int) -> Int32Array:
@@ -69,8 +72,11 @@ class LoadForecast:
         """Yield each row's time and limits, which depend on no other row."""
         for row, time_s in enumerate(self._profiles.times_s.tolist()):
             load_w, capacity_w = self.get_load_w(row), request_w.copy()
-            # A net meter's import is only the least that its load can be.
-            metered_w = np.append(self._profiles.power_w[row], np.nan)[self._columns]
+            # A net meter's import, or that of some channels, is the least that the load can be.
+            metered_w = np.append(self._profiles.power_w[row], np.nan)
+            for column, partial_w in self._profiles.partial_sums_w:
+                metered_w[column] = partial_w[row]
+            metered_w = metered_w[self._columns]
             is_above_share = metered_w > tiers.planned_load_w
             load_w[is_above_share] = np.rint(metered_w[is_above_share])
             capacity_w[EXPORT] += load_w.clip(0)

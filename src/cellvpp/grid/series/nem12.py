@@ -23,6 +23,7 @@ NEM_HEADER: Final = re.compile(
     r'(NEM1[23]|\w{10,11}"?(?P=delimiter)"?([A-Z]\d|.*\b[KM]?(WH|VARH)\W+\d+\W*$))',
     re.IGNORECASE | re.MULTILINE,
 )
+_ACTIVE_SUFFIX: Final = re.compile(r"[eb]\w(?=(?:\w\w)*$)")  # of import or export energy
 _ROUNDED_TIME: Final = re.compile(r"2(\.\d+)?E\+13")  # an update time, as a spreadsheet saves it
 
 
@@ -31,6 +32,8 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
     findings = Findings()
     channels: dict[tuple[str, str], dict[float, tuple[datetime, Series]]] = defaultdict(dict)
     configured_days: dict[tuple[str, str], set[float]] = defaultdict(set)
+    meter_days: dict[str, set[float]] = defaultdict(set)
+    cross_listed: set[tuple[str, str]] = set()  # named in the configuration of another channel
     for line_number, rows in _iterate_days(path, text, delimiter):
         try:
             updated, day = _parse_day(rows, line_number)
@@ -39,9 +42,11 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         if day is None:
             continue
         # NMIConfiguration joins the suffixes of all channels that the site has on that day.
-        for suffix in re.findall("..", rows[0][2].lower()):
-            if suffix[0] == day.channel[:1]:
-                configured_days[day.name, suffix].add(day.times_s[0])
+        for suffix in _ACTIVE_SUFFIX.findall(rows[0][2].lower()):
+            configured_days[day.name, suffix].add(day.times_s[0])
+            meter_days[day.name].add(day.times_s[0])
+            if suffix != day.channel:
+                cross_listed.add((day.name, suffix))
         days = channels[day.name, day.channel]
         previous_update, previous = days.setdefault(day.times_s[0], (updated, day))
         if updated > previous_update:
@@ -53,6 +58,9 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
             )
     if not channels:
         raise InputError(f"{path} has no NEM12 interval readings of active energy (record 300)")
+    # Some downloads list only each record's own channel, which says nothing of the others.
+    for key in cross_listed & channels.keys():
+        _add_uninstalled_days(channels[key], meter_days[key[0]] - configured_days[key])
     origin_s, series = min(map(min, channels.values())), []
     for (name, channel), days in channels.items():
         parts = (days[start_s][1][3:] for start_s in sorted(days))
@@ -64,8 +72,21 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         key[0] for key, days in channels.items() if configured_days[key] - days.keys()
     )
     return SeriesFile(
-        series, findings, "IntervalDate", has_clock_times=True, incomplete_meters=incomplete_meters
+        series,
+        findings,
+        "IntervalDate",
+        has_clock_times=True,
+        incomplete_meters=incomplete_meters,
+        absent_channels=tuple(sorted(cross_listed - channels.keys())),
     )
+
+
+def _add_uninstalled_days(days: dict[float, tuple[datetime, Series]], starts_s: set[float]) -> None:
+    """Give a channel readings of 0 W on the days of `starts_s` that it lacks."""
+    updated, first = days[min(days)]
+    for start_s in starts_s - days.keys():
+        times_s = first.times_s - first.times_s[0] + start_s
+        days[start_s] = updated, first._replace(times_s=times_s, power_w=np.zeros(len(times_s)))
 
 
 def _iterate_days(path: Path, text: str, delimiter: str) -> Iterator[tuple[int, list[list[str]]]]:

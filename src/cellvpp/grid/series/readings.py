@@ -38,6 +38,7 @@ class SeriesFile(NamedTuple):
     is_sampled: bool = True  # an absent row is a gap; otherwise each row holds until the next
     # The meters with a channel that lacks a day on which the file says that it was installed
     incomplete_meters: frozenset[str] = frozenset()
+    absent_channels: tuple[tuple[str, str], ...] = ()  # (meter, channel): installed, never read
 
     @property
     def has_repeated_hour(self) -> bool:
