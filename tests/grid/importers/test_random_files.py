@@ -1,7 +1,6 @@
 import pytest
 
 from checks.importers.trial import run_trial
-from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize(("file_format", "seed_count"), [("opendss", 20), ("pandapower", 6)])
@@ -12,7 +11,6 @@ def test_random_files_are_refused_or_safe(file_format, seed_count):
     assert sum(outcome.has_capacity for outcome in outcomes) >= seed_count / 4
 
 
-@mark_known_issue("limits add to a branch that assumed load alone overloads", is_strict=False)
 @pytest.mark.parametrize("seed", [3744, 3928, 3972, 4746])
 def test_limits_keep_the_rating_of_a_branch_at_its_load_bound(seed):
     outcome = run_trial("opendss", seed)

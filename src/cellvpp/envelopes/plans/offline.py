@@ -12,7 +12,7 @@ from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, FeederRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import Int32Array
+from cellvpp.numerics.arrays import Float32Array, Int32Array
 
 _ROUND_COUNT: Final = 4
 _Result = TypeVar("_Result")
@@ -31,13 +31,20 @@ def estimate_state(tiers: Tiers, readings: Readings) -> State:
 
 
 def converge_limits(
-    tiers: Tiers, state: State, demand: Demand, defaults_w: Int32Array, capacity_w: Int32Array
+    tiers: Tiers,
+    state: State,
+    demand: Demand,
+    defaults_w: Int32Array,
+    capacity_w: Int32Array,
+    max_room_pu: Float32Array | float = np.inf,
 ) -> Allocation:
     """Plan and calibrate in turn, and return limits that have passed the check of a round.
 
     `demand.need_w` is device power, and `demand.request_w` the largest limit to give.
+    No voltage row of a cell has more room than `max_room_pu`.
     """
     rows = CellRows(tiers, state, capacity_w.astype(np.float32), Gains(tiers))
+    rows.limit_voltage_room(max_room_pu)
     lowest_w, weights = np.minimum(defaults_w, NO_POWER_W), np.ones(defaults_w.shape, np.float32)
     requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
     cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)

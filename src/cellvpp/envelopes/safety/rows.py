@@ -92,8 +92,9 @@ class CellRows:
         self.trees = add_absorption(tiers.cells.trees, base_w)
         self.reach = Reach.from_load(state.load_w, capacity_w)
         self._roots = self.trees.bus_start[:-1]
-        room_pu = state.cells.voltage_room_pu
-        self._least_share = compute_least_share(room_pu) * _mark_violated_rows(tiers, state)
+        room_pu = self._signed_room_pu = state.cells.voltage_room_pu
+        is_violated = _mark_violated_rows(tiers, room_pu, state.doubt_pu + state.unconfirmed_pu)
+        self._least_share = compute_least_share(room_pu) * is_violated
         self._voltage_room_pu = np.maximum(room_pu, LEAST_ROOM_PU * self._least_share)
         # A rating limits current. Homes that export at the rating are above their transformer's N.
         planning = tiers.planning
@@ -106,6 +107,11 @@ class CellRows:
         self._above_limit_pu = above_limit_pu
         self._flow_room_w[..., EXPORT] /= tiers.cell_export_va_per_w
         self._underated_room_w = self._flow_room_w
+
+    def limit_voltage_room(self, max_room_pu: Float32Array | float) -> None:
+        """End the voltage rows early. The ratings keep the voltage that the state gives them."""
+        self._signed_room_pu = np.minimum(self._signed_room_pu, max_room_pu)
+        self._voltage_room_pu = np.minimum(self._voltage_room_pu, max_room_pu)
 
     def derate_cables(self, rating_factor: Float32Array, defaults_w: Int32Array) -> None:
         """Replace the derates of the LV ratings. None goes below the flow of `defaults_w`."""
@@ -149,7 +155,7 @@ class CellRows:
     def compute_margin_pu(self, doubt_pu: Float32Array | float) -> Float32Array:
         """Return the part of each voltage row that growth leaves unused for `doubt_pu`."""
         least_pu = _LEAST_GROWTH_ROOM_PU * self._least_share
-        room_pu = np.maximum(self.state.cells.voltage_room_pu - doubt_pu, least_pu)
+        room_pu = np.maximum(self._signed_room_pu - doubt_pu, least_pu)
         return np.asarray(self._voltage_room_pu - room_pu)
 
     def compute_coupling(self) -> Float32Array:
@@ -393,15 +399,15 @@ def compute_least_share(room_pu: Float32Array) -> Float32Array:
     return np.asarray((2 + room_pu / _COLLAPSE_PU).clip(0, 1))
 
 
-def _mark_violated_rows(tiers: Tiers, state: State) -> BoolArray:
-    """Mark the cells' voltage rows for which both bounds of N are beyond the row's limit.
+def _mark_violated_rows(
+    tiers: Tiers, room_pu: Float32Array, doubt_pu: Float32Array | float
+) -> BoolArray:
+    """Mark the voltage rows for which both bounds of N are beyond the row's limit.
 
     The opposite row has the other bound. Devices cannot take such a bus across its limit.
     """
-    room_pu, planning = state.cells.voltage_room_pu, tiers.planning
-    opposite_pu = (room_pu - state.doubt_pu - state.unconfirmed_pu)[..., ::-1]
-    band_width_pu = planning.voltage_max_pu - planning.voltage_min_pu
-    return np.asarray((room_pu < 0) & (opposite_pu > band_width_pu))
+    band_width_pu = tiers.planning.voltage_max_pu - tiers.planning.voltage_min_pu
+    return np.asarray((room_pu < 0) & ((room_pu - doubt_pu)[..., ::-1] > band_width_pu))
 
 
 def _create_port_reach(shape: tuple[int, ...]) -> Reach:

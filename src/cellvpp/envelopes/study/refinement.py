@@ -24,6 +24,8 @@ _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6
 _MAX_CORRECTION_PU: Final = 0.015  # in one round
 _PLANNED_SLACK_PU: Final = 0.001  # that a plan leaves in a binding row
+# Of its rating, what a lower voltage may add to a branch that the assumed load may overload.
+_LEAST_LOADING_ROOM: Final = 3e-4
 
 
 def allocate_study(
@@ -34,12 +36,21 @@ def allocate_study(
     mv, lv = feeders.arrays.network, cells.arrays.network
     state = bound_state(tiers, mv, lv, feeders.arrays.source_squares)
     verifiers = [CellVerifier(tiers, state, cell) for cell in trees.list_trees()]
+    min_pu = tiers.planning.voltage_min_pu
+    feeder_va = (
+        tiers.derate_feeders(np.ones(tiers.feeder_count, np.float32))[..., [IMPORT]] / min_pu
+    )
+    max_room_pu = _compute_rating_room_pu(state.cells, tiers.cell_rating_va, min_pu)
+    feeder_room_pu = _compute_rating_room_pu(state.feeders, feeder_va, min_pu)
     state = state._replace(cells=_relax_rows(state.cells), feeders=_relax_rows(state.feeders))
+    np.minimum(state.feeders.voltage_room_pu, feeder_room_pu, out=state.feeders.voltage_room_pu)
     request_w = request_w * cells.withholding.is_allowed
     demand = Demand(np.zeros_like(request_w), request_w)
     candidates = []
     for _ in range(_ROUND_COUNT):
-        allocation = converge_limits(tiers, state, demand, cells.default_limits_w, request_w)
+        allocation = converge_limits(
+            tiers, state, demand, cells.default_limits_w, request_w, max_room_pu
+        )
         limits_w = allocation.limits_w.clip(0)
         slack_pu, allowance_pu = _measure_rows(allocation)
         safe_w = 0.0  # an estimate of what the repair would leave
@@ -64,6 +75,21 @@ def _relax_rows(tier: TierState) -> TierState:
     room_pu = tier.voltage_room_pu
     relaxed_pu = LEAST_ROOM_PU * compute_least_share(room_pu)
     return tier._replace(voltage_room_pu=np.where(room_pu > 0, room_pu, relaxed_pu))
+
+
+def _compute_rating_room_pu(
+    tier: TierState, rating_va: Float32Array, min_pu: float
+) -> Float32Array:
+    """Return how far each voltage may fall until the assumed load's current reaches the rating.
+
+    It is infinite on the upper side, and where the lower voltage limit comes first.
+    """
+    needed_pu = (np.hypot(tier.flow_w, tier.flow_var) / rating_va).max(axis=2)
+    voltage_pu = (min_pu + tier.voltage_room_pu[..., IMPORT]).clip(0)
+    least_pu = _LEAST_LOADING_ROOM * voltage_pu**2 / needed_pu.clip(min_pu)
+    room_pu = np.full_like(tier.voltage_room_pu, np.inf)
+    np.maximum(voltage_pu - needed_pu, least_pu, out=room_pu[..., IMPORT], where=needed_pu > min_pu)
+    return room_pu
 
 
 def _measure_rows(allocation: Allocation) -> tuple[Float32Array, Float32Array]:
