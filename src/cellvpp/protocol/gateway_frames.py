@@ -133,6 +133,7 @@ class Telemetry(GatewayFrame, frozen=True):
     preferred_age_ms: OptionalPerDevice = None
     import_limit_includes_load: Annotated[UInt8Array | None, "homes"] = None  # 0 or 1
     setpoints_id: LeaseId = NO_LEASE_ID  # the highest in any `Setpoints`
+    lease_end_s: float | None = None  # `token.time_s` plus the least `duration_s` of `lease_id`
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""

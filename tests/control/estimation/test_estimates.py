@@ -5,14 +5,14 @@ from msgspec.structs import replace
 
 from cellvpp.audit.records import Lapses
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.gateway_frames import Envelopes, Telemetry
 from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.requests import GetReport
 from cellvpp.protocol.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
+from tests.control.cell.test_validation import alter_frames
 from tests.control.model_change.support import list_faults
 from tests.control.support import restart_every_node, start_cluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 LOAD_NOISE_MW = 0.06
@@ -92,9 +92,12 @@ def test_new_cell_head_estimates_cells_that_were_lost_with_the_old_one():
     check_range(cluster.post_target(-2.0), measure_change_mw(cluster))
 
 
-def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one():
+@pytest.mark.parametrize("has_lease_end", [False, True])
+def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one(has_lease_end):
     cluster = start_cluster()
     before = cluster.post_target(0)
+    if not has_lease_end:
+        alter_frames(cluster, Telemetry, lambda frame: replace(frame, lease_end_s=None))
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
     )
@@ -102,7 +105,9 @@ def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one():
     report = cluster.post_target(-2.0)
     assert report.unavailable_cell_count > 0
     assert report.baseline_mw == pytest.approx(before.baseline_mw, rel=0.02)
-    assert report.unconfirmed_mw < -0.1
+    # No lapse is in doubt if the gateways state that the leases are live.
+    assert (report.unconfirmed_mw == 0) if has_lease_end else (report.unconfirmed_mw < -0.1)
+    check_range(report, measure_change_mw(cluster))
 
 
 @pytest.mark.parametrize("target_mw", [-0.1, 0, 0.3])
@@ -173,7 +178,6 @@ def test_plant_keeps_its_target_when_lapsed_homes_return_between_targets(cell_co
     assert measure_change_mw(cluster) == pytest.approx(-3.0, abs=0.03)
 
 
-@mark_known_issue("the dispatcher assumes that the leases of an unreachable shard lapse")
 def test_no_lapse_is_offset_while_a_shard_is_partitioned_from_the_dispatcher():
     cluster = start_cluster(nodes=6)
     placement = cluster.settings.placement

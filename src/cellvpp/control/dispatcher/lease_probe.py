@@ -30,6 +30,7 @@ class _Outage:
     renewed_before_s: float = np.inf
     answered_s: float = -np.inf
     lapsed_counts: dict[int, int] = field(default_factory=dict)  # by gateway
+    lease_ends_s: dict[int, float] = field(default_factory=dict)  # likewise, of the newest round
 
 
 class LeaseProbe:
@@ -60,6 +61,12 @@ class LeaseProbe:
             and outage.renewed_after_s > outage.offered_s + timing.grant_lease_s + extension_s
         ):
             earliest_s = outage.renewed_after_s + timing.envelope_lease_s
+        if frame.lease_end_s is not None and (left_s := frame.lease_end_s - frame.token.time_s) > 0:
+            outage.lease_ends_s[gateway_id] = now_s + left_s
+        # The shortest lease of all gateways is that of the cell with the least extension.
+        if not has_lapsed and outage.lease_ends_s.keys() >= set(shard.gateway_ids):
+            stated_s = min(outage.lease_ends_s.values()) - extension_s
+            earliest_s = max(earliest_s, min(stated_s, now_s + timing.envelope_lease_s))
         latest_s = outage.renewed_before_s + timing.envelope_lease_s
         if has_lapsed:
             latest_s = min(self._offers.latest_expiry_s[feeders.start], now_s - extension_s)

@@ -5,6 +5,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
+from msgspec.structs import replace
+
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
@@ -37,6 +39,7 @@ class _ShardState:
     used_s: dict[int, float] = field(default_factory=dict)  # when each last arrived or was polled
     polled_version: int = ANY_VERSION
     envelopes_id: LeaseId = NO_LEASE_ID
+    lease_end_s: float | None = None  # of `envelopes_id`
     setpoints_id: LeaseId = NO_LEASE_ID
     meter_period_s: float = 0.0
     periodic_reading: _PendingReading | None = None
@@ -97,9 +100,10 @@ class Uplink:
             if frame.meter_period_s and shard.periodic_reading:
                 due_s = min(due_s, shard.periodic_reading.due_s)
             shard.periodic_reading = _PendingReading(due_s, node_id, register, None)
-        return self._create_report(register, now_s).build_telemetry(
+        telemetry = self._create_report(register, now_s).build_telemetry(
             Token(self._boot_id, now_s), shard.envelopes_id, shard.setpoints_id
         )
+        return replace(telemetry, lease_end_s=shard.lease_end_s)
 
     def _update_terms(self) -> None:
         """Take the timing of the newest polled version. One that is only received may abort."""
@@ -119,7 +123,9 @@ class Uplink:
     def _accept_envelopes(self, frame: Envelopes, register: ShardRegister) -> None:
         if frame.token.boot_id == self._boot_id:
             shard = self._shards[frame.shard]
-            shard.envelopes_id = max(shard.envelopes_id, frame.lease_id)
+            if frame.lease_id > shard.envelopes_id:
+                shard.envelopes_id = frame.lease_id
+                shard.lease_end_s = frame.token.time_s + float(frame.duration_s.min())
             self._homes.accept_leases(frame, register.frame, register.indices)
 
     def _answer_setpoints(

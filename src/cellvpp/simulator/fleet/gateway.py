@@ -105,7 +105,8 @@ class ShardGateway:
             self._send(self._head_node, ChangeNotice(*self._scope.header, counts))
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
-        self.telemetry.observe_envelopes(frame.lease_id)
+        end_s = frame.token.time_s + float(frame.duration_s[self._scope.cells].min())
+        self.telemetry.observe_envelopes(frame.lease_id, end_s)
         newest = self.polled_envelopes
         if frame.polled_duration_s is not None and not (
             newest and newest.lease_id > frame.lease_id

@@ -49,6 +49,7 @@ class TelemetryCollector:
         self._needs_device_readings = self._needs_home_readings = False
         self._homes, self._link = homes, link
         self._envelope_id = self._setpoints_id = NO_LEASE_ID
+        self._lease_end_s: float | None = None
         self._polls: list[_Poll] = []
         self._received: TelemetryArrays = {}  # each home's newest answer, while the link has delay
         self._reports: TelemetryArrays = {}  # of the polled homes
@@ -56,8 +57,9 @@ class TelemetryCollector:
         self._is_online = np.zeros(len(homes.leases.state.is_leased), np.bool_)
         self.is_awaited = ~self._is_online  # online in the last telemetry, if there was one
 
-    def observe_envelopes(self, lease_id: LeaseId) -> None:
-        self._envelope_id = max(lease_id, self._envelope_id)
+    def observe_envelopes(self, lease_id: LeaseId, end_s: float) -> None:
+        if lease_id > self._envelope_id:
+            self._envelope_id, self._lease_end_s = lease_id, end_s
 
     def observe_setpoints(self, lease_id: LeaseId) -> None:
         self._setpoints_id = max(lease_id, self._setpoints_id)
@@ -119,7 +121,7 @@ class TelemetryCollector:
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
         fields: dict[str, Any] = {**arrays, "setpoints_id": self._setpoints_id}
-        return Telemetry(*header, token, self._envelope_id, **fields)
+        return Telemetry(*header, token, self._envelope_id, lease_end_s=self._lease_end_s, **fields)
 
     def _receive_answers(self, now_s: float) -> None:
         has_answered, is_overdue = np.zeros((2, len(self._is_online)), np.bool_)
