@@ -21,6 +21,7 @@ SEEDS = {
     "absorption-from-the-previous-model": 8120453,
     "old-default-beside-slow-leases": 8120866,
     "volt-var-response-on-another-phase": 7013082,
+    "export-beside-an-overloaded-conductor": 9650604,
 }
 
 

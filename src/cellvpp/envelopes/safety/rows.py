@@ -427,8 +427,22 @@ def _compute_feeder_flow_room(
     shared_va = (rating_va - 2 * excess_va.max(axis=(1, 2), keepdims=True)).clip(0)
     room_w = _compute_flow_room(state, shared_va)
     room_w[..., EXPORT] /= tiers.feeder_export_va_per_w
+    room_w[..., EXPORT] *= ~_mark_unrelieving_phases(state, rating_va)
     room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
     return room_w
+
+
+def _mark_unrelieving_phases(state: TierState, rating_va: Float32Array) -> BoolArray:
+    """Mark, in shape (buses, P), the phases whose export can only worsen an overloaded conductor.
+
+    Behind delta windings a conductor carries sqrt((a^2 + a b + b^2) / 3) of two phases' load.
+    Export on c does not relieve it, and shifts the neutral, which changes the angle between them.
+    """
+    load_va = np.hypot(state.flow_w[..., IMPORT].clip(0), state.flow_var[..., IMPORT])
+    a_va, b_va = np.roll(load_va, 1, axis=1), np.roll(load_va, 2, axis=1)
+    is_overloaded = np.sqrt((a_va**2 + a_va * b_va + b_va**2) / 3) > rating_va[..., IMPORT]
+    has_one_overload = is_overloaded.sum(axis=1, keepdims=True) == 1
+    return np.asarray(is_overloaded & has_one_overload & (load_va.shape[1] > 1))
 
 
 @kernel

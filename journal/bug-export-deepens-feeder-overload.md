@@ -1,0 +1,16 @@
+# Export on a third phase deepens a feeder's overload
+
+**Found by** seed 9650604, once its volt-var response was disabled: envelopes permit 109.2% of a derated feeder's rating, where load
+alone gives 108.7%.
+
+**Cause.** Load on two phases overloaded the conductor that they share behind delta windings. The third phase got 2.7 kW of export,
+which does not relieve that conductor. We infer that it shifts the neutral, and so the angle between the two currents.
+
+**Fix.** While exactly one conductor is overloaded, the phase that it does not feed gets no export room beyond its defaults.
+
+**Not covered.** With two or three overloaded, each phase's export relieves one of them, and may raise another as slightly. Stopping it
+would keep the larger overload.
+
+**Cost.** That phase's export, while the overload lasts.
+
+**Test.** `test_export_has_no_room_on_a_phase_that_relieves_no_overload`, and the seed.

@@ -1,0 +1,36 @@
+"""Export below a feeder branch that load alone overloads, behind delta windings."""
+
+import numpy as np
+import pytest
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.rows import FeederRows
+from cellvpp.envelopes.safety.sweeps import FLOW
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.numerics.arrays import EXPORT
+from tests.grid.support import build_whole_grid
+
+
+@pytest.mark.parametrize(
+    ("loadings", "expected"),
+    [
+        pytest.param([1.0, 1.2, 0.3], [True, True, False], id="one-conductor"),
+        pytest.param([0.5, 1.2, 0.3], [True, True, True], id="no-conductor"),
+        pytest.param([1.1, 1.1, 1.1], [True, True, True], id="every-conductor"),
+    ],
+)
+def test_export_has_no_room_on_a_phase_that_relieves_no_overload(loadings, expected):
+    tiers = Tiers(build_whole_grid(seed=1, homes=90, cells=3, feeders=1, phases=3), Planning())
+    state = estimate_state(tiers, Readings.from_load(tiers, np.zeros(90, np.int32))).feeders
+    rating_factor = np.ones(1, np.float32)
+    load_w = tiers.derate_feeders(rating_factor)[0, :, 1] * loadings
+    state.flow_w[0] = np.column_stack([-load_w, load_w])
+    total_w, budget_w = np.zeros((2, 3), np.int32), np.zeros((2, 9), np.float32)
+    floor = Grant(total_w, budget_w, np.zeros((3, 3, 2), np.float32))
+
+    room = FeederRows(tiers, state, rating_factor, floor, total_w).compute_room(1.0)
+
+    assert (room[FLOW, 0, :, EXPORT] > 0).tolist() == expected
