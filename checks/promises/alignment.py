@@ -40,8 +40,9 @@ class ArrayOrder:
 
     def align_acknowledgement(self, fields: dict) -> None:
         """`confirmed_w` becomes its sums by cell."""
-        is_acting = np.unpackbits(fields["acting_bits"], count=len(self._homes))
-        fields["acting_bits"] = np.packbits(self.align_array("acting_bits", is_acting))
+        for name in fields.keys() & {"acting_bits", "changed_bits"}:
+            is_set = np.unpackbits(fields[name], count=len(self._homes))
+            fields[name] = np.packbits(self.align_array(name, is_set))
         if "confirmed_w" in fields:
             home_w = self.align_array("confirmed_w", fields["confirmed_w"].astype(np.int64))
             fields["confirmed_w"] = np.add.reduceat(home_w, self._home_start[:-1]).astype(np.int32)

@@ -1,5 +1,6 @@
 """P1 and P2: leases and headroom."""
 
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -15,7 +16,7 @@ from checks.promises.promise import (
     SETTLE_S,
     Results,
 )
-from checks.promises.record import UNKNOWN, Record, get_token_key
+from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
 
 def check_lease_terms(record: Record) -> Results:
@@ -39,13 +40,20 @@ def check_homes_obey_expiry(record: Record) -> Results:
     for shard in iterate_shards(record):
         for frame in shard.telemetry + acknowledgements[shard.id]:
             if frame["type"] == "Telemetry":
-                is_acting, requests = frame["status"] == LEASED, polls[frame.link]
+                is_acting = frame["status"] == LEASED
+                asked_s = _get_newest_delivery_s(polls[frame.link], frame)
             else:
-                is_acting = np.unpackbits(frame["acting_bits"], count=shard.grid.home_count) > 0
-                requests = [
-                    each for each in setpoints[frame.link] if each["lease_id"] == frame["lease_id"]
-                ]
-            asked_s = max(each.delivered_s for each in requests if each.delivered_s < frame.sent_s)
+                is_acting = _unpack_bits(frame, "acting_bits", shard)
+                same_dispatch = partial(_select_same_dispatch, frame)
+                asked_s = _get_newest_delivery_s(same_dispatch(setpoints[frame.link]), frame)
+                earlier = same_dispatch(acknowledgements[shard.id])
+                # Acknowledgements are cumulative, so an answer is checked in its first frame. In
+                # the ideal field every home answers every revision, so none is a repeat.
+                if earlier and not record.settings.is_ideal:
+                    is_repeat = _unpack_bits(earlier[-1], "acting_bits", shard)
+                    if "changed_bits" in frame.fields:
+                        is_repeat &= ~_unpack_bits(frame, "changed_bits", shard)
+                    is_acting &= ~is_repeat
             if not record.settings.is_ideal and "reading_age_ms" in frame.fields:
                 # Over a slow link, a home's newest answer can be to an earlier poll.
                 token_s = frame["token"][1] + clock_offsets_s[frame["token"][0]]
@@ -109,6 +117,24 @@ def check_feeder_ratings(record: Record) -> Results:
             is_over = (live_w > _compute_ratings_w(shard, factors, time_s)).any(axis=0)
             feeders = shard.grid.first_feeder + np.flatnonzero(is_over)
             yield not is_over.any(), f"feeders {feeders} at {time_s:.2f} s"
+
+
+def _get_newest_delivery_s(requests: list[Frame], answer: Frame) -> float:
+    return max(each.delivered_s for each in requests if each.delivered_s < answer.sent_s)
+
+
+def _select_same_dispatch(acknowledgement: Frame, frames: list[Frame]) -> list[Frame]:
+    """Return the earlier `frames` with the link and the `lease_id` of `acknowledgement`."""
+    key = acknowledgement.link, acknowledgement["lease_id"]
+    return [
+        each
+        for each in frames
+        if (each.link, each["lease_id"]) == key and each.sent_s < acknowledgement.sent_s
+    ]
+
+
+def _unpack_bits(frame: Frame, name: str, shard: ShardEnvelopes) -> np.ndarray:
+    return np.unpackbits(frame[name], count=shard.grid.home_count) > 0
 
 
 def _estimate_clock_offsets_s(record: Record) -> dict[int, float]:

@@ -12,7 +12,10 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from checks.promises.physics import locate_connections
 from checks.promises.promise import (
+    BASELINE_MEMORY_S,
     CLOCK_DRIFT,
+    CSIP_GATEWAY,
+    LEASED,
     NO_GENERATION_W,
     OFFLINE,
     POLLED_FRACTION,
@@ -119,6 +122,38 @@ class ShardEnvelopes:
         is_online, starts = frame["status"] != OFFLINE, self.grid.lv.connection_start[:-1]
         capacity_w = np.add.reduceat((allowed_w[:2] - allowed_w[2]) * is_online, starts, axis=1)
         return np.where(np.add.reduceat(is_online, starts), capacity_w, [[-np.inf], [np.inf]])
+
+    def compute_forgotten_change_w(self, time_s: float) -> float:
+        """Return the change from the baseline that a restarted fleet's samples omit at `time_s`.
+
+        A lapse counts against a home's last envelope, which the fleet lost with its process. So
+        this uses the frames, for each home that has reported no lease since the restart.
+        """
+        frames = [
+            each
+            for each in self.telemetry
+            if each["gateway"] != CSIP_GATEWAY and each.sent_s <= time_s
+        ]
+        earlier = [each for each in frames if each["token"][0] != frames[-1]["token"][0]]
+        if not earlier:
+            return 0.0
+        is_pending = ~np.any([each["status"] == LEASED for each in frames[len(earlier) :]], axis=0)
+        preferred_w = _get_newest_values(frames, "preferred_w", time_s)
+        load_w = self.get_measured_load_w(time_s)
+
+        def clip_preferred_w(export_w: np.ndarray, import_w: np.ndarray) -> np.ndarray:
+            return preferred_w.clip(-import_w, (export_w + load_w).clip(0))
+
+        default_w = (self.get_reported_default_w(name, time_s) for name in DIRECTIONS)
+        lapsed_w, change_w = clip_preferred_w(*default_w), 0.0
+        for frame in reversed(earlier):
+            is_last_lease = is_pending & (frame["status"] == LEASED)
+            is_pending &= ~is_last_lease
+            is_last_lease &= self.find_leased_homes(frame.sent_s, time_s - BASELINE_MEMORY_S)
+            if is_last_lease.any():
+                leased_w = clip_preferred_w(*self.get_newest_limits_w(frame.sent_s))
+                change_w += (lapsed_w - leased_w)[is_last_lease].sum()
+        return change_w
 
     def find_leased_homes(self, delivered_by_s: float, unexpired_at_s: HomeTimes) -> np.ndarray:
         is_leased = np.zeros(self.grid.home_count, bool)

@@ -22,6 +22,8 @@ from checks.promises.record import (
 Peer = tuple[str, int]  # kind and id
 Link = tuple[Peer, Peer]  # source and destination
 Message = Frame | LogAcknowledgement
+# By shard, gateway and model version: the highest acknowledged lease id, and its `confirmed_w`.
+NewestAnswers = dict[tuple[int, int, int], tuple[list[int], np.ndarray]]
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
@@ -37,7 +39,7 @@ def write_payload(writer: asyncio.StreamWriter, payload: bytes) -> None:
     writer.writelines([len(payload).to_bytes(4), payload])
 
 
-def decode_fields(payload: bytes, settings: RunSettings) -> dict:
+def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestAnswers) -> dict:
     """Decode a frame, and reduce the arrays that no check needs in full."""
     fields = msgspec.msgpack.decode(payload, ext_hook=decode_array)
     match fields["type"]:
@@ -47,7 +49,8 @@ def decode_fields(payload: bytes, settings: RunSettings) -> dict:
             if not settings.has_curves:
                 fields.pop("net_export_var", None)
             if not settings.is_ideal:
-                fields = {key: fields[key] for key in fields.keys() - DEVICE_FIELDS}
+                for key in DEVICE_FIELDS - {"preferred_w"}:
+                    fields.pop(key, None)
             voltages_mpu = fields.pop("voltage_mpu")[fields["status"] != OFFLINE]
             if len(known_mpu := voltages_mpu[voltages_mpu != UNKNOWN]):
                 fields["voltage_range_pu"] = [
@@ -64,10 +67,23 @@ def decode_fields(payload: bytes, settings: RunSettings) -> dict:
             confirmed_w[confirmed_w == UNKNOWN] = 0
             fields["total_w"] = int(confirmed_w.sum())
             fields["acting_bits"] = np.packbits(confirmed_w != 0)
+            _mark_changed_answers(fields, confirmed_w, newest_answers)
             if settings.is_ideal:
                 narrow_type = np.min_scalar_type(-1 - np.abs(confirmed_w).max())
                 fields["confirmed_w"] = confirmed_w.astype(narrow_type)
     return fields
+
+
+def _mark_changed_answers(
+    fields: dict, confirmed_w: np.ndarray, newest_answers: NewestAnswers
+) -> None:
+    """Add `changed_bits` if an earlier acknowledgement had the same `lease_id`."""
+    key = fields["shard"], fields["gateway"], fields["model_version"]
+    lease_id, previous_w = newest_answers.get(key, ([0, 0], 0))
+    if lease_id == fields["lease_id"]:
+        fields["changed_bits"] = np.packbits(confirmed_w != previous_w)
+    if lease_id <= fields["lease_id"]:
+        newest_answers[key] = fields["lease_id"], confirmed_w
 
 
 async def relay_bytes(
@@ -92,6 +108,7 @@ class Proxy:
         self.blocked_links: set[Link] = set()
         self.setpoints_sent = asyncio.Event()
         self._record = record
+        self._newest_answers: NewestAnswers = {}
 
     async def relay_connection(
         self,
@@ -147,7 +164,9 @@ class Proxy:
             return None
         if "gateway" not in ids:
             return self._record_replication(link[1][1], payload)
-        frame = Frame(ids["node"], time.monotonic(), decode_fields(payload, self._record.settings))
+        sent_s = time.monotonic()
+        fields = decode_fields(payload, self._record.settings, self._newest_answers)
+        frame = Frame(ids["node"], sent_s, fields)
         self._record.frames.append(frame)
         if frame["type"] == "Setpoints":
             self.setpoints_sent.set()

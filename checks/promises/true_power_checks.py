@@ -8,7 +8,8 @@ from statistics import median
 
 import numpy as np
 
-from checks.promises.promise import BASELINE_MEMORY_S, INTERVAL_S, Results, compute_tolerance_mw
+from checks.promises.live_envelopes import iterate_shards
+from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
 from checks.promises.record import Record
 
 # The documented thresholds above which inaccurate reports are false.
@@ -82,15 +83,8 @@ def check_expected_power(record: Record) -> Results:
 
 
 def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
-    """Yield each timely report whose target lasted an interval, and the true change at its end.
-
-    A restarted fleet forgets its offline homes' last envelopes, so its samples omit their lapses.
-    A report that may count those has no true change to compare with.
-    """
-    restarted_s = min(
-        (phase.started_s for phase in record.phases if phase.name.startswith("kill gateway 1 ")),
-        default=np.inf,
-    )
+    """Yield each timely report whose target lasted an interval, and the true change at its end."""
+    shards = list(iterate_shards(record))
     steps_by_shard = defaultdict(list)
     for sample in record.true_samples:
         if sample.change_w is not None:
@@ -98,8 +92,6 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
     answer_times = record.get_answer_times()
     for report, next_report in pairwise(record.history):
         issued_s, replaced_s = map(record.get_issue_time_s, (report, next_report))
-        if report["fallback_mw"] and 0 < issued_s - restarted_s < BASELINE_MEMORY_S:
-            continue
         end_s = min(issued_s + INTERVAL_S, replaced_s)
         samples = [
             steps[bisect_right(steps, end_s, key=lambda step: step.time_s) - 1]
@@ -107,4 +99,6 @@ def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
         ]
         earliest_s = max(answer_times.get(report["sequence"], end_s), issued_s + 0.75 * INTERVAL_S)
         if all(earliest_s < sample.time_s <= end_s for sample in samples):
-            yield report, sum(sample.change_w for sample in samples) / 1e6
+            change_w = sum(sample.change_w for sample in samples)
+            change_w += sum(shard.compute_forgotten_change_w(end_s) for shard in shards)
+            yield report, change_w / 1e6

@@ -18,7 +18,7 @@ from checks.promises.record import Record
 UPPER, LOWER = 1, -1  # the sides of a band
 NORMAL_BAND_PU = {LOWER: 0.94, UPPER: 1.10}
 EMERGENCY_BAND_PU = {LOWER: 0.90, UPPER: 1.13}
-LOAD_ALONE_ALLOWANCE_PU = 0.002
+LOAD_ALONE_ALLOWANCE_PU = 0.002  # only where load alone is outside the band
 MIN_WORSENING_PU = 1e-4
 SOURCE_TOLERANCE_PU = 0.005
 LOAD_VAR_PER_W = np.tan(np.arccos(0.95))
@@ -119,19 +119,7 @@ def _check_live_box(
         for age_s in READING_AGES_S[1:]:
             if is_violated.any():
                 is_violated &= _evaluate_case(shard, create_case(age_s), side, corner, time_s)[1]
-        # No frame has an offline home's load, but its neighbours' voltages show it.
-        if is_violated.any():
-            case = _vary_offline_loads(shard, newest, corner, time_s)
-            is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
         yield _describe_result(shard, voltages_pu, is_violated, side, time_s)
-
-
-def _vary_offline_loads(shard: ShardEnvelopes, case: Case, corner: int, time_s: float) -> Case:
-    """Give offline homes the planned load on the exporting phases, and none on the others."""
-    offline_w = PLANNING_LOAD_W * _find_exporting_homes(shard, corner)
-    change_w = (offline_w - case.load_w) * shard.find_offline_homes(time_s)
-    export_var = case.export_var - LOAD_VAR_PER_W * change_w
-    return case._replace(load_w=case.load_w + change_w, export_var=export_var)
 
 
 def _create_live_case(
@@ -184,8 +172,10 @@ def _evaluate_case(
     is_violated = ~(side * voltages_pu <= side * limit_pu)
     if is_violated.any():
         load_alone = case._replace(limits_w=NO_POWER_W, export_var=-LOAD_VAR_PER_W * case.load_w)
-        added_pu = side * (voltages_pu - _solve_corner(shard, load_alone, corner, time_s))
-        is_violated &= ~(added_pu <= LOAD_ALONE_ALLOWANCE_PU)
+        load_alone_pu = _solve_corner(shard, load_alone, corner, time_s)
+        is_outside = side * load_alone_pu > side * limit_pu
+        is_excused = is_outside & (side * (voltages_pu - load_alone_pu) <= LOAD_ALONE_ALLOWANCE_PU)
+        is_violated &= ~is_excused
     return voltages_pu, is_violated
 
 

@@ -1,10 +1,12 @@
-"""`check_setpoints_fit_target` on a dispatch of -10 kW to two shards, with one correction."""
+"""The checks of setpoints and reports, on a dispatch of -10 kW with one correction."""
 
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from checks.promises import report_checks
+from checks.promises.record import Frame
 from checks.promises.report_checks import check_setpoints_fit_target
 
 
@@ -38,3 +40,25 @@ def test_setpoints_may_pass_the_target_only_by_an_opposing_lapse(fallback_kw, to
         count_elements=lambda _: 10,
     )
     assert [has_passed for has_passed, _ in check_setpoints_fit_target(record)] == [expected]
+
+
+@pytest.mark.parametrize(("corrected_s", "expected"), [(1.9, True), (1.4, False)])
+def test_report_may_omit_only_a_correction_that_can_have_overtaken_it(
+    monkeypatch, corrected_s, expected
+):
+    frames = [
+        Frame(0, sent_s, {"lease_id": [1, 1], "is_final": True, "total_w": total_w})
+        for sent_s, total_w in ((1.0, -10_000), (corrected_s, -5000))
+    ]
+    shard = SimpleNamespace(id=0, rounds=[], telemetry=[], has_lapsed=lambda *_: False)
+    monkeypatch.setattr(report_checks, "iterate_shards", lambda _: [shard])
+    monkeypatch.setattr(report_checks, "_get_expiries_s", lambda _: {(0, 1, 1): 12})
+    record = SimpleNamespace(
+        history=[{"sequence": 1, "fallback_mw": 0, "expected_range_mw": [-0.01, -0.01]}],
+        group_frames=lambda _: {0: frames},
+        get_answer_times=lambda: {1: 2.0},
+        get_issue_time_s=lambda _: 0,
+        count_elements=lambda _: 10,
+    )
+    results = report_checks.check_shortfall_is_explicit(record)
+    assert [has_passed for has_passed, _ in results] == [expected]
