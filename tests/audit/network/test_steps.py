@@ -163,11 +163,12 @@ def test_neutral_that_load_alone_overloads_fails_only_if_devices_add_to_it():
     assert detail.startswith("the neutral of branch 0 of cell 0")
 
 
-def test_branch_that_load_alone_overloads_admits_import_only_beside_it():
+@pytest.mark.parametrize("device_w", [[-20, 0], [0, -8000]], ids=["through it", "beside it"])
+def test_import_may_not_add_current_to_a_branch_that_load_alone_overloads(device_w):
     grid = build_single_cell([-1, 0, 0], [3e-6, 1e-7, 1e-7], home_bus=[1, 2])
     grid = grid._replace(lv=grid.lv._replace(rating_va=np.float32([1e9, 4000, 1e9])))
-    harness = start_steady(grid, device_w=[0, -8000], load_w=[5000, 0])
-    harness.device_w[0] = -20
+    harness = start_steady(grid, load_w=[5000, 0])
+    harness.device_w[:] = device_w
 
     (detail,) = harness.run_for(1)
     assert "branch 1 of cell 0" in detail
@@ -193,7 +194,7 @@ def test_lower_voltage_on_another_phase_excuses_no_import_through_an_overloaded_
     assert "branch 0 of feeder 0" in detail
 
 
-def test_export_may_lower_the_voltage_of_load_that_overloads_a_feeder():
+def test_export_adds_no_current_to_a_feeder_that_load_alone_overloads():
     assert run_seed(7201245).failures == []
 
 
@@ -246,6 +247,28 @@ def test_absorption_that_a_disobedient_home_ignores_is_no_relief():
 
     assert harness.run_for(40) == []
     assert [event.relievable_s for event in harness.list_excursions()] == [0]
+
+
+def test_obedient_home_must_relieve_an_excursion_beside_a_disobedient_one():
+    device_w = [compute_export_w(1.09), compute_export_w(1.099) - compute_export_w(1.09)]
+    harness = start_steady(build_inductive_street(2), device_w, noncompliant_homes=[0])
+    harness.command_absorption(500)
+    harness.source_pu += 0.02
+
+    (detail,) = harness.run_for(32)
+    assert detail.endswith("could have relieved it for over 30 s")
+
+
+def test_added_home_has_no_earlier_load_that_excuses_its_neighbour():
+    old = start_steady(build_street(), -24_000)
+    harness = NetworkHarness(build_street(2))
+    harness.time_s = old.time_s
+    harness.network.history.inherit_loads(old.network.history, np.int64([0]))
+    harness.load_w[1] = 12_000
+    harness.run_for(1)
+
+    (detail,) = harness.issue_limits(0, import_w=[24_000, 0])
+    assert "in the worst case of the held envelopes" in detail
 
 
 @pytest.mark.parametrize(("voltage_pu", "is_safe"), [(1.085, True), (1.095, False)])

@@ -55,15 +55,11 @@ class ConditionHistory:
         self.present, self.now_s = conditions, now_s
 
     def inherit_loads(self, old: "ConditionHistory", new_homes: Int64Array) -> None:
-        """Add the past of the previous model's homes. `new_homes` has their new indices, or -1."""
-        self._insert_changes(old.changes._replace(home=new_homes[old.changes.home]))
+        """Add the past of the previous model's homes. `new_homes` has their new indices, or -1.
 
-    def connect_homes(self, homes: Int64Array, now_s: float) -> None:
-        """Record that `homes` had no load before `now_s`."""
-        no_power = np.zeros((3, len(homes)), np.float32)
-        self._insert_changes(LoadChanges(np.full(len(homes), now_s), homes, *no_power))
-
-    def _insert_changes(self, log: LoadChanges) -> None:
+        An added home has no past, so its first load excuses nothing: the change announced it.
+        """
+        log = old.changes._replace(home=new_homes[old.changes.home])
         pairs: Iterator[Any] = zip(self.changes, log, strict=True)
         merged = LoadChanges._make(map(np.hstack, pairs))
         order = merged.time_s.argsort(kind="stable")

@@ -121,17 +121,13 @@ class Feeder:
         return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
 
     def find_violated(self, case: Measurement, load_alone: Measurement, band: Band) -> BoolArray:
-        """Mark the constraints where `case` is beyond both its limit and `load_alone`.
-
-        A branch that load alone overloads may carry the same load at a lower voltage. Otherwise it
-        would forbid all import on its feeder, and all export that lowers another phase.
-        """
+        """Mark the constraints where `case` is beyond both its limit and `load_alone`."""
         limit_pu = self.get_voltage_limits_pu(band)
         allowance_pu = band.allowance_pu * (band.allows_crossing | (load_alone.values > limit_pu))
         allowed_pu = np.maximum(limit_pu, load_alone.values + allowance_pu) + TOLERANCE_PU
         has_model_error = case.is_tap_pending | bool(self._records_flow)
         allowed_pu += band.model_error_allowance_pu * has_model_error[self.constraint_cells]
-        allowed_loading = self._compute_allowed_loading(case, load_alone) * (1 + ratings.TOLERANCE)
+        allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
         return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
 
     def check_case(
@@ -162,24 +158,6 @@ class Feeder:
     def _solve_home_voltages_pu(self, injections: Injections) -> Float32Array:
         self._flow.try_solve_feeders(injections, range(1))
         return self._flow.measure_home_voltages_pu()
-
-    def _compute_allowed_loading(self, case: Measurement, load_alone: Measurement) -> Float32Array:
-        """Return 1, or an overloaded branch's loading under load alone at the voltage of `case`."""
-        kinds, lv, loading = self.constraint_kinds, self.grid.lv, load_alone.values.clip(min=1)
-        if not (is_overloaded := (loading > 1) & ~self.is_voltage).any():
-            return loading
-        ratios = (load_alone.values / case.values.clip(min=0.1))[kinds == UPPER_VOLTAGE]
-        ratios = ratios.reshape(len(lv.parent), -1).max(axis=1).clip(min=1)  # by LV bus
-        scaled, is_cell_rating = loading.copy(), kinds == CELL_RATING
-        if is_overloaded[kinds == FEEDER_RATING].any() and not case.has_diverged:
-            load = load_alone.injections
-            idle_pu, case_pu = map(self._solve_home_voltages_pu, (load, case.injections))
-            gains = (idle_pu / case_pu).clip(min=1)
-            active_w, reactive_var = gains * [load.active_w, load.reactive_var]
-            load = load._replace(active_w=active_w, reactive_var=reactive_var)
-            scaled = np.maximum(loading, self.measure_constraints(load).values)
-        scaled[is_cell_rating] = loading[is_cell_rating] * np.resize(ratios, is_cell_rating.sum())
-        return np.where(is_overloaded, scaled, loading)
 
     def _describe_constraint(self, index: int, case: Measurement, load_alone_value: float) -> str:
         grid, kind, value = self.grid, self.constraint_kinds[index], abs(case.values[index])

@@ -40,16 +40,14 @@ class ShardSuccession:
             np.minimum(limits_w, 0, out=limits_w)
         if absorption := new.homes.leases.absorption:
             absorption.settled_w[:] = state.applied_w
-        history, is_added = new.homes.audit.network.history, np.ones_like(state.is_leased)
+        history = new.homes.audit.network.history
         for old, copier in self._sources:
             copier.copy_object(old.homes, new.homes)
             homes, old_history = copier.matches["homes"], old.homes.audit.network.history
             history.inherit_loads(old_history, homes.find_new_positions())
-            is_added[homes.new] = False
             for gateway_id, gateway in new.gateways.members.items():
                 if old_gateway := old.gateways.members.get(gateway_id):
                     copier.copy_object(old_gateway.telemetry, gateway.telemetry)
-        history.connect_homes(np.flatnonzero(is_added), old_history.now_s)
         old, copier = self._sources[0]
         for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
             if frame := old.gateways.members[gateway_id].polled_envelopes:
