@@ -4,8 +4,9 @@ BIN := .venv/bin
 
 .PHONY: run test lint
 
+# Two cores skip about 3% of the physics steps. Above 1%, the verdict still claims no safety.
 run: .venv/run.stamp
-	$(BIN)/cellvpp simulate "$(SCENARIO)"
+	$(BIN)/cellvpp simulate "$(SCENARIO)" --max-skipped-fraction 0.1
 
 test: lint
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 8 --dist worksteal

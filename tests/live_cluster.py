@@ -50,3 +50,8 @@ def start_cluster(data_directory, *up_arguments):
             yield RunningCluster(data_directory, process, **json.loads(client_file.read_text()))
         finally:
             process.terminate()
+
+
+def get_clean_exit_code(output):
+    """Return the exit code of a live run with no finding. A busy machine makes it skip steps."""
+    return int("No violation was found, but this run does not show safety." in output)

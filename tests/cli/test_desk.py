@@ -37,8 +37,10 @@ def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):
 
     hosts_directory, output = cluster.operator.path / "hosts", tmp_path / "audit"
     assert run_cli("audit", scenario, hosts_directory, "--output", output) == 2
-    assert run_cli("audit", scenario, tmp_path / "desk", hosts_directory, "--output", output) == 0
+    exit_code = run_cli("audit", scenario, tmp_path / "desk", hosts_directory, "--output", output)
     summary = json.loads((output / "summary.json").read_text())
+    assert (summary["failures"], set(summary["violations"].values())) == ([], {0})
+    assert exit_code == (summary["skipped_fraction"] > 0.01)  # as it is on a busy machine
     assert (summary["on_target_count"], summary["events"]) == (3, [])
     assert summary["unforced_lapse_count"] == 0
     for row in map(json.loads, (output / "dispatches.jsonl").read_text().splitlines()):

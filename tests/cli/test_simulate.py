@@ -9,10 +9,17 @@ from collections import Counter
 import psutil
 import pytest
 
+from cellvpp.audit.field import FieldAudit
 from cellvpp.cli.simulate import Flaw
 from cellvpp.simulator.flaws import FLAWS
 from checks.harness.processes import run_cli
-from tests.live_cluster import SMALL_GRID, create_command, run_command, write_scenario
+from tests.live_cluster import (
+    SMALL_GRID,
+    create_command,
+    get_clean_exit_code,
+    run_command,
+    write_scenario,
+)
 
 TARGETS_MW = [-100, -0.8, 100, 0.2]
 EVENT = '[[events]]\nat_s = 1\nkind = "{}"\n{}'
@@ -30,7 +37,7 @@ def completed_run(tmp_path_factory):
     ]
     path = write_scenario(directory, duration_s=16, desk={"targets": targets}, events=events)
     result = run_command("simulate", path, "--trace", "--output", directory / "output")
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.returncode == get_clean_exit_code(result.stdout), result.stdout + result.stderr
     return path, directory / "output", result.stdout
 
 
@@ -52,7 +59,9 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
         assert text in printed
 
     assert run_cli("audit", "town", output, "--output", tmp_path / "again") == 2
-    assert run_cli("audit", scenario, output, "--output", tmp_path / "again") == 0
+    exit_code = run_cli("audit", scenario, output, "--output", tmp_path / "again")
+    assert exit_code == get_clean_exit_code(printed)
+    assert json.loads((tmp_path / "again/summary.json").read_text())["failures"] == []
     for name in ("dispatches.jsonl", "cells.csv"):
         assert (tmp_path / "again" / name).read_bytes() == (output / name).read_bytes()
     assert json.loads((tmp_path / "again/summary.json").read_text())["events"] == summary["events"]
@@ -62,6 +71,7 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
             output, tmp_path / f"copy-{index}", ignore=shutil.ignore_patterns(pattern)
         )
         assert run_cli("audit", scenario, copy, "--output", tmp_path / f"audit-{index}") == 1
+        assert json.loads((tmp_path / f"audit-{index}/summary.json").read_text())["failures"]
 
 
 def test_live_trace_has_every_home_at_each_step(completed_run):
@@ -146,3 +156,19 @@ def test_unknown_scenario_lists_the_bundled_ones(capsys):
 
 def test_flaw_option_lists_every_flaw():
     assert set(Flaw) == set(FLAWS)
+
+
+def test_run_that_skips_half_of_its_physics_steps_exits_with_1(tmp_path, monkeypatch, capsys):
+    record_summary = FieldAudit.record_summary
+    monkeypatch.setattr(
+        FieldAudit,
+        "record_summary",
+        lambda audit, get_bus_name, _: record_summary(audit, get_bus_name, 16),
+    )
+    path = write_scenario(tmp_path, duration_s=8)
+
+    for limit, expected in ((None, 1), (0.1, 1), (1, 0)):
+        options = ["--max-skipped-fraction", limit] if limit else []
+        options += ["--virtual-time", "--output", tmp_path / f"output-{limit}"]
+        assert run_cli("simulate", path, *options) == expected
+        assert "this run does not show safety" in capsys.readouterr().out

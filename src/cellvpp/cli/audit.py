@@ -40,7 +40,7 @@ def run_command(
     """Check the collected records of a run against the promises.
 
     The exit code is 0 if every promise held, 1 if one broke or records are missing, and 2 for bad
-    input.
+    input. A run that skipped over 1% of its physics steps or checks also gives 1.
     """
     if not 0 <= clock_error_ms <= 1000:
         raise InputError(f"--clock-error-ms must be from 0 to 1000, not {clock_error_ms}")

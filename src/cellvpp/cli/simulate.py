@@ -27,7 +27,7 @@ from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
 from cellvpp.simulator.scenario import Scenario, load_scenario
-from cellvpp.simulator.summary import Baseline, Execution
+from cellvpp.simulator.summary import MAX_SKIPPED_FRACTION, Baseline, Execution
 from cellvpp.simulator.trace import MAX_ROW_COUNT
 
 MAX_PRINTED_DISPATCH_COUNT: Final = 100  # in virtual time
@@ -60,6 +60,10 @@ def run_command(
         typer.Option("--baselines", help="Also play no control, and a fixed 1.5 kW export limit."),
     ] = False,
     port: PortOption = None,
+    max_skipped_fraction: Annotated[
+        float,
+        typer.Option(min=0, max=1, help="The run fails if it skips more of its steps or checks."),
+    ] = MAX_SKIPPED_FRACTION,
 ) -> None:
     """Play a scenario on a cluster and a simulated fleet, and audit it.
 
@@ -90,7 +94,7 @@ def run_command(
     print_summary(summary)
     next_arguments = ("up", "--scenario", scenario_name, "--data-dir", output_directory / "live")
     print_next_step(output_directory / "report.html", *next_arguments)
-    raise typer.Exit(0 if summary.has_passed else 1)
+    raise typer.Exit(0 if summary.has_passed_within(max_skipped_fraction) else 1)
 
 
 def _run_live(plan: LaunchPlan, output_directory: Path) -> CompletedRun:

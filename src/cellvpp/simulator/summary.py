@@ -24,6 +24,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.tracking_summary import TrackingSummary, summarise_tracking
 
 MAX_FINDINGS_PER_COUNTER: Final = 5
+MAX_SKIPPED_FRACTION: Final = 0.01  # above which a run supports no claim of safety
 
 
 class Execution(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,8 +117,16 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     failures: list[str]
 
     @property
+    def has_skipped_too_much(self) -> bool:
+        return (self.skipped_fraction or 0) > MAX_SKIPPED_FRACTION
+
+    @property
     def has_passed(self) -> bool:
-        return not self.failures and not any(self.violations.values())
+        return self.has_passed_within(MAX_SKIPPED_FRACTION)
+
+    def has_passed_within(self, max_skipped_fraction: float) -> bool:
+        is_complete = (self.skipped_fraction or 0) <= max_skipped_fraction
+        return is_complete and not self.failures and not any(self.violations.values())
 
     def list_deepest_excursions(self, max_count: int) -> list[ExcursionEvent]:
         """Select violations first, and then by depth. Return the selection by start time."""

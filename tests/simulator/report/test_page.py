@@ -90,7 +90,9 @@ def test_passed_run_warns_of_excused_voltages_and_missed_deadlines(tmp_path):
 def test_verdict_states_skipped_work_and_claims_no_safety_above_one_percent(
     tmp_path, fraction, expected
 ):
-    verdict = compute_verdict(read_run(write_run(tmp_path, skipped_fraction=fraction)).summary)
+    summary = read_run(write_run(tmp_path, skipped_fraction=fraction)).summary
+    verdict = compute_verdict(summary)
+    assert summary.has_passed == (expected == "promises held")
     assert expected in verdict.text
     assert "skipped 40 physics steps and 3 worst-case checks" in verdict.text
     assert verdict.severity == "warning"

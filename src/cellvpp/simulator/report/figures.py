@@ -11,7 +11,6 @@ from cellvpp.simulator.summary import Excursions, Summary
 from cellvpp.simulator.tracking_summary import ReportAccuracy, Statistics
 
 MISSING: Final = "n/a"
-MAX_SKIPPED_FRACTION: Final = 0.01  # above which a run supports no claim of safety
 _DEVIATION_FIELDS: Final = {
     "Understated shortfalls": "understated_shortfall",
     "Overstated shortfalls": "overstated_shortfall",
@@ -56,10 +55,11 @@ def compute_verdict(summary: Summary) -> Verdict:
     text, severity = _judge_checks(summary)
     if not summary.skipped_fraction:
         return Verdict(text, severity)
+    advice = " Use more cores or --virtual-time." * summary.has_skipped_too_much
     return Verdict(
         f"{text} The overloaded simulator skipped {summary.skipped_physics_step_count:,} physics "
         f"steps and {summary.skipped_worst_case_count:,} worst-case checks "
-        f"(up to {summary.skipped_fraction:.1%}).",
+        f"(up to {summary.skipped_fraction:.1%}).{advice}",
         "bad" if severity == "bad" else "warning",
     )
 
@@ -69,15 +69,11 @@ def _judge_checks(summary: Summary) -> Verdict:
         return Verdict("A promise was broken.", "bad")
     if summary.failures:
         return Verdict("The run failed.", "bad")
-    if _has_skipped_too_much(summary):
+    if summary.has_skipped_too_much:
         return Verdict("No violation was found, but this run does not show safety.", "warning")
     if summary.excused_voltage_count:
         return Verdict("No promise was broken, but voltages left their limits.", "warning")
     return Verdict("All four promises held.", "good")
-
-
-def _has_skipped_too_much(summary: Summary) -> bool:
-    return (summary.skipped_fraction or 0) > MAX_SKIPPED_FRACTION
 
 
 def compute_promise_verdict(summary: Summary, promise: Promise) -> Verdict:
@@ -90,7 +86,7 @@ def compute_promise_verdict(summary: Summary, promise: Promise) -> Verdict:
         return Verdict(f"broken: {', '.join(counts)}", "bad")
     if summary.failures:
         return Verdict("not verified: the run failed", "warning")
-    if _has_skipped_too_much(summary) and "voltage" in promise.counters:
+    if summary.has_skipped_too_much and "voltage" in promise.counters:
         return Verdict("not verified: checks were skipped", "warning")
     if summary.excused_voltage_count and "voltage" in promise.counters:
         return Verdict("held, with voltage excursions", "warning")
