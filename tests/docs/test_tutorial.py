@@ -6,7 +6,7 @@ import re
 import shlex
 from pathlib import Path
 
-from tests.live_cluster import run_command, start_cluster
+from tests.live_cluster import get_clean_exit_code, run_command, start_cluster
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -25,6 +25,7 @@ def run_section(section):
                 case _:
                     result = run_command(*arguments)
                     expected_code = int(line.partition("# exit code ")[2] or 0)
+                    expected_code |= get_clean_exit_code(result.stdout)
                     assert result.returncode == expected_code, result.stdout + result.stderr
                     assert "\nNext: " in result.stdout, result.stderr
                     output += result.stdout
@@ -47,7 +48,7 @@ def test_commands_give_the_described_results(tmp_path, monkeypatch):
     assert flawed["violations"]["voltage"] > 0
     fixed = read_summary(Path("runs/fixed"))
     assert fixed["worst_case_voltage_pu"]["max"] < 1.10 < flawed["worst_case_voltage_pu"]["max"]
-    assert fixed["voltage_pu"]["max"] < flawed["voltage_pu"]["max"]
+    assert fixed["voltage_pu"]["max"] < 1.10 < 1.12 <= flawed["voltage_pu"]["max"]
     summaries = map(read_summary, Path("runs").glob("neighbours-*"))
     maximum_pu = {summary["flaw"]: summary["voltage_pu"]["max"] for summary in summaries}
     assert maximum_pu[None] < 1.10 < maximum_pu["nominal-neighbours"]

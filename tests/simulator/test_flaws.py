@@ -1,5 +1,7 @@
 """The flaws on small grids in virtual time. `docs/failures.md` has the live runs at full size."""
 
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +15,7 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import CloudEdge, FieldLink, SourceVoltage
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.node_events import KillNode
-from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.scenario import Scenario, load_scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import run_virtual
@@ -73,6 +75,21 @@ def test_forgotten_leases_exceed_the_headroom_under_the_default_voltage_limit():
     )
     assert sound_pu < scenario.planning.voltage_max_pu < flawed_pu
     assert audit_run(flawed).count_violations()["headroom"] > 0
+    assert audit_run(sound).findings == []
+
+
+@pytest.mark.parametrize(
+    ("name", "flaw"), [("failover", "forget-leases"), ("neighbours", "nominal-neighbours")]
+)
+def test_example_reaches_1_12_pu_only_with_its_flaw(name, flaw):
+    scenario = load_scenario(str(Path(__file__).parents[2] / f"examples/scenarios/{name}.toml"))
+    flawed, sound = (run_virtual(scenario, each, lambda _: None) for each in (flaw, None))
+    flawed_pu, sound_pu = (
+        max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
+        for records in (flawed, sound)
+    )
+    assert sound_pu < 1.10 < 1.12 <= flawed_pu
+    assert audit_run(flawed).count_violations()["voltage"] > 0
     assert audit_run(sound).findings == []
 
 
