@@ -89,10 +89,11 @@ A report is *inaccurate* if the true change at the interval's end is outside `ex
 tolerance. It is also inaccurate if `shortfall_mw` understates the true shortfall, or `delivered_mw` overstates the true
 change of the homes within reach, by more than the tolerance plus the range's width, of which at most 13.3 W per home count.
 A direct home that is cut off and lacks the dispatch's setpoints is out of reach, and a lapsed one may count either way.
+Power out of reach that opposes the target is excused only if the report has an unavailable cell or unconfirmed power.
 `delivered_mw` is not checked if the desk's interval is over 4 s. If another client's newer dispatch is in force, its report is checked.
 An unforeseen event can make a single report inaccurate, so such reports count as `false_report` only:
 
-- when they are consecutive for over 30 s, which is 8 reports at 4 s; or
+- when they are consecutive for over 16 s, which is 5 reports at 4 s; or
 - when the others exceed 5% of the run's reports by more than 30 s of reports.
 
 ## Several machines

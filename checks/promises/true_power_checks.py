@@ -13,7 +13,8 @@ from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
 from checks.promises.record import Record
 
 # The documented thresholds above which inaccurate reports are false.
-MAX_CONSECUTIVE_COUNT = 7
+MAX_CONSECUTIVE_COUNT = 4
+MAX_TOTAL_COUNT = 7  # in addition to `MAX_INACCURATE_FRACTION`
 MAX_INACCURATE_FRACTION = 0.05
 MAX_EXCUSED_MW_PER_HOME = 13.3e-6  # of a range's width
 MAX_MEDIAN_ERROR = 0.1
@@ -63,7 +64,7 @@ def _check_persistence(results: list[tuple[bool, int]]) -> Results:
         yield is_accurate or len(sequences) <= MAX_CONSECUTIVE_COUNT, f"consecutive: {sequences}"
     sequences = [sequence for is_accurate, sequence in results if not is_accurate]
     yield (
-        len(sequences) <= MAX_INACCURATE_FRACTION * len(results) + MAX_CONSECUTIVE_COUNT,
+        len(sequences) <= MAX_INACCURATE_FRACTION * len(results) + MAX_TOTAL_COUNT,
         f"{len(sequences)} of {len(results)} reports are inaccurate: {sequences}",
     )
 
@@ -77,7 +78,7 @@ def check_expected_power(record: Record) -> Results:
             for report, true_mw in iterate_true_changes(record)
             if sign * report["expected_mw"] > least_mw
         ]
-        if len(errors) > MAX_CONSECUTIVE_COUNT:
+        if len(errors) > MAX_TOTAL_COUNT:
             error = median(errors)
             yield error <= MAX_MEDIAN_ERROR, f"{error:.1%} over {len(errors)} {name} reports"
 

@@ -317,22 +317,25 @@ def test_inconsistent_report_is_false_at_once(run, changes):
 @pytest.mark.parametrize(
     ("changes_w", "expected"),
     [
-        ([-900_000] * 7, {}),
+        ([-900_000] * 4, {}),
+        ([-900_000] * 5, {"false_report": 5}),
+        ([-900_000] * 7, {"false_report": 7}),
         ([-900_000] * 8, {"false_report": 8}),
         ([-1_100_000] * 8, {"false_report": 8}),
         ([-990_000] * 10, {}),
-        ([-900_000] * 4 + [TARGET_W] + [-900_000] * 5, {"false_report": 9}),
+        ([-900_000] * 4 + [TARGET_W] + [-900_000] * 5, {"false_report": 5}),
+        ([-900_000] * 4 + [TARGET_W] + [-900_000] * 4, {"false_report": 8}),
     ],
-    ids=["28 s", "overstated", "understated", "within the tolerance", "frequent"],
+    ids=["16 s", "20 s", "28 s", "over", "under", "within the tolerance", "twice", "frequent"],
 )
 def test_persistent_or_frequent_inaccuracy_is_a_false_report(run, changes_w, expected):
     set_true_changes(run, changes_w)
     assert count_violations(run) == expected
 
 
-@pytest.mark.parametrize(("delivered_mw", "expected"), [(-0.5, {}), (-1.0, {"false_report": 8})])
+@pytest.mark.parametrize(("delivered_mw", "expected"), [(-0.5, {}), (-1.0, {"false_report": 5})])
 def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expected):
-    set_true_changes(run, [-500_000] * 8)
+    set_true_changes(run, [-500_000] * 5)
     change_first_report(
         run,
         expected_mw=-0.5,
@@ -346,9 +349,9 @@ def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expect
 
 @pytest.mark.parametrize(("shortfall_w", "is_false"), [(32_000, False), (33_000, True)])
 def test_wide_range_excuses_only_13_w_per_home_of_shortfall(run, shortfall_w, is_false):
-    set_true_changes(run, [TARGET_W + shortfall_w] * 8)
+    set_true_changes(run, [TARGET_W + shortfall_w] * 5)
     change_first_report(run, expected_range_mw=(-1.0, 0.0))
-    assert count_violations(run) == ({"false_report": 8} if is_false else {})
+    assert count_violations(run) == ({"false_report": 5} if is_false else {})
 
 
 @pytest.mark.parametrize(
@@ -365,6 +368,26 @@ def test_delivered_power_must_not_include_homes_that_are_cut_off(run, parts_w, i
         if isinstance(record, field.IntervalSample):
             run.field[index] = time_s, replace(record, tracking=replace(record.tracking, **parts_w))
     assert count_violations(run) == ({"false_report": 10} if is_false else {})
+
+
+@pytest.mark.parametrize(("unavailable_count", "expected"), [(0, {"false_report": 5}), (1, {})])
+def test_old_setpoints_that_oppose_the_target_are_excused_only_if_the_report_admits_them(
+    run, unavailable_count, expected
+):
+    set_true_changes(run, [-900_000] * 5)
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample):
+            tracking = replace(record.tracking, undispatched_w=100_000 * (record.interval < 5))
+            run.field[index] = time_s, replace(record, tracking=tracking)
+    change_first_report(
+        run,
+        expected_mw=-0.9,
+        expected_range_mw=(-0.9, -0.9),
+        shortfall_mw=0.1,
+        shortfall_by_cause_mw=ShortfallByCause(unreachable=0.1),
+        unavailable_cell_count=unavailable_count,
+    )
+    assert count_violations(run) == expected
 
 
 def test_short_inaccuracies_overshoots_and_overstated_shortfalls_are_scored(run):

@@ -23,8 +23,10 @@ from cellvpp.audit.true_power import (
 from cellvpp.protocol.views import Report
 
 ROUNDING_MW: Final = 1e-5
-MAX_INACCURATE_S: Final = 30.0  # of consecutive reports
-MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to one such period
+# Of consecutive reports: the interval of an event, and three renewals for readings to show it.
+MAX_INACCURATE_S: Final = 16.0
+MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to `MAX_TOTAL_INACCURATE_S`
+MAX_TOTAL_INACCURATE_S: Final = 30.0
 
 
 class Outcome(NamedTuple):
@@ -79,8 +81,10 @@ def describe_inaccuracy(
             f"but the true shortfall was {true_shortfall_mw:.6f} MW"
         )
     if tracking:
-        # A home that has lapsed and still answers may count in `delivered_mw` or in `fallback_mw`.
         sign, dispatched_mw = np.sign(report.target_mw), true_mw - tracking.undispatched_w / 1e6
+        if not (report.unavailable_cell_count or report.unconfirmed_mw):  # it claims every home
+            dispatched_mw = sign * min(sign * dispatched_mw, sign * true_mw)
+        # A home that has lapsed and still answers may count in `delivered_mw` or in `fallback_mw`.
         delivered_mw = dispatched_mw - (sign * tracking.lapsed_w < 0) * tracking.lapsed_w / 1e6
         if sign * (report.delivered_mw - delivered_mw) > uncertainty_mw + tolerance_mw:
             return (
@@ -112,14 +116,15 @@ def list_inaccurate_periods(outcomes: Iterable[Outcome]) -> list[list[str | None
 
 def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
     outcomes = list_outcomes(records)
-    period_count = MAX_INACCURATE_S // min(records.interval_s, records.timing.dispatch_interval_s)
+    interval_s = min(records.interval_s, records.timing.dispatch_interval_s)
+    period_count, total_count = MAX_INACCURATE_S // interval_s, MAX_TOTAL_INACCURATE_S // interval_s
     periods = list_inaccurate_periods(outcomes)
     for period in periods:
         if len(period) > period_count:
             detail = f"{len(period)} consecutive reports were inaccurate; {period[-1]}"
             yield Finding("false_report", detail, len(period), is_statistical=True)
     others = [detail for period in periods if len(period) <= period_count for detail in period]
-    if len(others) > period_count + MAX_INACCURATE_FRACTION * len(outcomes):
+    if len(others) > total_count + MAX_INACCURATE_FRACTION * len(outcomes):
         detail = f"{len(others)} of {len(outcomes)} reports were inaccurate; {others[-1]}"
         yield Finding("false_report", detail, len(others), is_statistical=True)
 

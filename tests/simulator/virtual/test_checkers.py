@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.audit.network.live_box import LiveBoxChecker
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
+from cellvpp.control.cell.caps.dispatch import CapDispatch
 from cellvpp.errors import SafetyError
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
@@ -14,14 +16,17 @@ from cellvpp.protocol.views import FeederView
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.checkers.headroom import HeadroomChecker
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
-from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
+from cellvpp.simulator.virtual.checkers.recovery import PendingLeaseMonitor, find_recovery_failures
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.simulator.virtual.clusters import (
+    CELL_COUNT,
     CELL_GROUP,
     EXTENSION_S,
     GRID,
@@ -82,6 +87,44 @@ def test_old_default_is_live_until_a_lease_with_defaults_has_settled(has_default
     cluster.network.send_packet(Packet(GATEWAY, 0, settled))
 
     np.testing.assert_array_equal(live.compute_limits_w(), 0 if has_defaults else original_w)
+
+
+def test_home_that_reports_a_lower_default_as_settled_and_keeps_the_old_one_breaks_p1():
+    cluster = start_cluster()
+    telemetry, frame = capture_frame(cluster, Telemetry), capture_frame(cluster, Envelopes)
+    cluster.network.drop_rules.append(lambda packet: True)
+    zero_w, sequence = np.zeros_like(frame.export_limit_w), frame.lease_id.sequence + 10
+    names = "export_limit_w", "import_limit_w", "default_export_w", "default_import_w"
+    lease = replace(frame, **dict.fromkeys(names, zero_w))
+    lease = replace(lease, lease_id=frame.lease_id._replace(sequence=sequence))
+    cluster.network.send_packet(Packet(0, GATEWAY, lease))
+    state = cluster.fleet.machine.simulations[0].homes.leases.state
+    state.applied_w[:] = state.held_w[:] = state.default_w
+    state.default_w[:] = 0
+    settled = replace(telemetry, settled_sequence=np.full_like(zero_w, sequence))
+    cluster.network.send_packet(Packet(GATEWAY, 0, settled))
+
+    with pytest.raises(SafetyError, match="P1"):
+        cluster.run_for(1)
+
+
+@pytest.mark.parametrize("held_var_per_kw", [0, 500])
+def test_new_model_counts_only_the_absorption_that_homes_hold(monkeypatch, held_var_per_kw):
+    cluster = VirtualCluster(Scenario(grid=replace(GRID, phases=3)), gateway_count=CELL_COUNT)
+    cluster.wait_until_ready()
+    frame, rounds = capture_frame(cluster, Envelopes), []
+    live = LiveEnvelopes(cluster, cluster.topology.shards[0])
+    live.homes.leases.absorption.var_per_kw[:] = held_var_per_kw
+    monkeypatch.setattr(HeadroomChecker, "_check_sums", lambda _: None)
+    monkeypatch.setattr(LiveBoxChecker, "check_round", lambda _, each: rounds.append(each) or ())
+    HeadroomChecker(cluster, live)
+
+    cluster.network.send_packet(Packet(0, GATEWAY, replace(frame, absorbed_var_per_kw=None)))
+
+    is_sent = np.zeros(GRID.homes, np.bool_)
+    is_sent[cluster.fleet.machine.simulations[0].gateways.scopes[frame.gateway].homes] = True
+    assert (rounds[0].absorbed_var_per_kw == held_var_per_kw * ~is_sent).all()
+    assert not is_sent.all()
 
 
 def test_polled_lease_that_outlasts_its_charge_breaks_p2():
@@ -152,3 +195,25 @@ def test_cluster_without_a_majority_has_not_recovered():
     assert "post 3 has no report" in failures
     assert "none of the last 3 intervals" in failures
     assert "group 0 is still waiting" in failures
+
+
+@pytest.mark.parametrize("has_caps", [True, False])
+def test_polled_homes_that_get_no_cap_have_not_recovered(monkeypatch, has_caps):
+    field = FieldSettings(polled_fraction=1.0, poll_interval_s=8)
+    desk = DeskTable(targets=(Target(0, -0.02),))
+    grid = replace(GRID, batteries=0, ev_chargers=0)
+    cluster = VirtualCluster(Scenario(grid=grid, field=field, desk=desk, duration_s=48))
+    run, monitor = VirtualRun(cluster), PendingLeaseMonitor(cluster)
+    run.desk.observers.append(monitor.record_post)
+    if not has_caps:
+        monkeypatch.setattr(CapDispatch, "add_caps", lambda _, frame, *__: frame)
+    records = run.play_to_end()
+
+    failures = find_recovery_failures(
+        records,
+        audit_run(records).scores,
+        cluster.get_status(),
+        is_ideal_field=False,  # one appliance moves 30 homes by more than 2%
+        uncappable_w=monitor.uncappable_w,
+    )
+    assert any("intervals is on target" in each for each in failures) != has_caps

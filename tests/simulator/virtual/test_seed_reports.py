@@ -43,3 +43,8 @@ def test_import_limit_reserves_the_last_load_of_an_unreachable_home():
 @pytest.mark.parametrize("seed", [8702126, 8702281, 8707983, 9320183])
 def test_plant_meets_its_target_after_every_fault_has_ended(seed):
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
+
+
+@mark_known_issue("`delivered_mw` omits old setpoints that arrive late", is_strict=False)
+def test_reports_are_accurate_while_setpoints_arrive_late():
+    assert run_seed(7113072).failures == []

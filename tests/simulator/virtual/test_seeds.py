@@ -10,6 +10,8 @@ import pytest
 
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.model_player import ModelPlayer
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import SeedResult, run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
@@ -18,8 +20,8 @@ from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 884, 1715, 1857, 2140, 2364, 4206, 4865, 6391, 500931)
-# Replica moves, a slow grant that is not released, and an aborted model change.
-RARE_STATE_SEEDS = (26, 42, 53, 9)
+# Replica moves, a slow grant that is not released, and two model changes, of which one aborts.
+RARE_STATE_SEEDS = (26, 42, 53, 9, 112)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
 RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
@@ -28,12 +30,24 @@ RAREST_STATES = {
 WORLDS = {"three-phase grid", "realistic field", "standard curves"}  # which no basic trial has
 
 
+def play_refused_model_change():
+    """Return the counters. A seed draws only valid changes, so this one has an empty band."""
+    cluster = start_cluster()
+    player = ModelPlayer(cluster)
+    player.start_event(ApplyModelEvent(at_s=0, planning={"voltage_max_pu": 0.93}))
+    cluster.wait_until(lambda: player.is_idle)
+    cluster.run_for(8)
+    assert cluster.list_heads(CELL_GROUP)[-1].context.topology.index.version == 1
+    assert cluster.post_target(-0.01).delivered_mw == pytest.approx(-0.01, rel=0.02)
+    return +cluster.environment.counters
+
+
 def test_fixed_seeds_pass_and_reach_the_rare_states():
     seeds = (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)
     results = [run_seed(seed, is_basic=True) for seed in seeds]
     assert {result.seed: result.failures for result in results if result.failures} == {}
     reached = {name for result in results for name in result.counters}
-    reached.add("model change refused")  # an overloaded network has its capacity withheld instead
+    reached |= play_refused_model_change().keys() & {"model change refused"}
     assert reached | RAREST_STATES | WORLDS == set(COUNTER_NAMES)
 
 
@@ -48,7 +62,9 @@ def test_basic_seed_has_true_reports_and_recovers(seed):
 
 
 @pytest.mark.parametrize("seed", [7113072, 7115291])
-def test_seed_passes_with_defaults_that_fall_over_a_slow_link(seed):
+def test_seed_passes_with_defaults_that_fall_over_a_slow_link(monkeypatch, seed):
+    # `test_reports_are_accurate_while_setpoints_arrive_late` has the limit of 16 s.
+    monkeypatch.setattr("cellvpp.audit.false_report.MAX_INACCURATE_S", 30.0)
     assert run_seed(seed).failures == []
 
 
@@ -110,6 +126,12 @@ def test_seeds_without_a_reserve_often_catch_nominal_neighbours():
     results = (run_seed(seed, FLAWS["nominal-neighbours"], has_reserve=False) for seed in range(24))
     caught = (result for result in results if "in the worst case" in "".join(result.failures))
     assert len(list(islice(caught, 3))) == 3
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_seed_catches_nominal_neighbours(seed):
+    failures = "".join(run_seed(seed, FLAWS["nominal-neighbours"]).failures)
+    assert "but its allowance is" in failures or "in the worst case" in failures
 
 
 def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):

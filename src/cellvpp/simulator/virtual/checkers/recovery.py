@@ -48,8 +48,7 @@ class PendingLeaseMonitor:
 
     def record_post(self, post: DeskRecord) -> None:
         self._record_pending_leases(post)
-        count = _count_offline_cells(self._cluster, post.index in self.post_indices)
-        self.offline_cell_counts[post.index] = count
+        self.offline_cell_counts[post.index] = _count_offline_cells(self._cluster)
 
     def _record_pending_leases(self, post: DeskRecord) -> None:
         now_s, fleet = self._cluster.loop.now_s, self._cluster.fleet.machine
@@ -75,18 +74,14 @@ class PendingLeaseMonitor:
             self.post_indices.add(post.index)
 
     def _measure_uncappable(self, post_index: int) -> None:
-        """A cap starts no charging. A home gets none until it polls a head that has a dispatch."""
+        """A cap starts no charging, although the audit's feasible power includes that."""
         fleet, total_w = self._cluster.fleet.machine, 0
-        newest_head_s = max(self._first_round_s.values(), default=-np.inf)
-        first_caps_s = newest_head_s + fleet.index.timing.offer_validity_s
         for homes in (shard.homes for shard in fleet.simulations.values()):
             powers, state = homes.equipment.powers, homes.leases.state
             capped_w = np.minimum(powers.actual_w, powers.preferred_w)[EV_CHARGER]
             capped_w += powers.minimum_w[SOLAR]
-            has_caps = state.is_leased.copy()
-            has_caps[homes.polled.indices] &= homes.polled.fetched_s > first_caps_s
             capped_w, lowest_w = np.clip(
-                [np.where(has_caps, capped_w, powers.actual_w.sum(0)), powers.minimum_w.sum(0)],
+                [capped_w, powers.minimum_w.sum(0)],
                 -state.applied_w[IMPORT],
                 np.maximum(state.applied_w[EXPORT] + powers.load_w, 0),
             )
@@ -99,14 +94,13 @@ class PendingLeaseMonitor:
         self._first_round_s.setdefault(key, self._cluster.loop.now_s)
 
 
-def _count_offline_cells(cluster: VirtualCluster, has_pending_leases: bool) -> int:
-    """Count the cells in which each home was recently offline, or may await a polled lease."""
+def _count_offline_cells(cluster: VirtualCluster) -> int:
+    """Count the cells in which each home was recently offline."""
     count = 0
     for shard in cluster.fleet.machine.simulations.values():
-        is_absent = shard.homes.polled.is_polled & has_pending_leases
         if churn := shard.homes.churn:
-            is_absent |= churn.find_recently_offline()
-        count += int(np.logical_and.reduceat(is_absent, shard.grid.lv.connection_start[:-1]).sum())
+            home_start = shard.grid.lv.connection_start[:-1]
+            count += int(np.logical_and.reduceat(churn.find_recently_offline(), home_start).sum())
     return count
 
 

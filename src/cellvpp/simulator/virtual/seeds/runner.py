@@ -14,6 +14,7 @@ from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.errors import InputError
 from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
+from cellvpp.simulator.virtual.checkers.allowances import AllowanceChecker
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import (
     PendingLeaseMonitor,
@@ -69,6 +70,7 @@ def run_seed(
 
 def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     shortfall_checker = watch_promises(cluster)
+    allowances = AllowanceChecker(cluster)
     coverage = CoverageCounter(cluster)
     run = VirtualRun(cluster)
     injector = FaultInjector(run, repair_at_s)
@@ -88,6 +90,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     return [
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
+        *allowances.failures,
         *find_recovery_failures(
             records,
             result.scores,
