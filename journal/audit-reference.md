@@ -2,6 +2,8 @@
 
 ## Volt-var response
 
+The audit no longer has this exemption: see [the fix](bug-volt-var-moves-other-phase.md).
+
 Seven of 13 failing seeds had standard curves on a three-phase cell of one to six homes. One load of 3 to 7 kW unbalanced the cell.
 Its inverters then supplied or absorbed reactive power, which moved another phase through the neutral. An envelope bounds active
 power, so no controller can prevent that. The audit compared the result with load alone, which had no response.

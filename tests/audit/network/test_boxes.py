@@ -190,14 +190,14 @@ def test_volt_var_response_counts_only_for_the_upper_limit(curve_var, limits_w, 
     assert (not details) == is_safe
 
 
-@pytest.mark.parametrize(("export_w", "is_safe"), [(400, True), (700, False)])
-def test_limits_may_add_only_the_allowance_to_volt_var_response_on_another_phase(export_w, is_safe):
+@pytest.mark.parametrize("export_w", [400, 700])
+def test_limits_may_add_nothing_to_volt_var_response_that_breaks_another_phase(export_w):
     grid, curve_var = build_three_phase_cell(source_pu=1.098), np.float32([-4000, 0, 0])
     harness = start_harness(grid, curve_var=curve_var)
 
     details = harness.issue_limits([0, export_w, export_w])
 
-    assert any("held envelopes" in detail for detail in details) != is_safe
+    assert any("held envelopes" in detail for detail in details)
 
 
 def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():

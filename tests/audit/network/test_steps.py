@@ -131,23 +131,19 @@ def test_emergency_band_has_no_allowance_for_model_error(model_error):
     assert ["emergency band" in detail for detail in harness.run_for(1)] == [True]
 
 
-@pytest.mark.parametrize(("threshold_pu", "failure_count"), [(1.09, 0), (1.099, 1)])
-def test_volt_var_response_is_excused_only_if_load_alone_causes_it(threshold_pu, failure_count):
+@pytest.mark.parametrize("device_w", [0, 400])
+def test_volt_var_response_that_breaks_another_phase_is_a_violation(device_w):
     curve_var = np.float32([-4000, 0, 0])  # raises another phase by 0.006 pu
     harness = NetworkHarness(build_three_phase_cell(source_pu=1.098), curve_var=curve_var)
-    harness.network.world = harness.network.world._replace(
-        compute_curve_var=lambda _, voltage_pu: curve_var * (voltage_pu > threshold_pu)
-    )
-    harness.device_w[0] = 400  # takes its phase above both thresholds
+    harness.device_w[0] = device_w
 
-    assert len(harness.run_for(60)) == failure_count
+    assert len(harness.run_for(60)) == 1
     assert len(harness.list_excursions()) == 1
 
 
 def test_commanded_absorption_is_not_excused_as_volt_var_response():
     no_var = np.zeros(3, np.float32)
     harness = NetworkHarness(build_three_phase_cell(source_pu=1.098), curve_var=no_var)
-    harness.network.world = harness.network.world._replace(compute_curve_var=lambda *_: no_var)
     harness.absorbed_var[0] = 4000
 
     assert len(harness.run_for(1)) == 1

@@ -4,7 +4,7 @@ A *constraint* is an upper bound on one value: the voltage of a bus and phase, i
 loading of a branch. A solution's values are one vector, so that each rule is written once.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -25,12 +25,6 @@ FEEDER_RATING: Final = 3
 
 _CONVERGENCE_PU: Final = 5e-6
 _DIVERGED_VALUE: Final = 100.0  # of every constraint, so that only a diverged load alone excuses it
-# An undamped iteration of volt-var response oscillates on weak buses. These leave 0.1% of it.
-_CURVE_STEP_GAIN: Final = 0.25
-_CURVE_STEP_COUNT: Final = 24
-
-# Returns the reactive power that a range of homes would settle on at given voltages.
-CurveResponse = Callable[[slice, Float32Array], Float32Array]
 
 
 class Failure(NamedTuple):
@@ -100,22 +94,6 @@ class Feeder:
         return Measurement(
             values, solution.extremes_pu, solution.is_tap_pending, has_diverged, injections
         )
-
-    def measure_reference(self, load_alone: Injections, responding: Injections) -> Measurement:
-        """Return the worse of `load_alone` and `responding`, which adds volt-var response to it."""
-        reference, other = map(self.measure_constraints, (load_alone, responding))
-        if not other.has_diverged:
-            np.maximum(reference.values, other.values, out=reference.values)
-        return reference
-
-    def settle_curves(self, injections: Injections, compute_var: CurveResponse) -> Injections:
-        """Return `injections` with the volt-var response that they settle on."""
-        reactive_var = injections.reactive_var.copy()
-        settled = injections._replace(reactive_var=reactive_var)
-        for _ in range(_CURVE_STEP_COUNT):
-            curve_var = compute_var(self.homes, self._solve_home_voltages_pu(settled))
-            reactive_var += _CURVE_STEP_GAIN * (injections.reactive_var + curve_var - reactive_var)
-        return settled
 
     def get_voltage_limits_pu(self, band: Band) -> Float64Array:
         return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)

@@ -77,21 +77,4 @@ class FeederStep:
             active_w=then.active_w + (actual.active_w - now.active_w),
             reactive_var=then.reactive_var + (actual.reactive_var - now.reactive_var),
         )
-        feeder = self.feeder
-        is_violated = feeder.check_case(case, then, band, conditions.is_on_records)
-        world = self._network.world
-        if not (is_violated.any() and world.compute_curve_var) or world.curve_var is None:
-            return is_violated
-        # No envelope prevents the volt-var response to load, or its lag. So the devices are at
-        # fault if their other power adds to the present response, or provokes one that lasts.
-        curve_var = world.curve_var[feeder.homes]
-        responding = then._replace(reactive_var=then.reactive_var + curve_var)
-        present = feeder.measure_reference(then, responding)
-        is_at_fault = feeder.find_violated(feeder.measure_constraints(case), present, band)
-        commanded = case._replace(reactive_var=case.reactive_var - curve_var)
-        settled, idle = (
-            feeder.settle_curves(each, world.compute_curve_var) for each in (commanded, then)
-        )
-        reference = feeder.measure_reference(then, idle)
-        is_at_fault |= feeder.find_violated(feeder.measure_constraints(settled), reference, band)
-        return is_violated & is_at_fault
+        return self.feeder.check_case(case, then, band, conditions.is_on_records)

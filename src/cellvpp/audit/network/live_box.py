@@ -119,14 +119,10 @@ class LiveBoxChecker:
                 yield feeder.check_case(box.build_corner(corner, past), past.load_alone, band)
             if box.curve_var is None or lease_round.curve_var is None:
                 return
-            # The response is in every corner, so no envelope can remove it.
             conditions = present, *network.history.iterate_past(feeder, since_s)
             for past, curve_var in product(conditions, lease_round.curve_var[:, feeder.homes]):
-                load = past.load_alone
-                idle = load._replace(reactive_var=load.reactive_var + curve_var)
-                reference = feeder.measure_reference(load, idle)
                 responding = box._replace(curve_var=curve_var).build_corner(corner, past)
-                yield feeder.find_violated(feeder.measure_constraints(responding), reference, band)
+                yield feeder.check_case(responding, past.load_alone, band)
 
         is_violated = intersect_masks(is_checked, iterate_failure_criteria())
         context = "in the worst case of the held envelopes"

@@ -8,7 +8,7 @@ import numpy as np
 
 from cellvpp.audit import ratings
 from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory
-from cellvpp.audit.network.feeder import CurveResponse, Feeder
+from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.power_flow import Solution
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import POLLED_CLASS, Grid
@@ -28,7 +28,6 @@ class TrueWorld(NamedTuple):
     compute_clear_sky_w: Callable[[], Int32Array]
     curve_var: Float32Array | None = None  # exported by volt-var response
     absorbed_var_per_kw: Int32Array | None = None  # of net export, as the home's lease commands
-    compute_curve_var: CurveResponse | None = None
 
 
 class ShardNetwork:

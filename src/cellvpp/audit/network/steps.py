@@ -146,7 +146,7 @@ class StepChecker:
         }
         if not overloads:
             return
-        if not world.has_wrong_records and world.curve_var is None:  # both are unforeseeable
+        if not world.has_wrong_records:  # no reading shows their effect on a current
             mask = is_overloaded & _select_unreported(feeder, overloads, lambda _: True)
             is_violated = step.find_persistent(mask, HISTORY_S)
             yield from _report_violations(
