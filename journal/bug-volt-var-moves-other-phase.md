@@ -23,12 +23,17 @@ balanced grids, and `feeders-polled-curves` and the promise check's curves keep 
 | solar curtailed at noon (town, uneven) | 45.7%, 47.9% | 35.3%, 42.6% | 45.7%, 49.3% |
 | EV power served at 19:00 | 55.8%, 69.9% | 53.3%, 67.9% | 46.8%, 44.9% |
 | intervals on target at 19:00 | 100% | 100% | 100% |
-| five real feeders, points above the optimum | 35.1 | 25.4 | not run |
+| five real feeders, points above the optimum | 35.1 | 25.4 | 35.1 |
 | the same, all polled | 43.0 | not run | 43.0 |
 
 **Open: a response that cannot be disabled.** With every response fixed, 3 of the first 60 three-phase seeds with curves from 13300000
 fail the audit, and so do the seeds above. Zero active power already violates, so no limit helps. Only de-energising the inverters would,
 which was not built. The first 100 seeds with curves pass as drawn.
+
+**Live,** six homes on one phase of a 600 m line reach 1.0889 pu with the response disabled. With it fixed they reach 1.1133, and the run fails.
+
+**[ENWL 2-1's runaway limits](joint-plans.md#what-remains)** need a measured response, so disabling it removes their cause. `feeders-curves`
+had no finding with seeds 1, 7, 21, 22 and 4711. Nor had it with fixed responses, on those and seed 23, which proves no cure for them.
 
 **Tests.** `test_response_on_one_phase_keeps_the_others_in_the_band`, whose `fixed` case is an expected failure;
 `test_audit_reports_a_fixed_response_that_breaks_another_phase`; `tests/gateways/csip_aus/test_volt_var.py`.
