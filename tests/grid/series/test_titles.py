@@ -1,5 +1,7 @@
 """A column's title, as people spell it, gives the clean table's result or a refusal."""
 
+import math
+
 import pytest
 
 from cellvpp.errors import InputError
@@ -134,3 +136,22 @@ def test_column_with_exactly_a_home_name_has_its_readings(tmp_path, name):
 
     assert profiles.names == ["other", name]
     assert profiles.power_w[:, 1].tolist() == [2000, 3000]
+
+
+@pytest.mark.parametrize("title", ["UsageKWh", "ConsumptionKwh", "ConsumptionkWh"])
+def test_unit_that_is_joined_to_a_title_is_read(tmp_path, title):
+    assert read_table(tmp_path, f"time,{title}", 1, 2).power_w.tolist() == [[4000], [8000]]
+
+
+@pytest.mark.parametrize("title", ["Unit of Measure", "UnitOfMeasure", "Consumption Unit", "x"])
+def test_column_of_units_is_read_under_any_title(tmp_path, title):
+    profiles = read_table(tmp_path, f"time,value,{title}", "1,kWh", "2,kWh")
+
+    assert profiles.power_w.tolist() == [[4000], [8000]]
+
+
+@pytest.mark.parametrize("title", ["Quality Code", "Quality Indicator"])
+def test_missing_reading_is_a_gap_under_a_longer_quality_title(tmp_path, title):
+    first_w, second_w = read_table(tmp_path, f"time,kW,{title}", "1,A", "0,N").power_w[:, 0]
+
+    assert first_w == 1000 and math.isnan(second_w)

@@ -31,7 +31,7 @@ _NAMES_BY_ROLE: Final = {
     Role.METER: "connectionpoint home homeid nmi mpan icp name site siteid customer customerid "
     "meter meterid meternumber id",
     Role.CHANNEL: "nmisuffix suffix channel register direction",
-    Role.UNIT: "unit units uom",
+    Role.UNIT: "unit units uom unitofmeasure unitofmeasurement",
     Role.LABEL: "period interval tradinginterval settlementperiod index row step year month day "
     "weekday hour hours minute minutes total sum average mean temperature unnamed0",
 }
@@ -41,7 +41,7 @@ _ROLE_BY_NAME: Final = {
     for rank, name in enumerate(names.split())
 }
 _QUALITY: Final = re.compile(
-    r"(.*?)_?(?:data_?)?(?:quality|status|(?<![a-z])flag)(?:_?flag|_?method)?"
+    r"(.*?)_?(?:data_?)?(?:quality|status|(?<![a-z])flag)(?:_?(?:flag|method|code|indicator))?"
 )
 _UNITS: Final = r"[km]?wh?|[km]?varh?|[km]vah?"
 KNOWN_UNIT: Final = re.compile(rf"{_UNITS}|k?v|k?a|hz|pu|pf|%")
@@ -58,6 +58,7 @@ _SPACED_HOUR: Final = re.compile(  # as in kW h, kW-hr or watt hours
     r"(?:h|hrs?|hours?)(?![a-z\d])"
 )
 _SPACED_PREFIX: Final = re.compile(r"(?i)(?<![a-z\d])([km])[ _](?=wh?\b)")  # as in k Wh
+_JOINED_UNIT: Final = re.compile(r"(?<=[a-z]{3})([Kk][Ww][Hh]?|MWh?|Wh)$")  # as in UsageKWh
 _LITERAL_TEXT: Final = re.compile(  # an hourly average of power, or initials as in W H Smith
     r"((?i:(?<![a-z\d])[km]?w[ _](?:hr|hour)[ _](?:avg|average|mean))"
     r"|(?<![^\W_])(?:[A-Z][ ._]+){2,}(?!(?i:hours?|hrs)(?![a-z]))[A-Z][A-Za-z']{2,})"
@@ -109,6 +110,7 @@ def _split_zone(title: str) -> tuple[str, str]:
 
 def interpret_title(position: int, title: str) -> Column:
     title = normalise_units(title.translate(_ASCII_BRACKETS))
+    title = _JOINED_UNIT.sub(r" \1", title)
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
         return Column(position, title, Role.ELAPSED, name)
     key, zone = _split_zone(title)

@@ -7,6 +7,7 @@ has a column for each time of day, and is read as the long table of its cells.
 import re
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -31,7 +32,7 @@ from cellvpp.grid.series.readings import (
     infer_interval_s,
     sort_readings,
 )
-from cellvpp.grid.series.times import CLOCK, parse_clock, parse_clock_times
+from cellvpp.grid.series.times import CLOCK, move_final_midnights, parse_clock, parse_clock_times
 from cellvpp.grid.tables import normalise_name
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
@@ -62,6 +63,7 @@ class _Axis(NamedTuple):
 
 def read_series_table(cells: Cells) -> SeriesFile:
     findings, default_unit = Findings(), "kw"
+    cells = replace(cells, columns=[_mark_unit_column(cells, each) for each in cells.columns])
     if clocks := [column for column in cells.columns if CLOCK.fullmatch(column.title)]:
         cells, default_unit = _stack_daily_table(cells, clocks), ""
     (time_column,) = filter(None, [find_column(cells.columns, *TIME_ROLES)])
@@ -69,12 +71,13 @@ def read_series_table(cells: Cells) -> SeriesFile:
     has_clock_times = time_column.role != Role.ELAPSED
     if not (len(cells.codes) and columns):
         return SeriesFile([], findings, time_column.title, has_clock_times)
+    groups = list(_group_rows(cells, meter_column))
     if has_clock_times:
-        axis, values = _read_clock_axis(cells, time_column, findings), cells.parse_columns(columns)
+        axis = _read_clock_axis(cells, time_column, [rows for _, rows in groups], findings)
+        values = cells.parse_columns(columns)
     else:
         numbers = cells.parse_columns([time_column, *columns])
         axis, values = _Axis(numbers[0] * SECONDS_BY_COLUMN[time_column.name]), numbers[1:]
-    groups = list(_group_rows(cells, meter_column))
     _check_times(
         cells, time_column, axis.times_s, not (axis.has_dates or meter_column or groups[1:])
     )
@@ -103,6 +106,15 @@ def read_series_table(cells: Cells) -> SeriesFile:
             series.append(_convert_to_power(cells, readings, unit, axis.is_interval_end))
     is_sampled = axis.has_dates or bool(meter_column)
     return SeriesFile(series, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
+
+
+def _mark_unit_column(cells: Cells, column: Column) -> Column:
+    """A column that starts with a unit has the rows' units, whatever its title."""
+    if column.role not in (Role.VALUE, Role.LABEL) or not len(cells.codes):
+        return column
+    first_text = normalise_name(normalise_units(cells.texts[cells.codes[0, column.position]]))
+    is_unit = len(first_text) > 1 and KNOWN_UNIT.fullmatch(first_text)  # A may be a quality flag
+    return column._replace(role=Role.UNIT) if is_unit else column
 
 
 def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:
@@ -147,15 +159,26 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
     return meter_column, columns
 
 
-def _read_clock_axis(cells: Cells, column: Column, findings: Findings) -> _Axis:
+def _read_clock_axis(
+    cells: Cells, column: Column, groups: list[Int64Array], findings: Findings
+) -> _Axis:
     times_s, origin, has_dates, is_utc = parse_clock_times(cells, column)
     if has_dates:
         findings.add(f"assumed: time_s counts from {origin.isoformat(' ', 'minutes')}")
     is_interval_end = column.role == Role.END or bool(_END_QUALIFIER.search(column.title))
-    if not (is_interval_end or "start" in column.title.lower() or times_s.max() % DAY_S):
-        is_interval_end = times_s.min() == infer_interval_s(times_s)
+    if (moved_s := move_final_midnights(times_s, groups)) is not None:
+        times_s = moved_s
+    if not (is_interval_end or "start" in column.title.lower()):
+        lacks_first_midnight = times_s.min() == infer_interval_s(times_s)
+        ends_at_midnight = moved_s is not None or not times_s.max() % DAY_S
+        is_interval_end = lacks_first_midnight and ends_at_midnight
         if is_interval_end:
             findings.add("assumed: times are the ends of intervals, since the last is a midnight")
+        elif lacks_first_midnight:
+            findings.add(
+                "assumed: times are the starts of intervals, although the first is one interval "
+                "after midnight; otherwise title the column 'interval end'"
+            )
     return _Axis(
         times_s, is_interval_end, has_dates and not (origin.tzinfo or is_utc), is_utc, has_dates
     )

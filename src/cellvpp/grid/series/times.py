@@ -13,7 +13,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.series.cells import Cells
 from cellvpp.grid.series.columns import Column, Role, find_column
 from cellvpp.grid.series.readings import DAY_S
-from cellvpp.numerics.arrays import Float64Array
+from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 CLOCK: Final = re.compile(
     r"(?<![\d:])(\d\d?):([0-5]\d)(?::([0-5]\d(?:[.,]\d+)?))? ?([ap]m)? ?"
@@ -26,6 +26,7 @@ _DATE_FORMATS: Final = (
     *("%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y", ""),
 )
 _MIN_LAST_START_S: Final = DAY_S * 2 / 3  # a day's last interval starts after this
+_MAX_OFFSET_COUNT: Final = 2  # standard time and daylight saving time
 
 
 class ClockTimes(NamedTuple):
@@ -69,24 +70,44 @@ def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
     if any(has_offsets) != all(has_offsets):
         location = cells.get_location(rows[has_offsets.index(False)])
         raise InputError(f"{location}: {column.title} has no UTC offset, but other rows have one")
+    if len({each.offset for each in clocks if _is_west(each.offset)}) > _MAX_OFFSET_COUNT:
+        raise InputError(
+            f"{cells.path}: {column.title} seems to have ranges such as 18:00-18:30, which read as "
+            "UTC offsets; give only the start of each interval"
+        )
     first, zone = min(stamps), _load_zone(cells, column)
     if zone and first.tzinfo:
         first = first.astimezone(timezone(first.astimezone(zone).utcoffset() or timedelta()))
     origin = first.replace(hour=0, minute=0, second=0, microsecond=0)
     times_s = np.array([(stamp - origin).total_seconds() for stamp in stamps])
     is_utc = zone is UTC or (zone is None and all(stamp.tzinfo == UTC for stamp in stamps))
-    return ClockTimes(_move_final_midnights(times_s[indices]), origin, any(days), is_utc)
+    return ClockTimes(times_s[indices], origin, any(days), is_utc)
 
 
-def _move_final_midnights(times_s: Float64Array) -> Float64Array:
-    """If the days run from, say, 00:30 to 00:00 under one date, that midnight is 24:00."""
-    is_midnight = times_s % DAY_S == 0
-    if is_midnight[0] or not is_midnight[-1]:
-        return times_s
-    rows = np.flatnonzero(is_midnight[1:] & ~is_midnight[:-1]) + 1
-    since_midnight_s = times_s[rows - 1] - times_s[rows]
-    is_final = (since_midnight_s > _MIN_LAST_START_S) & (since_midnight_s < DAY_S)
-    return times_s + DAY_S * is_midnight if is_final.all() else times_s
+def _is_west(offset: tzinfo | None) -> bool:
+    return offset is not None and (offset.utcoffset(None) or timedelta()) < timedelta()
+
+
+def move_final_midnights(times_s: Float64Array, groups: list[Int64Array]) -> Float64Array | None:
+    """If the days run from, say, 00:30 to 00:00 under one date, make that midnight 24:00.
+
+    Each of `groups` has the rows of one series. Return None if the days do not run like that.
+    """
+    has_final = False
+    for rows in groups:
+        series_s = times_s[rows]
+        if np.sign(np.diff(series_s)).sum() < 0:
+            series_s = series_s[::-1]
+        is_midnight = series_s % DAY_S == 0
+        if is_midnight.all():
+            continue
+        firsts = np.flatnonzero(is_midnight[1:] & ~is_midnight[:-1]) + 1
+        since_midnight_s = series_s[firsts - 1] - series_s[firsts]
+        is_final = (since_midnight_s > _MIN_LAST_START_S) & (since_midnight_s < DAY_S)
+        if is_midnight[0] or (since_midnight_s < 0).any():
+            return None
+        has_final |= bool(is_final.any())
+    return times_s + DAY_S * (times_s % DAY_S == 0) if has_final else None
 
 
 @lru_cache(maxsize=4096)

@@ -1,0 +1,16 @@
+# A partial last day shifted every reading
+
+**Found by** an independent test of meter data. In a long table whose days run from 00:30 to 00:00, one meter lacked its last rows.
+All times were read as starts, and the peak's import limit was 66 kW instead of 0.
+
+**Cause.** The reader looked for that layout only if the file's last row was a midnight.
+
+**Fix.** It looks at each series alone, in either order of rows. Full timestamps from 00:30 to the middle of a day can be either, so they
+stay starts, as documented, and that assumption is printed.
+
+**The same mistake elsewhere.** `18:00-18:30` was read as a UTC offset, and is now refused. A column of units was ignored unless titled `unit`, and
+so were `Quality Code` and the unit in `UsageKWh`; each halved or zeroed a load.
+
+**Cost.** None.
+
+**Tests.** `tests/grid/series/test_interval_ends.py`, and the last three in `test_titles.py`.

@@ -1,0 +1,57 @@
+"""Times that are the ends of intervals are recognised in incomplete and reordered tables."""
+
+import pytest
+
+from cellvpp.errors import InputError
+from cellvpp.grid.series import read_series
+
+
+def list_rows(meter, hours):
+    """Each reading's value is the hour in its own row."""
+    return [f"{meter},2026-07-0{day},{hour:02}:00,{hour}" for day in (1, 2) for hour in hours]
+
+
+def read_rows(directory, rows):
+    (path := directory / "loads.csv").write_text("\n".join(["nmi,date,time,kW", *rows]))
+    return read_series(path)
+
+
+def get_power_kw(file, meter, time_h):
+    (series,) = (each for each in file.series if each.name == meter)
+    return series.power_w[series.times_s.tolist().index(3600 * time_h)] / 1000
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("missing_counts", [(0, 0), (0, 6), (6, 6)])
+def test_days_that_end_at_midnight_have_interval_ends(tmp_path, missing_counts, order):
+    rows = [
+        row
+        for meter, count in zip("ab", missing_counts, strict=True)
+        for row in list_rows(meter, [*range(1, 24), 0])[: 48 - count]
+    ]
+
+    file = read_rows(tmp_path, rows[::order])
+
+    assert [get_power_kw(file, "a", time_h) for time_h in (0, 17, 23, 24)] == [1, 18, 0, 1]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_meter_without_its_first_row_keeps_interval_starts(tmp_path, order):
+    rows = [*list_rows("a", range(24))[1:24], *list_rows("b", range(24))[:24]]
+
+    file = read_rows(tmp_path, rows[::order])
+
+    assert [get_power_kw(file, "b", time_h) for time_h in (0, 18)] == [0, 18]
+
+
+def test_starts_that_could_be_ends_are_a_printed_assumption(tmp_path):
+    file = read_rows(tmp_path, list_rows("a", range(24))[1:40])
+
+    assert any("times are the starts" in line for line in file.findings.format_lines(1))
+
+
+def test_ranges_of_times_are_refused(tmp_path):
+    rows = [f"a,2026-07-01,{hour}:00-{hour + 1}:00,1" for hour in range(15, 19)]
+
+    with pytest.raises(InputError, match="ranges such as"):
+        read_rows(tmp_path, rows)
