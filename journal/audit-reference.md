@@ -36,6 +36,8 @@ Rejected:
 
 ## A feeder that load alone overloads
 
+The audit [no longer allows this](bug-audit-loosened.md).
+
 In seed 7201245, load alone took a feeder to 133.8% of its rating. Homes on another phase covered their own load. That lowered the
 loaded phases through the neutral, so the same load drew more current: 134.6%. The audit already allowed that for a cell's branches.
 It now allows a feeder's branch the current of load alone at the case's voltages. 100 W of import beside 7 kW of load still fails.
@@ -47,6 +49,8 @@ now lowers the other phases' ratings, and a cell does not absorb if its feeder's
 30,000-home grids still absorb.
 
 ## The response that readings can have seen
+
+The live box [takes only the strongest again](bug-audit-loosened.md).
 
 The live box took each inverter's strongest absorption of the last 12 to 24 s, as the case most favourable to the controller. On three
 phases it is the worst case for another phase. It failed 8110113 and 8110159 (`--no-reserve`) on absorption that had ended before the

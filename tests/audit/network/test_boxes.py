@@ -200,6 +200,15 @@ def test_limits_may_add_nothing_to_volt_var_response_that_breaks_another_phase(e
     assert any("held envelopes" in detail for detail in details)
 
 
+def test_weaker_recent_response_excuses_no_box_that_the_strongest_breaks():
+    curve_var = np.zeros(3, np.float32)
+    harness = start_harness(build_three_phase_cell(source_pu=1.095), curve_var=curve_var)
+    curve_var[0] = -4000
+    harness.run_for(1)
+
+    assert any("held envelopes" in detail for detail in harness.issue_limits([0, 100, 100]))
+
+
 def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():
     harness = NetworkHarness(build_inductive_street(2), noncompliant_homes=[0])
     harness.command_absorption([500, 0])

@@ -1,12 +1,11 @@
 """Checks the box of the live envelopes on the true network, where growth has made it worse.
 
 The audit does not know which readings a round used. So a constraint fails only if it is violated
-under every load, source and volt-var response that the readings can have seen.
+under every load and source that the readings can have seen.
 """
 
 from collections import defaultdict
 from collections.abc import Generator, Iterator
-from itertools import product
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -29,7 +28,7 @@ class LeaseRound(NamedTuple):
     previous_limits_w: Int32Array
     polled_s: float  # when the gateway sent the newest readings that the round can have used
     absorbed_var_per_kw: Int32Array | None = None
-    curve_var: Float32Array | None = None  # (3, homes) see `compute_recent_curve_var`
+    curve_var: Float32Array | None = None
 
 
 def create_closed_limits_w(home_count: int) -> Int32Array:
@@ -41,7 +40,7 @@ def create_live_box(network: ShardNetwork, lease_round: LeaseRound) -> Box:
     return Box.from_ratings(network.grid, lease_round.limits_w)._replace(
         maximum_w=network.grid.homes.battery_w + network.world.compute_clear_sky_w(),
         absorbed_var_per_kw=lease_round.absorbed_var_per_kw,
-        curve_var=None if lease_round.curve_var is None else lease_round.curve_var[0],
+        curve_var=lease_round.curve_var,
     )
 
 
@@ -117,12 +116,6 @@ class LiveBoxChecker:
             since_s = lease_round.polled_s - network.get_max_reading_age_s(feeder)
             for past in network.history.iterate_past(feeder, since_s):
                 yield feeder.check_case(box.build_corner(corner, past), past.load_alone, band)
-            if box.curve_var is None or lease_round.curve_var is None:
-                return
-            conditions = present, *network.history.iterate_past(feeder, since_s)
-            for past, curve_var in product(conditions, lease_round.curve_var[:, feeder.homes]):
-                responding = box._replace(curve_var=curve_var).build_corner(corner, past)
-                yield feeder.check_case(responding, past.load_alone, band)
 
         is_violated = intersect_masks(is_checked, iterate_failure_criteria())
         context = "in the worst case of the held envelopes"

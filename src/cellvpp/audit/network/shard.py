@@ -46,26 +46,20 @@ class ShardNetwork:
             HISTORY_S + self._direct_reading_age_s + self._polled_reading_age_s
         )
         self._feeders: dict[int, Feeder] = {}
-        self._curve_extremes_var: deque[Float32Array] = deque(maxlen=2)  # by window
+        self._curve_minima_var: deque[Float32Array] = deque(maxlen=2)  # by window
         self._curve_window_end_s = -np.inf
 
     def observe_curves(self, now_s: float) -> None:
-        """Keep the range of each inverter's recent response, which a reading may have seen."""
+        """Keep each inverter's strongest recent absorption, which a reading may have seen."""
         if (curve_var := self.world.curve_var) is None:
             return
         if now_s >= self._curve_window_end_s:
             self._curve_window_end_s = now_s + self._direct_reading_age_s
-            self._curve_extremes_var.append(np.stack([curve_var, curve_var]))
-        lowest_var, highest_var = self._curve_extremes_var[-1]
-        np.minimum(lowest_var, curve_var, out=lowest_var)
-        np.maximum(highest_var, curve_var, out=highest_var)
+            self._curve_minima_var.append(curve_var.copy())
+        np.minimum(self._curve_minima_var[-1], curve_var, out=self._curve_minima_var[-1])
 
     def compute_recent_curve_var(self) -> Float32Array | None:
-        """Return the strongest recent absorption, the weakest and the present, as (3, homes)."""
-        if self.world.curve_var is None or not self._curve_extremes_var:
-            return None
-        extremes_var = np.vstack(self._curve_extremes_var)
-        return np.stack([extremes_var.min(axis=0), extremes_var.max(axis=0), self.world.curve_var])
+        return np.min(self._curve_minima_var, axis=0) if self._curve_minima_var else None
 
     def get_feeder(self, index: int) -> Feeder:
         if index not in self._feeders:
