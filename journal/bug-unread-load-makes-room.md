@@ -29,5 +29,4 @@ A second reader asked that the 50% case stay: it is `test_forgotten_leases_excee
 
 **Cost.** Short scorecard, seed 1, before and after this commit alone (town, uneven): solar curtailed at noon 29.4 and 28.6% to 33.8 and
 39.4%; EV power served in the evening 65.4 and 75.8% to 59.9 and 69.8%. These runs last minutes and start with 3% of the homes offline
-and never read; a new head is in the same state. Such a home's bound is in both `unknown_load_w` and `unread_load_w`. Whether one of
-them is enough was not tried.
+and never read; a new head is in the same state. Most of that cost was [a double reserve](bug-unread-load-reserved-twice.md).

@@ -11,7 +11,6 @@ another phase. The room for export growth was 0.0022 pu above the true room.
 
 **Cost.** Under 1 point of solar energy at noon. See [the table](bug-least-room-crosses-limit.md).
 
-**Still open.** Nothing is reserved for a polled home's unread step, nor in a cell whose homes are all offline.
+Polled homes and wholly offline cells have [their own entry](bug-polled-load-step.md).
 
-**Tests.** `test_export_growth_leaves_room_for_a_load_that_an_offline_battery_supplies`. The expected failure is
-`test_growth_leaves_room_for_a_load_that_starts_after_a_polled_reading`.
+**Test.** `test_export_growth_leaves_room_for_a_load_that_an_offline_battery_supplies`.

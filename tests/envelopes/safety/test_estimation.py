@@ -24,6 +24,7 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from checks.promises.physics import locate_connections, solve_voltages
 from tests.grid.support import build_whole_grid
+from tests.known_issues import mark_known_issue
 
 HOME_COUNT = 60
 
@@ -87,6 +88,15 @@ class Shard:
         room_pu = state.cells.voltage_room_pu - state.doubt_pu - state.unconfirmed_pu
         return self.gather_homes(room_pu[..., IMPORT])
 
+    def measure_room_after_step(self, side, home, step_w):
+        """Return the true room of `side`, after a step that the devices of `home` supply."""
+        lower_room_pu = self.measure_homes(home, step_w, step_w)
+        return lower_room_pu if side == IMPORT else 1.10 - 0.94 - lower_room_pu
+
+    def estimate_side_room_pu(self, side):
+        state = self.estimate_state()
+        return self.gather_homes((state.cells.voltage_room_pu - state.doubt_pu)[..., side])
+
     def gather_homes(self, bus_values):
         lv = self.grid.lv
         return (
@@ -122,15 +132,46 @@ def test_export_growth_leaves_room_for_a_load_that_an_offline_battery_supplies()
         assert (shard.gather_homes(room_pu) - true_room_pu).max() <= 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no row reserves for a polled home's unread step"
-)
 def test_growth_leaves_room_for_a_load_that_starts_after_a_polled_reading():
     shard = Shard(polled_homes=[HOME_COUNT - 1])
     true_room_pu = shard.measure_homes(HOME_COUNT - 1, added_load_w=9000, device_w=9000)
     shard.telemetry.load_w[-1] = 500  # its battery supplies the rest, so no voltage shows it
 
     assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+
+
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
+def test_growth_leaves_room_for_the_load_step_of_any_polled_home(side):
+    for home in range(0, HOME_COUNT, 3):
+        shard = Shard(polled_homes=[home])
+        true_room_pu = shard.measure_room_after_step(side, home, 6000)
+        shard.telemetry.load_w[home] = 500
+
+        assert (shard.estimate_side_room_pu(side) - true_room_pu).max() <= 0
+
+
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
+def test_growth_leaves_room_for_a_load_step_in_a_wholly_offline_cell(side):
+    shard = Shard()
+    shard.last_load_w, first_home = 500, shard.grid.lv.connection_start[1]
+    for home in range(first_home, HOME_COUNT):
+        true_room_pu = shard.measure_room_after_step(side, home, 6000)
+        shard.telemetry.status[first_home:] = OFFLINE
+
+        room_pu = shard.estimate_side_room_pu(side)
+
+        assert (room_pu - true_room_pu).max() <= 0
+        assert room_pu.min() > 0.01  # a row without room would stop the other cell
+
+
+@mark_known_issue("a quarter of each row stays free for growth")
+def test_growth_leaves_room_for_a_polled_step_that_takes_most_of_a_row():
+    home = Shard().measure_homes().argmin()
+    shard = Shard(polled_homes=[home])
+    true_room_pu = shard.measure_room_after_step(IMPORT, home, 9000)
+    shard.telemetry.load_w[home] = 500
+
+    assert (shard.estimate_side_room_pu(IMPORT) - true_room_pu).max() <= 0
 
 
 def test_assumed_load_of_an_offline_home_makes_no_room_for_export():
@@ -157,6 +198,21 @@ def test_load_that_was_never_read_counts_at_the_planning_bound():
     state, first_buses = shard.estimate_state(), shard.grid.lv.bus_start[:-1]
 
     assert state.cells.flow_w[first_buses, :, IMPORT].sum() >= shard.tiers.planned_load_w.sum()
+
+
+def test_load_that_was_never_read_is_reserved_once():
+    shard = Shard()
+    home = np.flatnonzero(shard.grid.homes.battery_w == 0)[0]
+    shard.measure_homes()
+    shard.telemetry.status[home] = OFFLINE
+    sampler = ReadingSampler(shard.tiers, get_register(shard.grid), shard.telemetry, Timing())
+
+    readings = sampler.sample_readings(np.zeros(HOME_COUNT, np.float32), *[shard.no_power_w] * 2)
+
+    assert readings.unknown_load_w[home] == shard.tiers.planned_load_w[home]
+    lowest_pu, _ = Planning().emergency_band_pu  # at which the current of an unread load counts
+    unread_w = (readings.unread_load_w + readings.unread_step_w)[:, home] / lowest_pu
+    np.testing.assert_allclose(readings.unknown_load_w[home] + unread_w, 12_000 / lowest_pu, 1e-5)
 
 
 def test_export_beyond_an_envelope_makes_no_room_for_import():

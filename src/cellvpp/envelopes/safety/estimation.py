@@ -12,6 +12,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
+from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
 from cellvpp.envelopes.safety.residuals import (
     CorrectionFilter,
     find_outliers,
@@ -40,6 +41,9 @@ _READ_TIME_ERROR_S: Final = 4.0  # from the varying delay of the frames that rep
 # Growth leaves this much of a row, and this fraction of the relief that devices now give it.
 _LEAST_DOUBT_PU: Final = 0.0008
 _EFFECT_DOUBT: Final = 0.08
+# Load since an old reading takes at most this fraction of a row. A row with no room for growth
+# stops its feeder, and a polled home's reading is always old.
+_MAX_STALE_FRACTION: Final = 0.75
 
 
 class Readings(NamedTuple):
@@ -56,6 +60,7 @@ class Readings(NamedTuple):
     read_s: Float64Array  # the time of the readings, or NaN if it is unknown
     unread_load_w: Float32Array  # (2, homes) by side, that any one offline or polled home may add
     unread_step_w: Float32Array  # further load of any one home, which neighbours' voltages show
+    stale_step_w: Float32Array  # of any one home with an old reading, or in an offline cell
 
     @classmethod
     def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
@@ -75,6 +80,7 @@ class Readings(NamedTuple):
             zeros > 0,
             np.zeros(len(load_w)),
             error_w,
+            zeros,
             zeros,
         )
 
@@ -180,7 +186,9 @@ class StateEstimator:
         terminal_pu = tiers.refer_to_cells(idle.feeder_voltage_pu) + self._offset_pu
         effect_pu = (idle.voltage_pu - measured.voltage_pu) * np.float32(_EFFECT_DOUBT)
         doubt_pu = np.dstack([effect_pu, -effect_pu]).clip(0) + np.float32(_LEAST_DOUBT_PU)
+        stale_pu = doubt_pu + self._bound_stale_step_pu(readings, cells.voltage_room_pu - doubt_pu)
         self._add_unread_effect(readings, residual_pu, doubt_pu)
+        np.maximum(doubt_pu, stale_pu, out=doubt_pu)  # `load_step_kw` is a total for all homes
         return State(
             cells,
             feeders,
@@ -201,17 +209,27 @@ class StateEstimator:
         tiers = self._tiers
         trees, (lowest_pu, _) = tiers.cells.trees, tiers.planning.emergency_band_pu
         for side in np.flatnonzero(readings.unread_load_w.any(axis=1)):
-            load_w = readings.unread_load_w[side] / lowest_pu
-            largest_w = np.maximum.reduceat(load_w, trees.connection_start[:-1])
-            port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
-            port_w = np.minimum(port_w, largest_w.repeat(trees.phase_count))
-            feeder_pu = bound_load_effect(tiers.feeders.trees, port_w, True)[VOLTAGE]
-            doubt_pu[..., side] += trees.expand_to_buses(tiers.refer_to_cells(feeder_pu[..., side]))
-            doubt_pu[..., side] += bound_load_effect(trees, load_w, True)[VOLTAGE, ..., side]
+            effect_pu, _ = bound_single_load_pu(tiers, readings.unread_load_w[side] / lowest_pu)
+            doubt_pu[..., side] += effect_pu[..., side]
         if readings.unread_step_w.any():
             step_pu = bound_load_effect(trees, readings.unread_step_w / lowest_pu, True)[VOLTAGE]
             is_read = ~(np.isnan(residual_pu) | readings.is_stale)
             doubt_pu += subtract_observed_effect(trees, is_read, step_pu)
+
+    def _bound_stale_step_pu(
+        self, readings: Readings, room_pu: Float32Array
+    ) -> Float32Array | float:
+        """Return the part of `room_pu` that a load may have taken since its home was last read.
+
+        A row opposite a violated one reserves nothing, so that the latter keeps its least room.
+        """
+        if not readings.stale_step_w.any():
+            return 0.0
+        planning = self._tiers.planning
+        lowest_pu, _ = planning.emergency_band_pu
+        step_pu, _ = bound_single_load_pu(self._tiers, readings.stale_step_w / lowest_pu)
+        fraction = min(1 - planning.minimum_headroom_fraction, _MAX_STALE_FRACTION)
+        return np.asarray(step_pu.clip(0, fraction * room_pu.clip(0)) * (room_pu[..., ::-1] >= 0))
 
     def _solve_tiers(self, injected_va: Phasors, tap_pu: Float32Array | None = None) -> _Solution:
         """Solve the feeders, then the cells, and then the feeders with the cells' losses."""

@@ -85,6 +85,8 @@ class ReadingSampler:
         largest_w = np.where(
             has_load, telemetry.load_w.astype(np.float32), self._tiers.planned_load_w * ~is_online
         )
+        has_online_home = telemetry.expand_to_homes(telemetry.count_homes(is_online) > 0)
+        is_unobserved = (is_online & is_stale) | ~has_online_home
         readings = Readings(
             load_w,
             unknown_w * planning.measured_state,
@@ -97,6 +99,7 @@ class ReadingSampler:
             read_s=telemetry.compute_reading_times_s(),
             unread_load_w=np.tile((largest_w - expected_w).clip(0), (2, 1)),
             unread_step_w=np.zeros_like(load_w),
+            stale_step_w=np.float32(1000 * planning.direct_change.load_step_kw) * is_unobserved,
         )
         meters = _Meters(
             is_online,
@@ -110,7 +113,11 @@ class ReadingSampler:
         devices = _Devices(preferred_w, self._register.installed_w, limits_w, charges_w)
         _divide_power(meters, devices, np.float32(-planning.reactive_ratio), readings)
         readings.error_w[EXPORT] += readings.unread_load_w[EXPORT]
-        self._bound_offline_loads(~is_online, preferred_w, readings)
+        self._bound_offline_loads(~is_online & has_online_home, preferred_w, readings)
+        # `unknown_w` already reserves the planned share of a load that was never read. Its current
+        # counts at 1 pu, and that of `unread_load_w` at the emergency limit.
+        counted_w = planning.emergency_band_pu[0] * self._tiers.planned_load_w
+        readings.unread_load_w[:] -= counted_w * (is_unknown & ~is_online)
         return readings
 
     def _bound_offline_loads(
@@ -118,12 +125,9 @@ class ReadingSampler:
     ) -> None:
         """Divide an offline home's `load_step_kw` between `unread_load_w` and `unread_step_w`.
 
-        Load that its battery or curtailed solar supplies changes no voltage reading. A cell with no
-        online home is skipped, because a step on all its branches would stop its feeder's growth.
+        Load that its battery or curtailed solar supplies changes no voltage reading.
         """
-        telemetry, homes = self._telemetry, np.flatnonzero(is_offline)
-        has_online_home = telemetry.count_homes(is_offline) < telemetry.home_counts
-        homes = homes[has_online_home[telemetry.find_cells(homes)]]
+        homes = np.flatnonzero(is_offline)
         step_w = 1000 * self._tiers.planning.direct_change.load_step_kw
         available_w = self._register.battery_w[homes] + preferred_w[homes].clip(0)
         supplied_w = np.minimum(available_w - readings.device_va[homes].real, step_w)
