@@ -230,7 +230,7 @@ class CellView(View, frozen=True):
     lease: LeaseView | None
     export_charged_w: int
     import_charged_w: int
-    lacks_reserve: bool  # the minimum headroom binds, so a load step can cause an excursion
+    lacks_reserve: bool  # the minimum headroom takes part of the reserve for the change bound
     dispatch_sequence: int
     share_w: int
     alarms: list[str]

@@ -232,13 +232,7 @@ def test_import_limit_leaves_room_for_the_absorption_that_export_provokes():
     "planning",
     [
         pytest.param(Planning(minimum_headroom_fraction=0), id="full-reserve"),
-        pytest.param(
-            Planning(),
-            id="default",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the minimum headroom waives the reserve"
-            ),
-        ),
+        pytest.param(Planning(), id="default"),
     ],
 )
 def test_weak_bus_stays_in_the_band_when_an_appliance_starts_beside_full_import(planning):

@@ -3,18 +3,21 @@
 Arrays of rows have all LV buses, and then all MV buses. A *tree* is an MV tree with its cells.
 """
 
-from typing import NamedTuple
+from functools import cached_property
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.envelopes.plans.grants import SPARE_RATIO
 from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
 from cellvpp.envelopes.safety.network import UNLIMITED
-from cellvpp.envelopes.safety.rows import CellRows, FeederRows
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
+    bound_load_effect,
     compute_effects,
     compute_usage,
     find_trees,
@@ -22,10 +25,26 @@ from cellvpp.envelopes.safety.sweeps import (
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
 
+_APPLIANCE_W: Final = 7400  # the most that a 32 A circuit carries at 230 V
+
 
 class Usage(NamedTuple):
     rows: Float32Array  # (2, buses, P, 2)
     shared_pu: Float32Array  # the part of the voltage rows that comes through the MV tree
+
+
+class LoadSteps(NamedTuple):
+    """What one change of load adds to each voltage row. The minimum headroom waives neither."""
+
+    largest_pu: Float32Array  # of `load_step_kw`
+    appliance_pu: Float32Array  # of at most `_APPLIANCE_W`
+
+    def compute_least_room_pu(self, free_pu: Float32Array) -> Float32Array:
+        """Return what a cell's leases keep of `free_pu`, even if the largest step needs it all.
+
+        That serves the homes which hardly affect the row. It leaves room for an appliance.
+        """
+        return np.asarray((free_pu - self.appliance_pu).clip(0, LEAST_ROOM_PU))
 
 
 class JointRows:
@@ -97,6 +116,22 @@ class JointRows:
         ratings = FLOW, slice(len(self.cells.trees.branches), None)
         np.maximum(change[ratings], (SPARE_RATIO - 1) * self.room[ratings], out=change[ratings])
         return change
+
+    @cached_property
+    def load_steps(self) -> LoadSteps:
+        step_w = 1000 * self.cells.tiers.planning.direct_change.load_step_kw
+        change_pu = self.compute_change()[VOLTAGE]  # zero in a state at the planning bounds
+        return LoadSteps(
+            np.minimum(self._bound_step_pu(step_w), change_pu),
+            np.minimum(self._bound_step_pu(min(step_w, _APPLIANCE_W)), change_pu),
+        )
+
+    def _bound_step_pu(self, step_w: float) -> Float32Array:
+        """Return what `step_w` at one home, or else the end of its load, adds to each voltage."""
+        cells, load_w = self.cells, self.cells.state.load_w
+        started_pu, feeder_pu = bound_single_load_pu(cells.tiers, np.full_like(load_w, step_w))
+        ended_pu = bound_load_effect(cells.trees, load_w, True)[VOLTAGE, ..., ::-1]
+        return np.concatenate([np.maximum(started_pu, ended_pu), feeder_pu])
 
     def find_trees(self, is_marked: BoolArray) -> BoolArray:
         """Mark the trees that have a marked row."""

@@ -2,7 +2,8 @@
 
 1. The defaults are fitted to the box row. They are lowered only where they exceed it.
 2. The rest of the box row is divided, less the reserve of the step and coincidence rows. A reserve
-   always leaves `minimum_headroom_fraction` of that rest.
+   leaves `minimum_headroom_fraction` of that rest, as far as a load step by itself allows.
+3. Limits fall where a dispatch could take the reserve for that step.
 """
 
 from collections.abc import Generator, Iterator
@@ -10,13 +11,14 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.plans.joint_rows import JointRows, Usage
+from cellvpp.envelopes.plans.dispatch_reserve import reduce_for_dispatch
+from cellvpp.envelopes.plans.joint_rows import JointRows, LoadSteps, Usage
 from cellvpp.envelopes.plans.joint_sweeps import STEP
 from cellvpp.envelopes.plans.requests import Requests, measure_demand_change, raise_to_zero_power
 from cellvpp.envelopes.plans.solver import Claims, Rows, allocate_claims
 from cellvpp.envelopes.safety.grants import CellDemand
 from cellvpp.envelopes.safety.network import UNLIMITED
-from cellvpp.envelopes.safety.rows import CellRows
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
@@ -39,6 +41,10 @@ _MAX_SHARED_FRACTION: Final = 0.75
 # The unknown power of a cut-off cell counts in its box, and again in its neighbours' readings. So
 # it keeps its last tolerance, unless the estimate of that falls by more than this.
 _CUT_OFF_DOUBT_PU: Final = 0.015
+# A reserve leaves at least this fraction of a row, so that the row's price stays finite.
+_LEAST_FRACTION: Final = np.float32(1e-3)
+_LEAST_OWN_PU: Final = 5e-5  # likewise, for the reserve of a load step
+_ROW_KINDS: Final = [VOLTAGE, FLOW, VOLTAGE]  # of the coincidence, rating and step rows
 _SPARE_BUDGET_W: Final = 11_000  # a large EV charger per cell
 _LEAST_ROOM: Final = np.array([2e-6, 1, 2e-6], np.float32).reshape(3, 1, 1, 1)
 
@@ -120,11 +126,17 @@ class CellPlanner:
         growth_w = yield from self._allocate(cell_rows, claims, is_outdated, free)
         start_w = raise_to_zero_power(cell_rows.reach, floors_w)
         limits_w = np.where(growth_w >= 1, start_w + growth_w.astype(np.int32), floors_w)
+        if self._tiers.planning.minimum_headroom_fraction < 1:
+            yield
+            limits_w, slack_pu = reduce_for_dispatch(rows, requests.need_w, floors_w, limits_w)
+        else:
+            slack_pu = free.room[STEP]
         self._store_plans(requests, floors_w, limits_w, is_outdated)
         self._store_terminals(cell_rows, extra_pu, is_outdated)
         is_planned = rows.expand_trees(is_outdated)
         lacks_reserve = (waived > free.room + _LEAST_ROOM).any(axis=0)
         np.copyto(self._lacks_reserve, lacks_reserve, where=is_planned)
+        np.minimum(free.room[STEP], slack_pu.clip(0), out=free.room[STEP])
         self._record_slack(rows, requests, free.room, margin_pu, is_planned)
 
     def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
@@ -224,7 +236,8 @@ class CellPlanner:
         """Return the rows above `floors_w`, and the reserve that the minimum headroom waives.
 
         A row admits `own + shared <= room - reserve`, and `own <= fraction * (room - shared)`. It
-        takes whichever gives more at the previous plan's `shared`.
+        takes whichever gives more at the previous plan's `shared`. Unless `fraction` is 1, the
+        second never takes the reserve of `LoadSteps` from a voltage row.
         """
         floor, planning = rows.compute_usage(floors_w), self._tiers.planning
         step, previous_step = (
@@ -236,15 +249,20 @@ class CellPlanner:
         lowest_pu, highest_pu = planning.emergency_band_pu
         emergency_pu = [highest_pu - planning.voltage_max_pu, planning.voltage_min_pu - lowest_pu]
         box, reserve = rows.room - floor.rows, rows.compute_change()
-        step_pu = rows.room[VOLTAGE] - reserve[VOLTAGE] - step.rows
-        reserve[VOLTAGE] -= np.array(emergency_pu, np.float32)
+        step_pu = rows.room[VOLTAGE] - step.rows
         usable = self._subtract_margins(rows.room, margin_pu) - floor.rows
-        free = np.stack([*np.minimum(box - reserve, usable), step_pu])
-        fraction = np.float32(max(planning.minimum_headroom_fraction, 1e-3))
-        least = fraction * usable[[VOLTAGE, FLOW, VOLTAGE]]
-        waived = least - free + (1 - fraction) * shared
-        coupling = np.where(waived > 0, fraction, np.float32(1)) * rows.coupling
-        return Rows(np.where(waived > 0, least, free), coupling, self._prices), waived
+        unreserved = np.stack([box[VOLTAGE] + np.array(emergency_pu, "f4"), box[FLOW], step_pu])
+        usable, free = usable[_ROW_KINDS], unreserved - reserve[_ROW_KINDS]
+        np.minimum(free[:STEP], usable[:STEP], out=free[:STEP])
+        fraction = max(np.float32(planning.minimum_headroom_fraction), _LEAST_FRACTION)
+        room, share = _select_row(free, fraction * usable, fraction, shared)
+        if fraction < 1:
+            kinds = [VOLTAGE, STEP]
+            room[kinds], share[kinds] = _reserve_load_steps(
+                rows.load_steps, *(each[kinds] for each in (room, share, unreserved, shared))
+            )
+        waived = room - free + (1 - share) * shared
+        return Rows(room, share * rows.coupling, self._prices), waived
 
     def _allocate(
         self, cells: CellRows, claims: Claims, is_selected: BoolArray, rows: Rows
@@ -312,7 +330,7 @@ class CellPlanner:
         slack[VOLTAGE] -= margin_pu
         deadband = rows.room * np.float32(_DEADBAND_FRACTION)
         deadband[VOLTAGE] = _DEADBAND_PU
-        np.copyto(self._is_full, free < deadband[[VOLTAGE, FLOW, VOLTAGE]], where=is_planned)
+        np.copyto(self._is_full, free < deadband[_ROW_KINDS], where=is_planned)
         spare = np.stack([np.minimum(free[VOLTAGE], free[STEP]), free[FLOW]])
         lowest = np.maximum(slack - spare - deadband, (slack - deadband) * (slack < 0))
         trees, is_paused = rows.cells.trees, self.limits_w[IMPORT] < requests.minimum_w[IMPORT]
@@ -321,6 +339,38 @@ class CellPlanner:
         np.copyto(self._lowest_slack, lowest, where=is_planned)
         highest = np.where(spare < deadband, slack + deadband, np.inf)
         np.copyto(self._highest_slack, highest, where=is_planned)
+
+
+def _select_row(
+    free: Float32Array, least: Float32Array, fraction: np.float32, shared: Float32Array
+) -> tuple[Float32Array, Float32Array]:
+    """Return `room` and `share` of the row `own + share * shared <= room`.
+
+    That is `own + shared <= free`, or `own + fraction * shared <= least` if that gives more.
+    """
+    is_waived = least - fraction * shared > free - shared
+    return np.where(is_waived, least, free), np.where(is_waived, fraction, np.float32(1))
+
+
+def _reserve_load_steps(
+    steps: LoadSteps,
+    room: Float32Array,
+    share: Float32Array,
+    unreserved: Float32Array,
+    shared: Float32Array,
+) -> tuple[Float32Array, Float32Array]:
+    """Tighten the voltage rows `own + share * shared <= room`, to leave `steps` their room.
+
+    Where an appliance by itself fills `unreserved`, other cells together keep `LEAST_ROOM_PU`.
+    """
+    least = np.maximum(steps.compute_least_room_pu(unreserved - shared), _LEAST_OWN_PU)
+    capped_room, capped_share = _select_row(
+        unreserved - steps.largest_pu, least, _LEAST_FRACTION, shared
+    )
+    is_capped = capped_room - capped_share * shared < room - share * shared
+    room, share = np.where(is_capped, capped_room, room), np.where(is_capped, capped_share, share)
+    most_shared = np.maximum(unreserved - steps.appliance_pu, LEAST_ROOM_PU)
+    return room, np.maximum(share, (room / most_shared).clip(max=1))
 
 
 def _choose_margins(rows: JointRows, issued_w: Int32Array) -> Float32Array:

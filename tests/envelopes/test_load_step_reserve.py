@@ -1,0 +1,72 @@
+"""Planned import limits against an AC power flow, after a load step on a weak bus."""
+
+import numpy as np
+import pytest
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import converge_limits
+from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.rows import NO_POWER_W
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.numerics.arrays import EXPORT, IMPORT
+from tests.envelopes.model_support import build_single_cell
+from tests.envelopes.safety.test_voltage_band import (
+    RATING_W,
+    estimate_load_state,
+    solve_lv_voltages_pu,
+)
+from tests.grid.support import build_whole_grid
+
+APPLIANCE_STEPS_W = range(200, 7401, 200)
+LARGER_STEPS_W = range(7600, 12_001, 200)
+SOLVER_TOLERANCE_PU = 2e-4
+
+
+def plan_import_w(grid, load_w, export_need_w=0):
+    tiers = Tiers(grid, Planning())
+    rating_w = np.full((2, grid.home_count), RATING_W, np.int32)
+    need_w = rating_w.copy()
+    need_w[EXPORT] = export_need_w
+    state, defaults_w = estimate_load_state(tiers, load_w), NO_POWER_W.repeat(len(load_w), axis=1)
+    allocation = converge_limits(tiers, state, Demand(need_w, rating_w), defaults_w, rating_w)
+    return allocation.limits_w[IMPORT]
+
+
+def compute_deepening_pu(grid, load_w, import_w):
+    """Return how far `import_w` takes a bus below both 0.94 pu and its voltage under load alone."""
+    floor_pu = np.minimum(solve_lv_voltages_pu(grid, load_w), 0.94)
+    return (floor_pu - solve_lv_voltages_pu(grid, load_w, -import_w)).max()
+
+
+@pytest.mark.parametrize("export_need_w", [0, RATING_W], ids=["night", "curtailed-solar"])
+@pytest.mark.parametrize("resistance_pu", [3e-6, 3.8e-6, 5e-6, 8e-6])
+def test_import_leaves_room_for_any_step_up_to_the_change_bound(resistance_pu, export_need_w):
+    grid, load_w = build_single_cell([-1], [resistance_pu], [0]), np.array([500])
+
+    import_w = plan_import_w(grid, load_w, export_need_w)
+
+    for steps_w, allowed_pu in (APPLIANCE_STEPS_W, SOLVER_TOLERANCE_PU), (LARGER_STEPS_W, 0.0022):
+        depths_pu = [compute_deepening_pu(grid, load_w + each_w, import_w) for each_w in steps_w]
+        assert max(depths_pu) < allowed_pu
+
+
+def test_weak_branch_leaves_import_to_a_home_that_hardly_affects_it():
+    grid = build_single_cell([-1, 0, 0], [2e-7, 5e-6, 1e-6], [1, 2])
+
+    weak_w, strong_w = plan_import_w(grid, np.array([500, 500]))
+
+    assert weak_w < 400
+    assert strong_w > 3000
+
+
+def test_other_cells_hardly_worsen_a_bus_that_an_appliance_takes_beyond_its_limit():
+    grid = build_whole_grid(seed=1, homes=90, cells=3, feeders=1)
+    weak_home_count, load_w = grid.lv.connection_start[1], np.full(90, 200)
+    for impedance_pu in grid.lv.resistance_pu, grid.lv.reactance_pu:
+        impedance_pu[: grid.lv.bus_start[1]] *= 12
+
+    import_w = plan_import_w(grid, load_w)
+
+    loads_w = [load_w + 7400 * (np.arange(90) == home) for home in range(weak_home_count)]
+    assert min(solve_lv_voltages_pu(grid, each_w).min() for each_w in loads_w) < 0.94
+    assert 0.001 < max(compute_deepening_pu(grid, each_w, import_w) for each_w in loads_w) < 0.0022
