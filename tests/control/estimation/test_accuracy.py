@@ -60,7 +60,6 @@ def test_zero_target_meters_no_change():
     assert abs(report.metered_mw) <= 2e-6 * 1800  # the console's 2 W per home
 
 
-@mark_known_issue("limits collapse in the first rounds after an outage")
 def test_export_continues_after_a_cut_that_is_shorter_than_every_lease():
     scores, _ = play_target(0, 60, CutCells(at_s=14, duration_s=10, cells=9), phases=3)
     true_mw = compute_true_baselines_mw(scores)

@@ -219,7 +219,7 @@ class EnvelopeLoop:
         target = Caps(issuer.select_defaults(desired_w), desired_w)
         if context.is_shed(Priority.REPLANNING) and not self._has_new_plan:
             # Growth is shed with replanning, because its checks are a sixth of a round.
-            target = target._replace(limits=np.minimum(desired_w, issuer.ledger.limits))
+            target = target._replace(limits=np.minimum(desired_w, issuer.compute_held_limits()))
         self._has_new_plan = False
         observation = Observation(sample.readings, self._state_estimator.residual_pu, sample.rows)
         describe_homes = partial(self.limits.describe_homes, sample.requests.need_w)

@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from cellvpp.audit.run import audit_run
@@ -68,6 +69,25 @@ def test_limit_of_a_home_that_connected_after_the_sample_does_not_grow(monkeypat
 
     export_w = loop.issuer.ledger.limits[EXPORT]
     assert export_w[::2].max() == 0 < export_w[1::2].max()
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_home_that_missed_rounds_holds_its_last_lease_until_that_expires(is_expired):
+    cluster = start_cluster()
+    cluster.run_for(12)
+    issuer = cluster.list_heads(CELL_GROUP)[-1].envelopes.issuer
+    select_homes, leased_w = issuer._select_homes, issuer.ledger.limits[EXPORT]
+    home = (leased_w - issuer.ledger.defaults[EXPORT]).argmax()
+    issuer._select_homes = lambda horizon: (
+        select_homes(horizon) & (np.arange(len(leased_w)) != home)
+    )
+
+    cluster.run_for(issuer.direct_lease_s.max() + 2 if is_expired else 8)
+
+    default_w = issuer.ledger.defaults[EXPORT, home]
+    assert issuer.ledger.limits[EXPORT, home] == default_w < leased_w[home]
+    expected_w = default_w if is_expired else leased_w[home]
+    assert issuer.compute_held_limits()[EXPORT, home] == expected_w
 
 
 def test_new_head_renews_no_limit_on_a_report_that_is_older_than_a_lease():

@@ -35,6 +35,7 @@ from cellvpp.numerics.arrays import (
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
+    LEASED,
     NO_LEASE,
     OFFLINE,
     Envelopes,
@@ -94,6 +95,8 @@ class EnvelopeIssuer:
         self._held_ids = self.grants.holders.lease_id.copy()
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(telemetry.status), -np.inf)
+        # Of each home's newest lease, which outlives later rounds that give the home none:
+        self._sent_limits_w, self._sent_expiry_s = self.ledger.limits.copy(), self.expiry_s.copy()
         # Homes that still report no lease, half a renewal period after they were sent one.
         self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
@@ -121,6 +124,13 @@ class EnvelopeIssuer:
         """Mark the homes that get a lease in the next round, if their cell has a grant."""
         has_class = np.logical_or.reduce([each.is_member for each in self._classes.values()])
         return np.asarray(has_class & (self._telemetry.status != OFFLINE))
+
+    def compute_held_limits(self) -> Int32Array:
+        """Return the newest round's limits, or the live lease of a home that the round omitted."""
+        if self.is_leased is None:
+            return self.ledger.limits
+        is_held = (self._telemetry.status == LEASED) & (self._sent_expiry_s > self._context.now_s)
+        return select_limits(is_held & ~self.is_leased, self._sent_limits_w, self.ledger.limits)
 
     def select_defaults(self, desired_w: Int32Array) -> Int32Array:
         """Homes write each new default to storage, so a lowered one returns only in full."""
@@ -220,6 +230,7 @@ class EnvelopeIssuer:
                 capped = caps.add_caps(frame, gateway, request, context.now_s) if caps else frame
                 context.send_to_gateway(gateway.id, capped)
                 self._record_expiry(gateway, request, frame)
+                self._record_sent_leases(gateway, frame)
             self.is_leased, self._logged_image = is_leased, lease_round.image
             self._held_ids = held_ids
             since_s = self._unconfirmed_since_s
@@ -252,6 +263,7 @@ class EnvelopeIssuer:
         grant = self.grants.get_planned_grant(self._context.now_s)
         usable = self.get_usable_grant(rows, select_limits(is_leased, defaults_w, charges_w))
         rows.calibrate_gains(grant.allowance_pu, np.maximum(limits_w, charges_w))
+        previous_w = np.maximum(previous_w, np.minimum(self.compute_held_limits(), charges_w))
         # A lapsed home is on its default, so its previous limit would be growth for it.
         is_on_default = (self._telemetry.status == LAPSED) & (self._unconfirmed_since_s == np.inf)
         is_outdated = self._find_outdated_homes()
@@ -346,3 +358,11 @@ class EnvelopeIssuer:
             is_polled = self._classes[Horizon.SLOW].is_member[gateway.homes]
             np.copyto(duration_s, frame.polled_duration_s.repeat(home_counts), where=is_polled)
         self.expiry_s[gateway.homes] = np.add(duration_s, request.received_s, dtype=float)
+
+    def _record_sent_leases(self, gateway: Gateway, frame: Envelopes) -> None:
+        homes, is_sent = gateway.homes, frame.export_limit_w != NO_LEASE
+        limits_w = np.stack([frame.export_limit_w, frame.import_limit_w])
+        self._sent_limits_w[:, homes] = np.where(is_sent, limits_w, self._sent_limits_w[:, homes])
+        self._sent_expiry_s[homes] = np.where(
+            is_sent, self.expiry_s[homes], self._sent_expiry_s[homes]
+        )
