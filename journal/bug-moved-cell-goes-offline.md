@@ -1,9 +1,10 @@
-# A moved cell goes offline in the simulator
+# A moved cell went offline in the simulator
 
-**Found by** the seeds. A simulated cell that moves to another gateway is offline for up to 6 s.
+**Found by** the seeds. A simulated cell that moved to another gateway was offline for up to 6 s. In basic seed 500541, its polled
+homes missed a lease, and lapsed 8 to 12 s after the activation.
 
-**Cause,** as its test states it: the simulator copies telemetry only between gateways with equal ids.
+**Cause.** `ShardSuccession` copied telemetry only between gateways with equal ids.
 
-**Open.** No fix has landed, so there is no cost.
+**Fix.** It also copies each moved home's answers from the gateway that served it. The product is unchanged, so there is no cost.
 
-**Expected failure:** `test_homes_stay_online_when_their_cell_moves_to_another_gateway`.
+**Test.** `test_homes_stay_online_when_their_cell_moves_to_another_gateway`.

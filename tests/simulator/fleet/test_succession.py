@@ -7,7 +7,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.model_change.support import GRID, apply_change, start_cluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages
 
 
@@ -23,7 +22,6 @@ def test_battery_leaves_its_tariff_schedule_when_its_home_gains_solar():
     assert count_tariff_batteries(cluster) == 0
 
 
-@mark_known_issue("the simulator copies telemetry only between gateways with equal ids")
 def test_homes_stay_online_when_their_cell_moves_to_another_gateway():
     scenario = Scenario(grid=GRID, field=FieldSettings("realistic"))
     cluster = VirtualCluster(scenario, shard_count=2, gateway_count=2)

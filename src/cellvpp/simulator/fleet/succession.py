@@ -1,6 +1,7 @@
 """Hands a fleet's homes and events over to the simulations of the next model version."""
 
 from collections.abc import Mapping
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -48,10 +49,36 @@ class ShardSuccession:
             for gateway_id, gateway in new.gateways.members.items():
                 if old_gateway := old.gateways.members.get(gateway_id):
                     copier.copy_object(old_gateway.telemetry, gateway.telemetry)
+        for old, copier in self._sources:
+            self._move_telemetry(old, copier)
         old, copier = self._sources[0]
         for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
             if frame := old.gateways.members[gateway_id].polled_envelopes:
                 new.gateways.members[gateway_id].polled_envelopes = self._remap_envelopes(frame)
+
+    def _move_telemetry(self, old: ShardSimulation, copier: StateCopier) -> None:
+        """Copy the answers of each home that changes gateway from the gateway that served it."""
+        new, old_count = self._new, copier.matches["homes"].old_count
+        positions = copier.remap_value(np.arange(old_count), "homes", ABSENT)
+        tables = old.homes.equipment.table, new.homes.equipment.table
+        for old_id, new_id in product(old.gateways.members, new.gateways.members):
+            source, target = old.gateways.members[old_id], new.gateways.members[new_id]
+            is_moved = (
+                copier.remap_value(source.telemetry.is_own, "homes") & target.telemetry.is_own
+            )
+            if old_id != new_id and is_moved.any():
+                homes = Match.from_positions(np.where(is_moved, positions, ABSENT), old_count)
+                cell_count = copier.matches["cells"].old_count
+                cells = copier.remap_value(np.arange(cell_count), "cells", ABSENT)
+                cells[~np.logical_or.reduceat(is_moved, new.grid.lv.connection_start[:-1])] = ABSENT
+                matches = {
+                    "homes": homes,
+                    "cells": Match.from_positions(cells, cell_count),
+                    "devices": match_devices(homes, *tables),
+                }
+                StateCopier(matches, copier.is_same_shard).copy_object(
+                    source.telemetry, target.telemetry
+                )
 
     def _remap_envelopes(self, frame: Envelopes) -> Envelopes:
         """A gateway serves its leases across versions, except to a home that has changed cell."""
