@@ -18,6 +18,7 @@ from tests.grid.support import build_whole_grid
     ("loadings", "expected"),
     [
         pytest.param([1.0, 1.2, 0.3], [True, True, False], id="one-conductor"),
+        pytest.param([0.9, 1.45, 0.7], [False, True, False], id="two-conductors"),
         pytest.param([0.5, 1.2, 0.3], [True, True, True], id="no-conductor"),
         pytest.param([1.1, 1.1, 1.1], [True, True, True], id="every-conductor"),
     ],

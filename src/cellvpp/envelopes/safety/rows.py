@@ -433,16 +433,16 @@ def _compute_feeder_flow_room(
 
 
 def _mark_unrelieving_phases(state: TierState, rating_va: Float32Array) -> BoolArray:
-    """Mark, in shape (buses, P), the phases whose export can only worsen an overloaded conductor.
+    """Mark, in shape (buses, P), the phases whose export worsens an overloaded conductor.
 
     Behind delta windings a conductor carries sqrt((a^2 + a b + b^2) / 3) of two phases' load.
     Export on c does not relieve it, and shifts the neutral, which changes the angle between them.
+    If every conductor is overloaded, none is marked, so that export can still relieve them.
     """
     load_va = np.hypot(state.flow_w[..., IMPORT].clip(0), state.flow_var[..., IMPORT])
     a_va, b_va = np.roll(load_va, 1, axis=1), np.roll(load_va, 2, axis=1)
     is_overloaded = np.sqrt((a_va**2 + a_va * b_va + b_va**2) / 3) > rating_va[..., IMPORT]
-    has_one_overload = is_overloaded.sum(axis=1, keepdims=True) == 1
-    return np.asarray(is_overloaded & has_one_overload & (load_va.shape[1] > 1))
+    return np.asarray(is_overloaded & ~is_overloaded.all(axis=1, keepdims=True))
 
 
 @kernel
