@@ -40,11 +40,12 @@ from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.safety.planned_state import restrict_state
 from cellvpp.envelopes.safety.rows import CellRows, Gains
+from cellvpp.envelopes.safety.volt_var import create_import_rows
 from cellvpp.leases.image import is_empty
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.leases.transition import Caps
 from cellvpp.numerics.arrays import EXPORT, BoolArray
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE, VOLT_VAR_DISABLED
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 
@@ -60,6 +61,7 @@ class Sample(NamedTuple):
     rows: CellRows
     requests: Requests
     is_offline: BoolArray  # (homes,)
+    import_rows: CellRows | None  # which reserve for volt-var response
 
 
 class EnvelopeLoop:
@@ -194,7 +196,9 @@ class EnvelopeLoop:
         demand = self.demand.limit_requests(is_absorbing)
         requests = self.planner.create_requests(demand, charges_w, self._state_estimator.is_outlier)
         rows.derate_cables(self._rating_factor, requests.defaults_w)
-        return Sample(readings, rows, requests, is_offline)
+        has_volt_var = self._telemetry.capabilities & VOLT_VAR_DISABLED == 0
+        import_rows = create_import_rows(rows, self.demand.installed_w[EXPORT] * has_volt_var)
+        return Sample(readings, rows, requests, is_offline, import_rows)
 
     def _plan_cells(self) -> Task:
         if sample := self._awaited_sample or self.sample:
@@ -235,6 +239,7 @@ class EnvelopeLoop:
             lambda: context.start_task(self._request_grants(sample)),
             self.offering.caps,
             sample.is_offline,
+            sample.import_rows,
         )
 
     def _request_grants(self, sample: Sample) -> Task:

@@ -109,6 +109,7 @@ class Tier(NamedTuple):
     unmetered_pu: Float32Array  # the effect on each side of the bus's own branch
     unmetered_w: Float32Array  # the flow in each direction
     unmetered_var: Float32Array
+    absorption_effect: Float32Array  # (slots, P, 2) per var absorbed, on its own phases
 
 
 def build_cell_tier(grid: Grid, planning: Planning) -> Tier:
@@ -248,7 +249,9 @@ def _build_tier(
         np.full(len(connection_set), EXPORT, np.uint8),
         np.full(len(connection_set), np.inf, np.float32),
     )
-    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu))
+    is_own_phase = shares[..., None] > 0
+    absorption_effect = subtract_parents(split_signs(-1j) * is_own_phase).astype(np.float32)
+    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu), absorption_effect)
 
 
 def _bound_unmetered_power(

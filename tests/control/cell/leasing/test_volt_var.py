@@ -6,6 +6,7 @@ from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
 from tests.control.cell.leasing.plant import Plant
@@ -70,3 +71,23 @@ def test_audit_reports_a_fixed_response_that_breaks_another_phase(tmp_path, monk
     plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
 
     assert "voltage" in {violation.kind for violation in list_violations(plant)}
+
+
+def test_only_import_is_reserved_until_a_gateway_reports_the_response_as_disabled(
+    tmp_path, monkeypatch
+):
+    street = [1, 2, 3] * 8, 1, 15, 300  # the transformer's reactance dominates
+    planning = {"minimum_headroom_fraction": 1, "thermal_limits": False, "reactive_power": False}
+    plant = start_plant(tmp_path, monkeypatch, FieldSettings(), *street, **planning)
+    initial_w = plant.get_limits_w().sum(axis=1)
+    has_volt_var = plant.shard.homes.inverters.has_volt_var
+
+    has_volt_var[:] = True
+    plant.run_for(20)
+    reserved_w = plant.get_limits_w().sum(axis=1)
+    has_volt_var[:] = False
+    plant.run_for(20)
+
+    assert 0 < reserved_w[IMPORT] < 0.9 * initial_w[IMPORT]
+    assert reserved_w[EXPORT] > 0.95 * initial_w[EXPORT]
+    assert plant.get_limits_w()[IMPORT].sum() > reserved_w[IMPORT] / 0.9

@@ -188,12 +188,14 @@ class EnvelopeIssuer:
         on_sent: Callable[[], None],
         caps: CapDispatch | None,
         is_unsampled: BoolArray,
+        import_rows: CellRows | None = None,
     ) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
 
         The grants and the tokens are all read before the first yield. Any that arrive later wait
         for the next round, as if the network had delayed them. A home that `is_unsampled` was
-        offline in the sample of `rows`, which lack its load, so its limits do not grow.
+        offline in the sample of `rows`, which lack its load, so its limits do not grow. Import
+        limits also fit `import_rows`.
         """
         context, telemetry, started_s = self._context, self._telemetry, self._context.now_s
         grant_expiry_s = self.grants.expiry_s.copy()
@@ -205,7 +207,7 @@ class EnvelopeIssuer:
         callbacks = [on_sent, *self._awaiting_commit]
         self._awaiting_commit.clear()
         proposal = self.ledger.start_round(target, is_leased, self._evaluate_defaults, started_s)
-        proposal = yield from self._limit_proposal(rows, proposal, is_unsampled)
+        proposal = yield from self._limit_proposal(rows, import_rows, proposal, is_unsampled)
         lease_round = self.ledger.finish_round(proposal, self._is_polled, started_s)
         yield
         var_per_kw = (rows.trees.base_w < np.inf) * np.int32(1000 * ABSORBED_VAR_PER_W)
@@ -255,7 +257,11 @@ class EnvelopeIssuer:
         return np.not_equal(telemetry.status, OFFLINE) & has_grant & is_member
 
     def _limit_proposal(
-        self, rows: CellRows, proposal: Proposal, is_unsampled: BoolArray
+        self,
+        rows: CellRows,
+        import_rows: CellRows | None,
+        proposal: Proposal,
+        is_unsampled: BoolArray,
     ) -> Generator[None, None, Proposal]:
         """Apply rule 6. Polled homes fall slowly, so direct ones fit beside their charges."""
         limits_w, defaults_w, charges_w, previous_w, is_leased = proposal
@@ -277,17 +283,24 @@ class EnvelopeIssuer:
                 fetched_w == UNKNOWN, previous_w, np.minimum(previous_w, fetched_w)
             )
         limits_w = select_limits(is_unsampled, np.minimum(limits_w, previous_w), limits_w)
-        for is_free in masks:
+
+        def fit_limits(rows: CellRows, limits_w: Int32Array) -> Generator[None, None, Int32Array]:
+            for is_free in masks:
+                yield
+                floors_w = [
+                    select_limits(is_free, each_w, charges_w) for each_w in (defaults_w, NO_POWER_W)
+                ]
+                fitted_w = rows.reduce_limits(
+                    usable, floors_w, select_limits(is_free, limits_w, charges_w)
+                )
+                limits_w = select_limits(is_free, fitted_w, limits_w)
             yield
-            floors_w = [
-                select_limits(is_free, floor_w, charges_w) for floor_w in (defaults_w, NO_POWER_W)
-            ]
-            fitted_w = rows.reduce_limits(
-                usable, floors_w, select_limits(is_free, limits_w, charges_w)
-            )
-            limits_w = select_limits(is_free, fitted_w, limits_w)
-        yield
-        return proposal._replace(limits=rows.limit_growth(grant, charges_w, previous_w, limits_w))
+            return rows.limit_growth(grant, charges_w, previous_w, limits_w)
+
+        if import_rows:
+            import_w = (yield from fit_limits(import_rows, limits_w))[IMPORT]
+            limits_w = np.stack([limits_w[EXPORT], import_w])
+        return proposal._replace(limits=(yield from fit_limits(rows, limits_w)))
 
     def _find_outdated_homes(self) -> BoolArray:
         """Mark the direct homes that may have lapsed since their status and load were read."""
