@@ -12,4 +12,9 @@
 followed it. The same cap would be worse: one lost model can add more homes than seconds have passed, and `recover` alone would
 then repeat ids. `test_restore_after_a_recovery_starts_above_its_ids` is an expected failure.
 
+No choice of steps avoids both. The second restore sees only the backup and the clock, so it starts at some F(t). `recover` must
+start above every id of a lost model, and below F(t) for a t that can be one minute later. So at most F's growth in a minute can be
+added in that minute. With 31 bits, a rate that admits 100,000 homes in a minute lasts 15 days. Enforcing today's rate instead
+would delay 10,000 new homes by 2.8 hours after a restore, while no ledger charges their defaults. Only wider ids remove the limit.
+
 **Cost.** Not measured separately.

@@ -12,7 +12,8 @@ every node, gateway and revocation.
 
 **Open.** If only a copy survives that left its path before the revocation, nothing records it. Replacing every credential by
 default would close that, but every desk and substation would then need new ones before any restored cluster could work,
-which breaks the promise that they stay valid. The commands and `restore` say when this applies.
+which breaks the promise that they stay valid. The commands and `restore` say when this applies. No fix keeps both promises: `restore` gets
+the same bytes whether or not the revocation happened, so it keeps the credential in both cases or in neither.
 
 **Cost.** A backup gains `latest/`, which changes after it is written, and holds the current tokens.
 

@@ -27,4 +27,7 @@ The tester's script for the ids reads the lost id afterwards, which now gives 40
 
 **Open.** A home that was added after the backup keeps its stored default, and no ledger charges it until it is added again:
 8.8 kW for six homes in `test_default_of_a_home_that_was_added_after_the_backup_stays_charged`, an expected failure. The backup
-has neither its place nor its size, and a reserve for any possible home would withhold everything.
+has neither its place nor its size, and a reserve for any possible home would withhold everything. Two lost clusters can have the same
+backup and have added different homes to different buses. No gateway knows a home's bus, so the restored cluster cannot tell them
+apart. Giving such a home a zero default until a backup has it would make the charge zero, but a cluster that takes no backups
+would then stop every added home's devices at each lapse, and the home's load would still be missing from the restored model.
