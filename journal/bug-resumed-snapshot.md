@@ -12,14 +12,28 @@ lower bound on its clock that keeps rising during silence. A process that is beh
 After a connection ends or is replaced, group messages are dropped until each side has had a heartbeat from the other,
 so the check precedes any vote.
 
-**Not built.** Treating every long pause as a restart would cover a corrected clock, but a pause of a majority would
-then need every node to resume. A virtual machine's generation id needs root and a particular hypervisor.
+With a corrected clock, and no running peer that heard it, the process sees only a pause, so no rule can treat the two
+differently. After a gap of over 5 s, each replica therefore joins only unanimous elections (`consensus/pauses.py`), until it has
+an entry of the present term and the head has heard a later heartbeat. A head sends nothing until every replica has heard one, or
+it steps down. Stepping down at once lost the buffered meter readings after a pause of every node.
+
+**Not built.** Exiting after a pause would restart every node of a suspended machine. A virtual machine's generation id needs
+root and a particular hypervisor.
 
 **Cost.** About 35 bytes per heartbeat. A node whose clock stops for over a second restarts; that already broke the
-assumptions of leases.
+assumptions of leases. On the consensus harness, the time from the end of a 10 s pause to a commit is:
 
-**Remains.** Nothing shows the resume if the clock is corrected and the node has passed its last heard sequence, if every
-peer that heard it has restarted, or if the node's process restarts with its marker before it hears a peer.
+| paused | before | after |
+| --- | --- | --- |
+| one node | 0 s | 0 s |
+| two or all three | 0 s | 0.09 s |
+| one follower, while the head dies | 0 s | until the head returns, or `recover` |
 
-**Tests.** `tests/consensus/test_rollback.py`, where the first remaining case is an expected failure, and
-`tests/runtime/test_rollback.py`. No real snapshot of a machine was tried.
+The last row is the execution that loses the entry, and the same wait follows a follower's restart.
+
+**Remains.** Nothing shows a resume within 5 s that no running peer has heard, or one whose process restarts with its marker
+before it hears a peer.
+
+**Tests.** `tests/consensus/test_rollback.py` and `tests/runtime/test_rollback.py`. The test of a corrected clock expected an
+exit that names a witness, which does not exist; it now requires no election, and the entry once the head returns. No real
+snapshot of a machine was tried.

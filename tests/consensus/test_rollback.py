@@ -5,6 +5,7 @@ import copy
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.consensus.pauses import MAX_PAUSE_S
 from cellvpp.consensus.rollback import RollbackError
 from checks.harness.consensus import start_cluster
 
@@ -29,10 +30,8 @@ def resume_machine(cluster, node, machine, clock_lag_s):
         cluster.call_host(node, lambda host, other=other: host.report_disconnect(other))
 
 
-@pytest.mark.parametrize(
-    ("was_heard", "is_clock_restored"), [(True, True), (True, False), (False, True)]
-)
-def test_resumed_voter_cannot_elect_a_lagging_replica(was_heard, is_clock_restored):
+def resume_voter(was_heard, is_clock_restored):
+    """Return a cluster whose dead leader has the only copy of a committed command."""
     cluster = start_cluster(seal_after_s=60.0)
     leader, resumed, lagging = cluster.placement[0]
     cluster.cut_links.add((leader, lagging))
@@ -48,6 +47,15 @@ def test_resumed_voter_cannot_elect_a_lagging_replica(was_heard, is_clock_restor
     cluster.cut_links.clear()
 
     resume_machine(cluster, resumed, machine, (cluster.now_s - copied_s) * is_clock_restored)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("was_heard", "is_clock_restored"), [(True, True), (True, False), (False, True)]
+)
+def test_resumed_voter_cannot_elect_a_lagging_replica(was_heard, is_clock_restored):
+    cluster = resume_voter(was_heard, is_clock_restored)
+    leader, resumed, lagging = cluster.placement[0]
     with pytest.raises(RollbackError, match=f"node {lagging} has seen it reach"):
         cluster.run_for(5.0)
     for node in (resumed, leader):
@@ -56,6 +64,59 @@ def test_resumed_voter_cannot_elect_a_lagging_replica(was_heard, is_clock_restor
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="no running process can tell this from a pause")
 def test_resumed_voter_with_a_corrected_clock_that_the_lagging_replica_did_not_hear():
-    test_resumed_voter_cannot_elect_a_lagging_replica(was_heard=False, is_clock_restored=False)
+    cluster = resume_voter(was_heard=False, is_clock_restored=False)
+    leader, _, lagging = cluster.placement[0]
+    election_count = cluster.count_elections()
+    cluster.run_for(30.0)
+    assert cluster.count_elections() == election_count
+    assert cluster.get_host(lagging).describe_cluster().groups[0].state == "waiting"
+    cluster.restart_node(leader)
+    cluster.run_until(cluster.is_healthy)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+def test_resumed_leader_does_not_replace_an_entry_that_it_has_forgotten():
+    cluster = start_cluster(seal_after_s=60.0)
+    leader, follower, lagging = cluster.placement[0]
+    cluster.isolate_node(lagging)
+    cluster.run_for(1.0)
+    machine = copy_machine(cluster, leader)
+    lagging_last = cluster.get_host(lagging).replicas[0].log.last
+    cluster.commit_command()
+    for node in (leader, follower):
+        cluster.kill_node(node, closes_connections=True)
+    cluster.run_for(10.0)
+    cluster.cut_links.clear()
+    resume_machine(cluster, leader, machine, 0.0)
+    cluster.propose_command()
+    cluster.run_for(10.0)
+
+    assert not cluster.list_servers()
+    assert cluster.get_host(lagging).replicas[0].log.last == lagging_last
+
+
+def test_group_that_waits_for_a_dead_leader_after_a_long_pause_can_be_recovered():
+    cluster = start_cluster()
+    leader, paused, other = cluster.placement[0]
+    cluster.commit_command()
+    cluster.pause_node(paused, 2 * MAX_PAUSE_S)
+    cluster.kill_node(leader)
+    lease_expiry_s = cluster.get_host(other).recovery.lease_expiry_s
+    cluster.run_for(lease_expiry_s + 2.0)
+    assert 0 in cluster.processes[other].operations.force_recovery([leader])
+    cluster.run_until(cluster.is_served, timeout_s=lease_expiry_s + 2.0)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+@pytest.mark.parametrize("paused_indices", [[0], [1], [0, 1], [1, 2], [0, 1, 2]])
+def test_group_survives_a_failure_after_a_long_pause(paused_indices):
+    cluster = start_cluster()
+    cluster.commit_command()
+    for index in paused_indices:
+        cluster.pause_node(cluster.placement[0][index], 2 * MAX_PAUSE_S)
+    cluster.run_for(2 * MAX_PAUSE_S + 3.0)
+    assert cluster.is_healthy()
+    cluster.kill_node(*cluster.list_servers(), closes_connections=True)
+    cluster.run_until(cluster.is_served, timeout_s=1.0)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1

@@ -153,7 +153,7 @@ class Elections:
             electorate = self._plan_recovery(replica)
         elif replica.log.last.term < self._recovery.get_served_term(replica.group):
             electorate = None  # its log lacks a committed entry
-        elif not peers.has_quorum(membership):
+        elif not self._recovery.can_elect(replica.group, membership):
             electorate = self._plan_reformation(replica)
         elif peers.identity not in membership.voters:
             # The voters should elect one of themselves, but only this log may know that they can.
@@ -186,7 +186,7 @@ class Elections:
         group, log = replica.group, replica.log
         if self._recovery.get_decision(group) is None:
             return False
-        if self._peers.has_quorum(log.membership):
+        if self._recovery.can_elect(group, log.membership):
             return log.last.term < self._recovery.get_served_term(group)
         membership = self._prepare_reformation(replica)
         is_complete = all(map(self._peers.is_reachable, membership.reformation_nodes))

@@ -111,7 +111,7 @@ def _describe_loss(
 ) -> tuple[GroupState, str] | None:
     """Describe a group that cannot elect a head from `log`, its most advanced reachable one."""
     is_behind = log.last.term < recovery.get_served_term(group)
-    if peers.has_quorum(membership) and not is_behind:
+    if recovery.can_elect(group, membership) and not is_behind:
         return None
     missing_nodes = {node for node in membership.reformation_nodes if not peers.is_reachable(node)}
     if not (missing_nodes or recovery.may_lack_entries(group, log.last, membership)):

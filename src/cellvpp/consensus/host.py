@@ -28,6 +28,7 @@ from cellvpp.consensus.messages import (
     VoteRequest,
 )
 from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.pauses import PauseGuard
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.recovery import Recovery
 from cellvpp.consensus.replica import RECOVERY_TERM_STEP
@@ -96,12 +97,14 @@ class ReplicaHost:
         self._directory = Directory(placement, peers)
         self.recovery = Recovery(replicas, peers, self._directory, timing, lease_expiry_s)
         self._elections = Elections(replicas, peers, self._directory, random, timing, self.recovery)
+        self._pauses = PauseGuard(replicas, peers, self._directory, timing)
         self._maintenance = Maintenance(replicas, peers, self._directory, timing)
         self._checkpointer = Checkpointer(
             replicas, self._table.tombstones, peers, outbox, recovered.log_bytes
         )
 
     def receive(self, sender: int, message: ConsensusMessage, now_s: float) -> None:
+        self._pauses.record_step(now_s)
         if self._is_withdrawn:
             return
         self.peers.now_s = now_s
@@ -151,6 +154,7 @@ class ReplicaHost:
         While `is_busy`, followers apply no entries and no checkpoint is written.
         """
         outbox, self.peers.now_s = self._outbox, now_s
+        self._pauses.record_step(now_s)
         if now_s >= self._next_tick_s:
             self._next_tick_s = now_s + self._timing.heartbeat_s
             self._handle_tick()
@@ -168,7 +172,7 @@ class ReplicaHost:
             self._checkpointer.written_batches.append(batch)
             self._batch_drain_counts = self.peers.drain_counts
         return Ready(
-            outbox.take_messages(),
+            self._pauses.filter_messages(outbox.take_messages()),
             batch,
             min(self._next_tick_s, self._group_commit.deadline_s),
             self._directory.take_changes(),
@@ -254,6 +258,7 @@ class ReplicaHost:
             self.recovery.update_survey()
         self._table.handle_tick()
         self.peers.handle_tick()
+        self._pauses.handle_tick()
         self._elections.handle_tick()
         self._handle_peer_changes()
         self._maintenance.handle_tick()

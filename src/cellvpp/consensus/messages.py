@@ -64,6 +64,7 @@ class VoteRequest(GroupMessage, frozen=True):
     last: Position
     is_pre_vote: bool
     is_forced: bool = False  # an operator has accepted the loss of entries below a vote floor
+    is_unanimous: bool = False  # the campaign needs every voter
 
 
 class VoteGranted(GroupMessage, frozen=True):
@@ -118,6 +119,7 @@ class LogSummary(msgspec.Struct, frozen=True, array_like=True):
     last: Position
     membership: Membership
     is_blank: bool  # as `Replica.is_blank`
+    is_suspended: bool  # as `Replica.is_suspended`
 
 
 class Survey(msgspec.Struct, frozen=True, array_like=True):

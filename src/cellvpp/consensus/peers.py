@@ -55,6 +55,7 @@ class Peer:
     period_ticks: int = 1  # of its heartbeats
     promised_period_ticks: int = 1  # in this node's last heartbeat
     sequence: int = 0
+    echoed_sequence: int = 0  # of the newest heartbeat of this process that it has heard
     received_version: int = 0  # of its announcement
     echoed_version: int = 0  # `received_version` in this node's last heartbeat
     confirmed_version: int = 0  # of this node's announcement
@@ -86,7 +87,7 @@ class Peers:
         period_ticks = max(timing.missed_heartbeat_limit // _HEARTBEATS_PER_TIMEOUT, 1)
         self._neighbour_period_ticks = min(period_ticks, _MAX_NEIGHBOUR_PERIOD_TICKS)
         self._announcement = Announcement(1, [], False, self.drain_counts)
-        self._sequence = 0
+        self.sent_sequence = 0
 
     def add_node(self, node: int) -> None:
         if node != self.identity.node and node not in self.by_node:
@@ -255,7 +256,7 @@ class Peers:
 
     def handle_heartbeat(self, node: int, heartbeat: Heartbeat) -> Announcement | None:
         """Return the sender's announcement if it is new."""
-        own_progress = ProgressBound(self._outbox.boot_id, self._sequence, self.now_s)
+        own_progress = ProgressBound(self._outbox.boot_id, self.sent_sequence, self.now_s)
         check_progress(own_progress, heartbeat.receiver_bound, node)
         self.add_node(node)
         peer = self.by_node[node]
@@ -271,6 +272,7 @@ class Peers:
         peer.progress_bound = merge_heartbeat(peer.progress_bound, heartbeat)
         peer.period_ticks, peer.confirmed_version = heartbeat.period_ticks, heartbeat.heard_version
         if (bound := heartbeat.receiver_bound) and bound.boot_id == self._outbox.boot_id:
+            peer.echoed_sequence = bound.sequence
             self._record_round_trip(peer, self.now_s - bound.clock_s, heartbeat.takeover_ticks)
         previous_state = peer.is_heard, peer.is_reachable
         peer.is_heard = True
@@ -329,7 +331,7 @@ class Peers:
             self.changed_nodes.add(node)
 
     def _send_heartbeat(self, node: int, peer: Peer) -> None:
-        self._sequence += 1
+        self.sent_sequence += 1
         peer.echoed_version = peer.received_version
         peer.promised_period_ticks = self._choose_period_ticks(node, peer)
         needs_announcement = peer.is_heard and not (
@@ -337,7 +339,7 @@ class Peers:
         )
         heartbeat = Heartbeat(
             self.identity.incarnation,
-            self._sequence,
+            self.sent_sequence,
             peer.promised_period_ticks,
             peer.incarnation if peer.is_heard else None,
             peer.received_version,

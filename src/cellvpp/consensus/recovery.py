@@ -61,7 +61,9 @@ class Recovery:
             if self._directory.find_leader(group, replica.term) is not None:
                 self._led_ticks[group] = peers.tick_count
             elif peers.tick_count >= self._led_ticks.get(group, -delay_ticks) + delay_ticks:
-                logs[group] = LogSummary(replica.log.last, replica.log.membership, replica.is_blank)
+                logs[group] = LogSummary(
+                    replica.log.last, replica.log.membership, replica.is_blank, replica.is_suspended
+                )
         live_nodes = frozenset(
             node
             for node, peer in peers.by_node.items()
@@ -99,6 +101,16 @@ class Recovery:
         """Return the most advanced log that a reachable node has announced as leaderless."""
         logs = [survey.logs[group] for _, survey in self._list_surveys() if group in survey.logs]
         return max(logs, key=lambda log: log.last, default=None)
+
+    def can_elect(self, group: int, membership: Membership) -> bool:
+        """Return whether a quorum of `membership` is live, and not suspended after a pause."""
+        suspended_nodes = {
+            node
+            for node, survey in self._list_surveys()
+            if group in survey.logs and survey.logs[group].is_suspended
+        }
+        live_nodes = set(self._peers.list_live_voters(membership))
+        return len(live_nodes - suspended_nodes) >= membership.quorum_size
 
     def list_blank_nodes(self, group: int, membership: Membership) -> list[int]:
         """Return the nodes that a re-formation needs, and that have come back without the log."""

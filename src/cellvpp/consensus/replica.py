@@ -74,6 +74,7 @@ class Replica:
         self.machine = machine
         self.applied_index = self.log.base.log_index
         self.reformed_term = 0  # of the newest applied formation or re-formation; 0 if unknown
+        self.is_suspended = False  # after a long pause; it votes only in unanimous elections
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
         self._outbox = outbox
@@ -152,6 +153,8 @@ class Replica:
         is_outdated = self.log.last < self.vote_floor and not is_forced
         if self._identity not in membership.voters or is_outdated:
             return
+        if self.is_suspended and not membership.is_unanimous:
+            return
         if not is_pre_vote:
             self.observe_term(self.term + 1)
         self.campaign = Campaign(membership, is_pre_vote, served_term, is_forced)
@@ -171,6 +174,7 @@ class Replica:
                         self.log.last,
                         campaign.is_pre_vote,
                         campaign.is_forced,
+                        campaign.membership.is_unanimous,
                     )
                     self._outbox.send_message(node, request)
 
@@ -268,6 +272,7 @@ class Replica:
         candidate = _Candidate(sender, request.candidate_boot_id)
         if (
             request.voter_incarnation == self._identity.incarnation
+            and (request.is_unanimous or not self.is_suspended)
             and request.last >= self.log.last
             and (request.is_forced or request.last >= self.vote_floor)
             and (request.is_pre_vote or self._vote in (None, candidate))
@@ -306,7 +311,7 @@ class Replica:
                 return  # the group waits for an operator
             self.start_campaign(membership, is_pre_vote=False, is_forced=campaign.is_forced)
         else:
-            self.campaign = None
+            self.campaign, self.is_suspended = None, False
             self.leader = Leader(
                 self.group, self.term, membership, self.log, self._outbox, self.create_snapshot
             )
