@@ -122,6 +122,7 @@ def test_diff_names_each_change_and_its_effect_on_defaults(model):
         ("homes", 0, {"battery_kw": "5", "battery_kwh": None}, "needs both battery_kw"),
         ("cell_buses", 0, {"parent": "bus-1"}, "its parents form a loop"),
         ("cell_buses", 1, {"parent": None}, "only one transformer"),
+        ("feeder_buses", 2, {"parent": None}, "bus-2 has no parent, but a feeder has only one"),
         ("cell_buses", 0, {"rating_kva": "1"}, "unsafe before any dispatch: overload"),
         ("cells", 0, {"voltage_ratio": "1.1"}, "unsafe before any dispatch: overvoltage"),
     ],

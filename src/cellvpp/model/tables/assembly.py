@@ -158,9 +158,9 @@ def _assemble_forest(
         order = np.lexsort([_compute_depths(buses, parents), first_buses])
         buses = buses._replace(rows=buses.rows[order])
         parents = buses.find_rows(buses, column, "parent")
-    if column == "cell":
-        is_second_root = (parents == _SOURCE) & (positions > first_buses)
-        buses.check_rows(is_second_root, "has no parent, but a cell has only one transformer")
+    is_second_root = (parents == _SOURCE) & (positions > first_buses)
+    root = "transformer" if column == "cell" else "first bus; give its lines a common parent"
+    buses.check_rows(is_second_root, f"has no parent, but a {column} has only one {root}")
     connection_buses = connections.find_rows(buses, column, "bus")
     branches = _read_branches(buses)
     forest = Forest(
