@@ -2,6 +2,7 @@
 
 import numpy as np
 import polars as pl
+import pytest
 
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, IMPORT
@@ -56,6 +57,38 @@ def test_wide_limit_keeps_what_a_narrow_one_withholds_during_a_change():
     cluster.run_for(20)
 
     assert list_limits(cluster).limits[1].permitted_export_mw > 0.029
+
+
+@pytest.mark.parametrize("origin", [1, 3], ids=["same shard", "other shard"])
+def test_import_limit_reserves_the_load_that_a_held_change_moves_under_it(origin):
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="18:00")
+    old = cluster.topology.index
+    assert (old.find_shard("feeders", origin).id == 0) == (origin == 1)
+    is_moved = pl.col("name") == f"cell-{2 * origin}"
+    columns = {"feeder": "feeder-0", "bus": "bus-0"}
+    index = compile_tables(
+        cluster,
+        cells=[
+            pl.when(is_moved).then(pl.lit(value)).otherwise(name).alias(name)
+            for name, value in columns.items()
+        ],
+    )
+    ids = np.asarray(index.ids.homes)[slice(*index.locate_homes("feeders", [0])[:, 0])]
+    is_covered = np.isin(old.ids.homes, ids)
+    limit_w = 200_000
+    set_limit(cluster, feeders=(0,), import_limit_mw=limit_w / 1e6)
+    cluster.run_for(12)
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+
+    for _ in range(6):
+        heads = [cluster.list_heads(shard.cell_group)[-1] for shard in old.shards]
+        leases_w = np.concatenate([head.state.ledger.limits[IMPORT].clip(0) for head in heads])
+        shards = cluster.fleet.machine.simulations.values()
+        load_w = np.concatenate([shard.homes.equipment.powers.load_w for shard in shards])
+        assert 0 < leases_w[is_covered].sum() <= limit_w - load_w[is_covered].sum()
+        cluster.run_for(4)
 
 
 def test_confirmation_waits_for_a_limit_that_was_set_while_the_change_was_held():

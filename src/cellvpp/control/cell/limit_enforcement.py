@@ -111,7 +111,8 @@ class LimitEnforcer:
         need_w[EXPORT] -= telemetry.load_w
         reserves_w = {version: part.import_reserve_w for version, part in self._parts.items()}
         charges_w = ledger.compute_charges(self._context.now_s)
-        return ShardHomes(need_w, charges_w, ledger.default_charges, is_reachable, reserves_w)
+        default_w, estimate_load_w = ledger.default_charges, self._loads.estimate_load_w
+        return ShardHomes(need_w, charges_w, default_w, is_reachable, reserves_w, estimate_load_w)
 
     def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
         """Return what the next round may aim for. `need_w` does not depend on the homes' load."""

@@ -56,6 +56,13 @@ def select_homes(limit: OperatorLimit, index: ModelIndex, shard: Shard) -> Int64
     return np.flatnonzero(is_covered)
 
 
+def list_covered_ids(limit: OperatorLimit, index: ModelIndex) -> Int32Array:
+    """Return the ids of the homes in all shards that `limit` covers."""
+    is_covered = _mark_whole_cells(limit, index).repeat(np.diff(index.layout.home_start))
+    is_covered[_find_positions(limit, index, "homes")] = True
+    return index.ids.homes.select_ids(np.flatnonzero(is_covered))
+
+
 def mark_covered_ids(limit: OperatorLimit, index: ModelIndex, home_ids: Int32Array) -> BoolArray:
     """Mark the `home_ids` that `index` has and `limit` covers."""
     positions = index.ids.homes.find_positions(home_ids)

@@ -4,17 +4,22 @@ Shards activate a model at different times, and each then uses its new part at o
 does, every shard falls to the smaller of its two parts. Arrays have shape (2, homes) or (homes,).
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.control.limits.allocation import LOAD_RESERVE_FACTOR, LimitedHomes, cap_homes
-from cellvpp.control.limits.scope import divide_limit, mark_covered_ids, select_homes
+from cellvpp.control.limits.scope import (
+    divide_limit,
+    list_covered_ids,
+    mark_covered_ids,
+    select_homes,
+)
 from cellvpp.grid.ids import ABSENT
 from cellvpp.leases.transition import Caps
 from cellvpp.model.index import ModelIndex, Shard
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import MovedHomes
 
@@ -27,6 +32,14 @@ class ShardHomes(NamedTuple):
     default_charges_w: Int32Array
     is_reachable: BoolArray
     import_reserves_w: Mapping[int, float]  # for all shards' load, by the version of each limit
+    estimate_load_w: Callable[[Int64Array], int]  # of the homes at some positions
+
+
+class _EnteringLoad(NamedTuple):
+    """The homes that an import limit covers only in the next model, so its reserve lacks them."""
+
+    homes: Int64Array  # their positions in this shard of the active model
+    other_bound_w: float  # the load bound of the others, of which this shard has no reading
 
 
 class _NextPart(NamedTuple):
@@ -34,6 +47,7 @@ class _NextPart(NamedTuple):
     is_entering: BoolArray  # under it in the next model, and now outside it or in another shard
     fractions: Float64Array  # (2,)
     is_shrinking: BoolArray  # (2,)
+    entering_load: _EnteringLoad
 
 
 class _Budget(NamedTuple):
@@ -45,10 +59,12 @@ class _Budget(NamedTuple):
     fraction: float
     limit_w: float
     added_w: int  # the charges of the homes that join the part
+    added_reserve_w: float  # for the load that comes under the limit in any shard
 
     def compute_room_w(self, homes: ShardHomes, reserve_factor: float) -> float:
         """An import limit whose load is not yet measured leaves no room."""
         reserve_w = homes.import_reserves_w.get(self.version, np.inf) if self.row == IMPORT else 0.0
+        reserve_w += self.added_reserve_w
         return self.fraction * max(self.limit_w - reserve_factor * reserve_w, 0) - self.added_w
 
 
@@ -96,9 +112,12 @@ class LimitTransition:
                 fits &= not is_releasing[row, part.is_entering].any()
                 added_w = int(charges_w[row, part.is_entering & self._is_staying].sum())
                 added_w += int(departures.defaults_w[row, is_added].clip(0).sum())
-                if not (kept := part.is_kept).any() or not (part.is_shrinking[row] or added_w):
+                reserve_w = _compute_reserve_w(part.entering_load, homes) if row == IMPORT else 0.0
+                is_tighter = part.is_shrinking[row] or added_w or reserve_w
+                if not (kept := part.is_kept).any() or not is_tighter:
                     continue
-                budget = _Budget(version, row, kept, part.fractions[row], 1e6 * limit_mw, added_w)
+                fraction, limit_w = part.fractions[row], 1e6 * limit_mw
+                budget = _Budget(version, row, kept, fraction, limit_w, added_w, reserve_w)
                 self._budgets.append(budget)
                 room_w = budget.compute_room_w(homes, 1 / LOAD_RESERVE_FACTOR)
                 fits &= charges_w[row, kept].sum() <= room_w or not is_releasing[row, kept].any()
@@ -132,4 +151,24 @@ class LimitTransition:
             divide_limit(limit, index).fractions[:, shard.id]
             for index in (self._index, self._next_index)
         )
-        return _NextPart(is_kept, is_covered & ~is_kept, next_fractions, next_fractions < fractions)
+        return _NextPart(
+            is_kept,
+            is_covered & ~is_kept,
+            next_fractions,
+            next_fractions < fractions,
+            self._locate_entering_load(limit),
+        )
+
+    def _locate_entering_load(self, limit: OperatorLimit) -> _EnteringLoad:
+        if limit.import_limit_mw is None:
+            return _EnteringLoad(np.zeros(0, np.int64), 0.0)
+        ids = list_covered_ids(limit, self._next_index)
+        ids = ids[~mark_covered_ids(limit, self._index, ids)]
+        positions = self._shard.homes.find_positions(ids).astype(np.int64)
+        other_count = np.count_nonzero(positions == ABSENT)
+        bound_w = self._next_index.planning.compute_load_bound_w(other_count)
+        return _EnteringLoad(positions[positions != ABSENT], float(bound_w))
+
+
+def _compute_reserve_w(load: _EnteringLoad, homes: ShardHomes) -> float:
+    return LOAD_RESERVE_FACTOR * (homes.estimate_load_w(load.homes) + load.other_bound_w)

@@ -1,0 +1,14 @@
+# A held change reserved nothing for the load that it moved under an import limit
+
+**Found by** an independent test of the operator's tools. A held change switched a cell to a feeder with an import limit of 132 kW. The
+homes of that feeder in the next model imported 171 kW until `confirm`.
+
+**Cause.** The transition set the entering homes' limits to zero, but took the reserve for load from the limit's homes in the active model.
+
+**Fix.** Each shard adds a reserve for every home that the limit covers only in the next model: the estimated load of its own homes, and
+the load bound of new homes and of those in other shards. The change is prepared once the charges fit the rest.
+
+**Cost.** In the test, 66 kW of load is under a limit of 200 kW. While the change is held, import leases fall from 144 kW to 123 kW if
+the cell comes from the same shard, and to 44 kW if it comes from another, whose readings are not exchanged.
+
+**Test.** `test_import_limit_reserves_the_load_that_a_held_change_moves_under_it`.
