@@ -24,7 +24,7 @@ whole run, where the longest excursion was 15 s before. 150 seeds from 9660000 p
 
 The cost was [too high in three cases](bug-no-room-stops-feeder.md).
 
-**Not fixed.** Defaults and studies rest on assumed load, and still relax a bus that this load violates, by up to 0.002 pu. Without
+**Not fixed.** A study rests on assumed load, and still relaxes a bus that this load violates, by up to 0.002 pu. Without
 that, one undervoltage took a study's import in the feeder's other cells from 7,000 to 8 W a home. Beside a bus that is over
 0.2 pu beyond its limit, a study now gives less: 33.5 instead of 49.3 kW in one test network.
 

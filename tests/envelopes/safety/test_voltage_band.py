@@ -94,7 +94,6 @@ def test_overvoltage_in_one_cell_leaves_import_in_other_cells(lowest_pu):
     assert plan_from_residuals(grid)[IMPORT, grid.lv.connection_start[1] :].mean() > 50
 
 
-@mark_known_issue("a cell's only reading is believed, and leaves its feeder no room")
 def test_stuck_meter_in_a_cell_with_one_reading_leaves_import_in_other_cells():
     grid, residual_pu = build_coupled_feeder(), np.zeros(90)
     residual_pu[: grid.lv.connection_start[1]] = np.nan
@@ -117,13 +116,7 @@ def test_devices_raise_only_buses_that_are_already_above_their_limit(lowest_pu):
         assert (solve_lv_voltages_pu(grid, LIGHT_LOAD_W, device_w) <= allowed_pu).all()
 
 
-@pytest.mark.parametrize(
-    "assumed_load_w",
-    [
-        0,
-        pytest.param(1000, marks=mark_known_issue("an MV row that assumed load violates has room")),
-    ],
-)
+@pytest.mark.parametrize("assumed_load_w", [0, 1000])
 def test_devices_do_not_lower_an_mv_bus_that_may_be_at_its_limit(assumed_load_w):
     grid = build_coupled_feeder()
     fixed_power = np.zeros((FIXED_ROW_COUNT, len(grid.mv.parent), 3), np.float32)

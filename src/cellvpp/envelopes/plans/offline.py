@@ -36,15 +36,16 @@ def converge_limits(
     demand: Demand,
     defaults_w: Int32Array,
     capacity_w: Int32Array,
-    max_room_pu: Float32Array | float = np.inf,
+    max_room_pu: Float32Array | None = None,
 ) -> Allocation:
     """Plan and calibrate in turn, and return limits that have passed the check of a round.
 
     `demand.need_w` is device power, and `demand.request_w` the largest limit to give.
-    No voltage row of a cell has more room than `max_room_pu`.
+    `max_room_pu` replaces the ceiling that full branches put on the cells' voltage rows.
     """
     rows = CellRows(tiers, state, capacity_w.astype(np.float32), Gains(tiers))
-    rows.limit_voltage_room(max_room_pu)
+    if max_room_pu is not None:
+        rows.limit_voltage_room(max_room_pu)
     lowest_w, weights = np.minimum(defaults_w, NO_POWER_W), np.ones(defaults_w.shape, np.float32)
     requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
     cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)

@@ -15,9 +15,11 @@ from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
 from cellvpp.envelopes.safety.residuals import (
     CorrectionFilter,
+    find_disputed,
     find_outliers,
     gather_voltages,
     spread_residuals,
+    spread_uniformly,
     subtract_observed_effect,
 )
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
@@ -105,6 +107,8 @@ class State(NamedTuple):
     terminal_pu: Float32Array  # (cells, P) N at each cell's LV source
     doubt_pu: Float32Array | float = 0.0  # of the cells' voltage room, which growth leaves unused
     unconfirmed_pu: Float32Array | float = 0.0  # likewise, until later samples confirm the room
+    # The cells' voltage room if their disputed readings are false, and if they are true.
+    possible_rooms_pu: tuple[Float32Array, ...] = ()
 
 
 class _Solution(NamedTuple):
@@ -158,6 +162,14 @@ class StateEstimator:
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
             yield
         correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
+        possible_pu: list[Float32Array] = []
+        cell_start, trees = tiers.grid.mv.connection_start, tiers.cells.trees
+        if (
+            is_disputed := find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
+        ).any():
+            correction_pu, feeder_correction_pu, possible_pu = self._separate_disputed(
+                readings, residual_pu, is_disputed, correction_pu
+            )
         yield
         feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
         hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
@@ -197,7 +209,35 @@ class StateEstimator:
             terminal_pu,
             doubt_pu,
             (confirmed_pu - correction_pu).clip(0),
+            tuple(cells.voltage_room_pu + np.nan_to_num(correction_pu - pu) for pu in possible_pu),
         )
+
+    def _separate_disputed(
+        self,
+        readings: Readings,
+        residual_pu: Float32Array,
+        is_disputed: BoolArray,
+        correction_pu: Float32Array,
+    ) -> tuple[Float32Array, Float32Array, list[Float32Array]]:
+        """Return both tiers' corrections, in which a disputed reading restricts only its own cell.
+
+        Also return the corrections if all such readings are false, and if they are true. These are
+        NaN in the other cells.
+        """
+        tiers, offset_pu = self._tiers, self._offset_pu
+        false_pu, feeder_pu, is_unread = self._spread_residuals(
+            np.where(is_disputed, np.nan, residual_pu)
+        )
+        self._offset_pu = offset_pu
+        disputed_pu = np.where(is_disputed, residual_pu, np.nan)
+        true_pu = spread_uniformly(tiers.cells.trees, disputed_pu, tiers.cell_unmetered_pu)
+        is_undisputed = np.isnan(true_pu)
+        correction_pu = np.where(is_undisputed, false_pu, np.maximum(false_pu, correction_pu))
+        possible_pu = [
+            np.where(is_undisputed, np.nan, pu + self._bound_hidden_pu(readings, pu, is_unread))
+            for pu in (np.maximum(false_pu, tiers.cell_prior_pu), true_pu)
+        ]
+        return correction_pu, feeder_pu, possible_pu
 
     def _add_unread_effect(
         self, readings: Readings, residual_pu: Float32Array, doubt_pu: Float32Array
@@ -283,6 +323,8 @@ class StateEstimator:
         offset_pu = correction_pu[cells.trees.bus_start[:-1]] @ SIDE_SIGNS / 2
         port_pu = np.asarray(offset_pu / tiers.ratio[:, None], np.float32).ravel()
         feeder_pu = spread_residuals(feeders.trees, port_pu, feeders.unmetered_pu)
+        if feeders.unmetered_pu.any():
+            self._infer_unread_phases(port_pu, feeder_pu)
         np.copyto(feeder_pu, tiers.feeder_prior_pu, where=np.isnan(feeder_pu))
         if (is_unread := np.isnan(offset_pu[:, 0])).any():
             inherited_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
@@ -295,6 +337,19 @@ class StateEstimator:
         common_pu = cells.trees.expand_to_buses(common_pu.repeat(np.diff(cell_start), axis=0))
         correction_pu = np.maximum(correction_pu, np.minimum(common_pu, self._least_correction_pu))
         return correction_pu, feeder_pu, is_unread
+
+    def _infer_unread_phases(self, port_pu: Float32Array, feeder_pu: Float32Array) -> None:
+        """Lower `feeder_pu` at the MV bus of each read cell. Balanced power moves all phases alike.
+
+        That removes only what `spread_residuals` adds for unmetered power.
+        """
+        tiers, trees = self._tiers, self._tiers.feeders.trees
+        cells = np.flatnonzero(~np.isnan(port_pu[:: trees.phase_count]))
+        buses = trees.branches["parent"][tiers.port_buses[cells]]
+        read_pu = feeder_pu[tiers.port_nodes][cells].max(axis=1, keepdims=True)
+        metered_pu = spread_residuals(trees, port_pu, np.zeros_like(feeder_pu))
+        bound_pu = read_pu + tiers.phase_difference_pu[buses, None, None]
+        np.minimum.at(feeder_pu, buses, np.maximum(bound_pu, metered_pu[buses]))
 
     def _restrict_single_readings(
         self, residual_pu: Float32Array, correction_pu: Float32Array

@@ -39,7 +39,7 @@ def restrict_state(bounded: State, measured: State) -> State:
         tier._replace(voltage_room_pu=np.minimum(tier.voltage_room_pu, other.voltage_room_pu))
         for tier, other in zip(bounded[:2], measured[:2], strict=True)
     )
-    return bounded._replace(cells=cells, feeders=feeders)
+    return bounded._replace(cells=cells, feeders=feeders, possible_rooms_pu=())
 
 
 def cover_tap_changes(tiers: Tiers, mv: Network) -> None:

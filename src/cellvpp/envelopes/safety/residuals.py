@@ -7,8 +7,8 @@ import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.network import PHASE_SHARE
-from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Trees
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.numerics.compiler import kernel
 
 _OUTLIER_GAP_PU: Final = 0.02
@@ -79,6 +79,42 @@ def find_outliers(trees: Trees, residual_pu: Float32Array) -> BoolArray:
             if count >= _MIN_OUTLIER_READING_COUNT and largest > second + _OUTLIER_GAP_PU:
                 is_outlier[index] = True
     return is_outlier
+
+
+def find_disputed(
+    trees: Trees, residual_pu: Float32Array, cell_start: Int32Array, prior_pu: Float32Array
+) -> BoolArray:
+    """Mark the readings far from their MV tree's median, in cells with too few to find outliers.
+
+    Each is false, or shows a wrong record of its own cell. `prior_pu` has shape (buses, P, 2).
+    """
+    is_read = ~np.isnan(residual_pu)
+    counts = np.add.reduceat(is_read, trees.connection_start[:-1])
+    is_sparse = (counts > 0) & (counts < _MIN_OUTLIER_READING_COUNT)
+    is_disputed = np.zeros_like(is_read)
+    if not is_sparse.any():
+        return is_disputed
+    gap_pu = _OUTLIER_GAP_PU + np.maximum.reduceat(prior_pu, trees.bus_start[:-1]).max(axis=(1, 2))
+    gap_pu = trees.expand_to_connections(np.where(is_sparse, gap_pu, np.inf))
+    for tree in np.flatnonzero(np.logical_or.reduceat(is_sparse, cell_start[:-1])):
+        homes = slice(*trees.connection_start[cell_start[tree : tree + 2]])
+        if is_read[homes].sum() >= _MIN_OUTLIER_READING_COUNT:
+            distance_pu = abs(residual_pu[homes] - np.nanmedian(residual_pu[homes]))
+            is_disputed[homes] = distance_pu > gap_pu[homes]
+    return is_disputed
+
+
+def spread_uniformly(
+    trees: Trees, residual_pu: Float32Array, unmetered_pu: Float32Array
+) -> Float32Array:
+    """Give every bus its tree's worst residual, in shape (buses, 1, 2). With no reading, NaN.
+
+    `unmetered_pu` is summed along each path, and may differ between a reading and any bus.
+    """
+    signed_pu = np.fmax.reduceat(np.outer(residual_pu, SIDE_SIGNS), trees.connection_start[:-1])
+    spread_pu = np.maximum.reduceat(unmetered_pu, trees.bus_start[:-1]).max(axis=1).sum(axis=1)
+    worst_pu = signed_pu + spread_pu[:, None] + np.float32(METER_ERROR_PU)
+    return np.asarray(trees.expand_to_buses(worst_pu)[:, None])
 
 
 @kernel

@@ -4,6 +4,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.box import (
     limit_growth,
     mark_exceeded_rows,
@@ -11,6 +12,7 @@ from cellvpp.envelopes.safety.box import (
 )
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import calibrate_gains
+from cellvpp.envelopes.safety.full_branches import compute_lease_room_pu
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.sweeps import (
@@ -93,8 +95,7 @@ class CellRows:
         self.reach = Reach.from_load(state.load_w, capacity_w)
         self._roots = self.trees.bus_start[:-1]
         room_pu = self._signed_room_pu = state.cells.voltage_room_pu
-        is_violated = _mark_violated_rows(tiers, room_pu, state.doubt_pu + state.unconfirmed_pu)
-        self._least_share = compute_least_share(room_pu) * is_violated
+        self._least_share = compute_least_share(room_pu) * _mark_uncrossable_rows(tiers, state)
         self._voltage_room_pu = np.maximum(room_pu, LEAST_ROOM_PU * self._least_share)
         # A rating limits current. Homes that export at the rating are above their transformer's N.
         planning = tiers.planning
@@ -107,11 +108,14 @@ class CellRows:
         self._above_limit_pu = above_limit_pu
         self._flow_room_w[..., EXPORT] /= tiers.cell_export_va_per_w
         self._underated_room_w = self._flow_room_w
+        self._band_rooms_pu = self._signed_room_pu, self._voltage_room_pu
+        self.limit_voltage_room(compute_lease_room_pu(state.cells, tiers.cell_rating_va, planning))
 
     def limit_voltage_room(self, max_room_pu: Float32Array | float) -> None:
-        """End the voltage rows early. The ratings keep the voltage that the state gives them."""
-        self._signed_room_pu = np.minimum(self._signed_room_pu, max_room_pu)
-        self._voltage_room_pu = np.minimum(self._voltage_room_pu, max_room_pu)
+        """Replace the ceiling of the voltage rows. It takes no voltage from export's ratings."""
+        self._signed_room_pu, self._voltage_room_pu = (
+            np.minimum(room_pu, max_room_pu) for room_pu in self._band_rooms_pu
+        )
 
     def derate_cables(self, rating_factor: Float32Array, defaults_w: Int32Array) -> None:
         """Replace the derates of the LV ratings. None goes below the flow of `defaults_w`."""
@@ -318,10 +322,9 @@ class FeederRows:
         np.maximum(self._total_room[FLOW], default_flow_w, out=self._total_room[FLOW])
         # A total grows with its cell's budgets.
         room_w = np.minimum(room_w, floor_flow_w + self._total_room[FLOW] - total_flow_w)
-        # Like a default, a row that assumed load violates is relaxed, though its true N is unknown.
-        has_assumed_load = tiers.feeders.unmetered_w.any(axis=(1, 2), keepdims=True)
-        least_pu = LEAST_ROOM_PU * compute_least_share(state.voltage_room_pu) * has_assumed_load
-        voltage_room_pu = np.where(state.voltage_room_pu < 0, least_pu, state.voltage_room_pu)
+        is_violated = _mark_violated_rows(tiers, state.voltage_room_pu, METER_ERROR_PU)
+        least_pu = LEAST_ROOM_PU * compute_least_share(state.voltage_room_pu) * is_violated
+        voltage_room_pu = np.maximum(state.voltage_room_pu, least_pu)
         self._room: Float32Array = np.stack([voltage_room_pu, np.maximum(room_w, floor_flow_w)])
 
     def compute_room(self, allowance_pu: Float32Array | float) -> Float32Array:
@@ -397,6 +400,21 @@ class FeederRows:
 def compute_least_share(room_pu: Float32Array) -> Float32Array:
     """Return the fraction of `LEAST_ROOM_PU` that a violated row with `room_pu` keeps."""
     return np.asarray((2 + room_pu / _COLLAPSE_PU).clip(0, 1))
+
+
+def _mark_uncrossable_rows(tiers: Tiers, state: State) -> BoolArray:
+    """Mark the cells' voltage rows that `LEAST_ROOM_PU` cannot take across their limit."""
+    doubt_pu = state.doubt_pu + state.unconfirmed_pu
+    is_marked = _mark_violated_rows(tiers, state.cells.voltage_room_pu, doubt_pu)
+    if state.possible_rooms_pu:
+        is_marked |= np.logical_and.reduce(
+            [
+                _mark_violated_rows(tiers, room_pu, state.doubt_pu)
+                | (room_pu - state.doubt_pu > LEAST_ROOM_PU)
+                for room_pu in state.possible_rooms_pu
+            ]
+        )
+    return is_marked
 
 
 def _mark_violated_rows(

@@ -24,6 +24,7 @@ from cellvpp.envelopes.safety.trees import (
     EITHER,
     Trees,
     accumulate_paths,
+    bound_unbalanced_effect,
     build_cell_tier,
     build_feeder_tier,
 )
@@ -127,6 +128,9 @@ class Tiers:
             half_width_pu[zone] = (highest_pu - lowest_pu) / 2
         self._feeder_unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
         self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
+        # The most by which the residuals of two phases of one MV bus differ, of shape (buses,).
+        unbalanced_pu = bound_unbalanced_effect(self.feeders, grid.mv, self.mv_buses)
+        self.phase_difference_pu = 2 * half_width_pu + unbalanced_pu.max(axis=1).sum(axis=1)
         terminal_pu = self.cells.trees.expand_to_buses(self.refer_to_cells(self.feeder_prior_pu))
         self.cell_prior_pu: Float32Array = terminal_pu + self.cell_unmetered_pu
 

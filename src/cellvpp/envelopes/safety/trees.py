@@ -254,6 +254,18 @@ def _build_tier(
     return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu), absorption_effect)
 
 
+def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Float32Array:
+    """Return the effect of the unmetered power that may differ by phase, summed along each path."""
+    power = tier.forest.fixed_power.copy()
+    if mv.unbalanced_power.size:
+        power[:, mv_buses] = np.minimum(power[:, mv_buses], mv.unbalanced_power)
+    forest, impedance_pu = (
+        tier.forest._replace(fixed_power=power),
+        tier.trees.branches["impedance_pu"],
+    )
+    return np.asarray(accumulate_paths(forest, _bound_unmetered_power(forest, impedance_pu.mT)[0]))
+
+
 def _bound_unmetered_power(
     forest: Forest, impedance_pu: ComplexArray
 ) -> tuple[Float32Array, Float32Array, Float32Array]:

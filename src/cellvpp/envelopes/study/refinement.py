@@ -12,6 +12,7 @@ from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.plans.offline import Allocation, converge_limits
 from cellvpp.envelopes.safety.estimation import TierState
 from cellvpp.envelopes.safety.flows import solve_flows
+from cellvpp.envelopes.safety.full_branches import compute_study_room_pu
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, compute_least_share
@@ -24,8 +25,6 @@ _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6
 _MAX_CORRECTION_PU: Final = 0.015  # in one round
 _PLANNED_SLACK_PU: Final = 0.001  # that a plan leaves in a binding row
-# Of its rating, what a lower voltage may add to a branch that the assumed load may overload.
-_LEAST_LOADING_ROOM: Final = 3e-4
 
 
 def allocate_study(
@@ -40,8 +39,8 @@ def allocate_study(
     feeder_va = (
         tiers.derate_feeders(np.ones(tiers.feeder_count, np.float32))[..., [IMPORT]] / min_pu
     )
-    max_room_pu = _compute_rating_room_pu(state.cells, tiers.cell_rating_va, min_pu)
-    feeder_room_pu = _compute_rating_room_pu(state.feeders, feeder_va, min_pu)
+    max_room_pu = compute_study_room_pu(state.cells, tiers.cell_rating_va, tiers.planning)
+    feeder_room_pu = compute_study_room_pu(state.feeders, feeder_va, tiers.planning)
     state = state._replace(cells=_relax_rows(state.cells), feeders=_relax_rows(state.feeders))
     np.minimum(state.feeders.voltage_room_pu, feeder_room_pu, out=state.feeders.voltage_room_pu)
     request_w = request_w * cells.withholding.is_allowed
@@ -75,21 +74,6 @@ def _relax_rows(tier: TierState) -> TierState:
     room_pu = tier.voltage_room_pu
     relaxed_pu = LEAST_ROOM_PU * compute_least_share(room_pu)
     return tier._replace(voltage_room_pu=np.where(room_pu > 0, room_pu, relaxed_pu))
-
-
-def _compute_rating_room_pu(
-    tier: TierState, rating_va: Float32Array, min_pu: float
-) -> Float32Array:
-    """Return how far each voltage may fall until the assumed load's current reaches the rating.
-
-    It is infinite on the upper side, and where the lower voltage limit comes first.
-    """
-    needed_pu = (np.hypot(tier.flow_w, tier.flow_var) / rating_va).max(axis=2)
-    voltage_pu = (min_pu + tier.voltage_room_pu[..., IMPORT]).clip(0)
-    least_pu = _LEAST_LOADING_ROOM * voltage_pu**2 / needed_pu.clip(min_pu)
-    room_pu = np.full_like(tier.voltage_room_pu, np.inf)
-    np.maximum(voltage_pu - needed_pu, least_pu, out=room_pu[..., IMPORT], where=needed_pu > min_pu)
-    return room_pu
 
 
 def _measure_rows(allocation: Allocation) -> tuple[Float32Array, Float32Array]:
