@@ -10,7 +10,8 @@ a second set of rows. Those leave room for the standard curve's absorption on th
 could cause. Its effect on other phases is not reserved, nor does a model change check these rows before it activates.
 
 **Cost.** None where the response is disabled. With every response fixed, EV power served at 19:00 falls from 55.8 and 69.9% to 46.8
-and 44.9% (short scorecard: town, uneven). A gateway that predates the report pays the reserve even without curves.
+and 44.9% (short scorecard: town, uneven). Since the full load reserve became the default, it is 35.7 and 42.9%, against 36.8 and
+46.6% with no response. A gateway that predates the report pays the reserve even without curves.
 
 **Failed attempts** reserved in the rows that export uses too. Solar curtailed on `feeders-polled-curves`:
 
