@@ -20,6 +20,12 @@ MAX_CHANNEL_COUNT: Final = 128
 _MAX_VALUE: Final = 2**47  # of an Int48
 _MAX_MULTIPLIER: Final = 9
 _PHASES: Final = {128: "A", 129: "A", 64: "B", 65: "B", 32: "C", 33: "C", 0: "", 224: "", 225: ""}
+_USED_QUALIFIERS: Final = (
+    None,
+    DataQualifierType.NOT_APPLICABLE,
+    DataQualifierType.AVERAGE,
+    DataQualifierType.STANDARD,
+)
 # The column of `HomeTable`, by the unit and by whether the meter is at the connection point.
 _QUANTITIES: Final[dict[tuple[UomType | None, bool], str]] = {
     (UomType.REAL_POWER_WATT, True): "site_export_w",
@@ -77,8 +83,7 @@ def _create_channel(reading_type: ReadingType, is_site: bool) -> Channel | None:
         raise RequestError(f"powerOfTenMultiplier must be from -9 to 9, not {multiplier}")
     quantity = _QUANTITIES.get((reading_type.uom, is_site))
     phase = _PHASES.get(reading_type.phase or 0)
-    extremes = (DataQualifierType.MINIMUM, DataQualifierType.MAXIMUM)
-    if quantity is None or phase is None or reading_type.dataQualifier in extremes:
+    if quantity is None or phase is None or reading_type.dataQualifier not in _USED_QUALIFIERS:
         return None
     is_positive = quantity == "voltage_v" or reading_type.flowDirection == FlowDirectionType.REVERSE
     return Channel(quantity, phase, (1 if is_positive else -1) * 10.0**multiplier)
