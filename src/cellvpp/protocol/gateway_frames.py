@@ -134,6 +134,7 @@ class Telemetry(GatewayFrame, frozen=True):
     import_limit_includes_load: Annotated[UInt8Array | None, "homes"] = None  # 0 or 1
     setpoints_id: LeaseId = NO_LEASE_ID  # the highest in any `Setpoints`
     lease_end_s: float | None = None  # `token.time_s` plus the least `duration_s` of `lease_id`
+    estimated_load_w: OptionalPerHome = None  # replaces an unknown `load_w`, except in leases
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -193,6 +194,8 @@ class MeterReading(GatewayFrame, frozen=True):
     mean_age_ms: Annotated[Int32Array | None, "cells"] = None  # of the direct homes
     kind_power_w: OptionalPerBand = None
     kind_change_w: OptionalPerBand = None
+    # Of `home_count`, the homes whose net export rests on an estimated load.
+    estimated_home_count: Annotated[Int32Array | None, "cells"] = None
 
 
 class ChangeNotice(GatewayFrame, frozen=True):

@@ -36,6 +36,8 @@ from cellvpp.protocol.requests import Refusal, Request
 METERED_CHANGE: Final = 0  # from the baseline
 METERED_NET_EXPORT: Final = 1
 METERED_HOME_COUNT: Final = 2
+METERED_ESTIMATED_COUNT: Final = 3  # of those homes, the ones whose net export is an estimate
+METERED_COLUMN_COUNT: Final = 4
 
 
 class GrantRequest(NamedTuple):
@@ -116,7 +118,7 @@ class Metering(HeadMessage, frozen=True):
     shard: int
     sequence: int
     present: BoolArray
-    power_w: Int64Array  # (rows, 3) with the METERED columns
+    power_w: Int64Array  # (rows, 4) with the METERED columns
 
 
 class MeteredBaseline(HeadMessage, frozen=True):

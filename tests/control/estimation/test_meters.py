@@ -15,7 +15,7 @@ from tests.control.support import start_cluster
 
 @pytest.mark.parametrize("leased_count", [96, 0], ids=["fresh offers", "inherited totals"])
 def test_unmetered_homes_stay_on_their_defaults_while_meters_lag_a_lower_envelope(leased_count):
-    power_w, totals = np.zeros((1, 3), np.int64), sum_rows(create_offers(1))
+    power_w, totals = np.zeros((1, 4), np.int64), sum_rows(create_offers(1))
     power_w[0, [METERED_NET_EXPORT, METERED_HOME_COUNT]] = 96 * 3000, 96
     totals = totals._replace(
         baseline_w=100 * 1200, lapse_change_w=-100 * 200, leased_home_count=leased_count

@@ -35,6 +35,8 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 from cellvpp.protocol.messages import (
+    METERED_COLUMN_COUNT,
+    METERED_ESTIMATED_COUNT,
     AbortCommand,
     Call,
     Grants,
@@ -221,13 +223,15 @@ class CellHead:
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard
         present = np.zeros(len(shard.cells), np.bool_)
-        power_w = np.zeros((len(shard.cells), 3), np.int64)
+        power_w = np.zeros((len(shard.cells), METERED_COLUMN_COUNT), np.int64)
         for gateway_id, reading in readings.items():
             cells = self.telemetry.gateways[gateway_id].cells
             present[cells] = True
-            power_w[cells] += np.column_stack(
+            power_w[cells, :METERED_ESTIMATED_COUNT] += np.column_stack(
                 [reading.change_w, reading.net_export_w, reading.home_count]
             )
+            if (counts := reading.estimated_home_count) is not None:
+                power_w[cells, METERED_ESTIMATED_COUNT] += counts
         self.context.send_to_head(
             Metering(shard.feeder_group, shard.id, sequence, present, power_w)
         )

@@ -29,6 +29,7 @@ _ABSENT_VALUES: Final = {
     "capabilities": 0,
     "preferred_age_ms": UNKNOWN,
     "import_limit_includes_load": 0,
+    "estimated_load_w": UNKNOWN,
 }
 
 
@@ -96,6 +97,16 @@ class TelemetryStore:
     def preferred_age_ms(self) -> Int32Array:
         """By device; `UNKNOWN` unless a cap hides its preferred power."""
         return np.full(len(self.table.home), UNKNOWN, np.int32)
+
+    @cached_property
+    def estimated_load_w(self) -> Int32Array:
+        return np.full(len(self.status), UNKNOWN, np.int32)
+
+    def compute_expected_load_w(self) -> Int32Array:
+        """Return `load_w` with the gateways' estimates of unknown loads. Not for leases."""
+        if all(name != "estimated_load_w" for _, name in self._present_readings):
+            return self.load_w
+        return np.where(self.has_load_reading, self.load_w, self.estimated_load_w.clip(0))
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
         previous = gateway.request.token if gateway.request else None

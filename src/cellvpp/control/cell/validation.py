@@ -182,6 +182,7 @@ class FrameValidator:
             "fetch_age_ms": _AGE_MS,
             "fetched_duration_ms": _AGE_MS,
             "preferred_age_ms": _AGE_MS,
+            "estimated_load_w": _LOAD_W,
             "export_limit_w": _EXPORT_LIMIT_W,
             "import_limit_w": _LIMIT_W,
             "generation_cap_w": _LIMIT_W,
@@ -231,6 +232,7 @@ class FrameValidator:
         }
         optional = {
             "mean_age_ms": _AGE_MS,
+            "estimated_home_count": self._ranges.sums.cell_home_count,
             "kind_power_w": self._ranges.sums.band_power_w,
             "kind_change_w": self._ranges.sums.band_change_w,
         }
@@ -239,7 +241,12 @@ class FrameValidator:
             for name, valid in _select_ranges(gateway, frame, required | optional)
         }
         has_reading = np.all([sums[name] != UNKNOWN for name in required], axis=0)
-        return replace(frame, **sums | {name: sums[name] * has_reading for name in required})
+        sums |= {name: sums[name] * has_reading for name in required}
+        if (counts := sums.get("estimated_home_count")) is not None:
+            sums["estimated_home_count"] = np.where(
+                counts == UNKNOWN, sums["home_count"], np.minimum(counts, sums["home_count"])
+            )
+        return replace(frame, **sums)
 
     def _discard_faults(
         self,

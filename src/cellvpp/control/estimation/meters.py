@@ -12,6 +12,7 @@ from cellvpp.market.offers import Offers, compute_default_export_w
 from cellvpp.protocol.entries import Metered
 from cellvpp.protocol.messages import (
     METERED_CHANGE,
+    METERED_ESTIMATED_COUNT,
     METERED_HOME_COUNT,
     METERED_NET_EXPORT,
     Metering,
@@ -63,7 +64,8 @@ def sum_readings(
     change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
     unmetered_count, net_export_mw = home_count - metered_count, math.nan
     known_count = home_count - int(totals.unknown_home_count)
-    if unmetered_count <= min(MAX_UNMETERED_FRACTION * home_count, known_count):
+    max_count = MAX_UNMETERED_FRACTION * home_count - sums[METERED_ESTIMATED_COUNT]
+    if unmetered_count <= min(max_count, known_count):
         unmetered_w = _estimate_unmetered_w(unmetered_count, known_count, home_count, totals)
         net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + unmetered_w)
     home_fraction = round(metered_count / home_count, 6)

@@ -155,6 +155,8 @@ class ControlIssuer:
             row["started_s"] = now_s
             row["started_expiry_s"] = control.end_time - self.unix_offset_s
             row["started_limits_w"] = control.limits
+            if (get_followed_limits_w(row, now_s) != followed_w)[0, 2:].any():
+                row["cap_changed_s"] = now_s
 
     def release_leases(
         self, schedule: Schedule, home: int, export_w: float, import_w: float, reading_s: float

@@ -45,6 +45,7 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "started_s": -np.inf,
     "ramp_start_w": np.array([0, 0, np.inf, np.inf]),  # the least that applied at `started_s`
     "previous_limits_w": np.array([0, 0, np.inf, np.inf]),  # and during the control before
+    "cap_changed_s": -np.inf,  # the start of the newest control that changed a cap
     "empty_poll_s": -np.inf,  # of its last poll that found no control
     "reading_s": -np.inf,
     "newest_reading_s": -np.inf,  # later than `reading_s` if its meters have different periods
@@ -52,6 +53,8 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "reading_expiry_s": -np.inf,
     "is_reading_complete": False,
     **dict.fromkeys(READING_COLUMNS, np.nan),
+    "last_load_w": np.nan,  # as its site and device meters last showed it together
+    "estimated_load_w": np.nan,  # of the newest telemetry
     "available_w": np.nan,  # the estimate of its solar power without curtailment
     "charging_w": np.nan,  # likewise of its EV charger
     "available_read_s": -np.inf,  # the time of the reading that each is from

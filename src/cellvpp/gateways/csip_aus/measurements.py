@@ -48,9 +48,13 @@ class Meters:
             for mrid, point in points.items()
         }
 
-    def combine_samples(self, now: float) -> Measurement:
-        """Return the highest voltage, and each power summed over meters, phases and directions."""
+    def combine_samples(self, now: float, min_validity_s: float = 0.0) -> Measurement:
+        """Return the highest voltage, and each power summed over meters, phases and directions.
+
+        It omits the samples that expire within `min_validity_s`.
+        """
         replaced_ids, doubtful_ids = self.find_replaced_ids(now), self._find_doubtful_ids()
+        now += min_validity_s
         ids = [mrid for mrid in self._points if mrid not in replaced_ids]
         site_ids = [mrid for mrid in ids if self._points[mrid].is_site]
         meters = [

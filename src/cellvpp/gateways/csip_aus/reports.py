@@ -11,6 +11,7 @@ from cellvpp.gateways.csip_aus.homes import (
     compute_least_rise_w,
     get_followed_limits_w,
 )
+from cellvpp.gateways.csip_aus.loads import estimate_device_w, estimate_load_w, estimate_site_w
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.numerics.arrays import (
@@ -84,9 +85,8 @@ class ShardReport:
         for name in READING_COLUMNS:
             rows[name][~has_reading] = np.nan
         site_w, device_w = rows["site_export_w"], rows["device_export_w"]
-        self._load_w = np.where(rows["is_reading_complete"], (device_w - site_w).clip(0), np.nan)
-        self._site_w = np.where(np.isnan(site_w), device_w, site_w)
-        self._device_w = np.where(np.isnan(device_w), np.maximum(site_w, 0), device_w)
+        self._has_load = rows["is_reading_complete"] & ~np.isnan(device_w - site_w)
+        self._device_w = estimate_device_w(rows)
         # A cap bounds one kind's gross power, which a net reading of several kinds does not show.
         frame, generation_w = register.frame, rows["generation_w"]
         has_one_kind = (frame.solar_w == 0) | (frame.ev_charger_w == 0)
@@ -97,6 +97,19 @@ class ShardReport:
         charging_w = np.where(is_split, device_w - generation_w, self._device_w)
         self._charging_w = charging_w.clip(-frame.ev_charger_w, 0)
         self._limits_w = self._compute_limits_at_reading(now_s, terms.settle_s)
+        self._is_solar_hidden, self._is_charging_hidden = map(
+            self._find_hidden,
+            (self._solar_w, -self._charging_w),
+            (rows["available_w"], -rows["charging_w"]),
+            self._limits_w[2:] - POWER_TOLERANCE_W,
+        )
+        self._load_w = estimate_load_w(
+            rows,
+            get_followed_limits_w(rows, now_s),
+            self._charging_w < -POWER_TOLERANCE_W,
+            self._is_solar_hidden | self._is_charging_hidden,
+        )
+        self._site_w = estimate_site_w(rows, self._load_w)
 
     def build_telemetry(self, token: Token, lease_id: LeaseId, setpoints_id: LeaseId) -> Telemetry:
         rows, register = self._rows, self._register
@@ -109,6 +122,7 @@ class ShardReport:
             (EV_CHARGER, self._update_charging_w()),
         ):
             preferred_w[kind], offered_w[kind], read_s[kind] = estimate
+        self._homes.rows["estimated_load_w"][register.indices] = self._load_w
         preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
         preferred_age_s = (token.time_s - read_s[register.devices]).clip(0, _MAX_AGE_S)
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
@@ -128,7 +142,7 @@ class ShardReport:
             settled_sequence=settled_id.astype(np.int32),
             default_export_w=rows["served_default_w"][:, 0].copy(),
             default_import_w=rows["served_default_w"][:, 1].copy(),
-            load_w=_encode_values(self._load_w),
+            load_w=_encode_values(np.where(self._has_load, self._load_w, np.nan)),
             voltage_mpu=_encode_values(1000 * rows["voltage_v"] / register.nominal_voltage_v),
             preferred_w=_encode_values(preferred_w),
             minimum_w=_encode_values(np.minimum(offered_w, 0)),
@@ -150,6 +164,7 @@ class ShardReport:
             load_cap_w=load_cap_w,
             preferred_age_ms=_encode_values(1000 * preferred_age_s),
             import_limit_includes_load=np.ones(len(rows), np.uint8),
+            estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
         )
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
@@ -161,10 +176,10 @@ class ShardReport:
     def build_meter_reading(self, sequence: int | None) -> MeterReading:
         sum_by_cell = self._register.sum_by_cell
         export_limit_w, import_limit_w, generation_cap_w, load_cap_w = self._limits_w
-        allowed_w = export_limit_w + np.nan_to_num(self._load_w)
+        allowed_w = export_limit_w + self._load_w
         baseline_w = np.minimum(self._rows["available_w"], allowed_w)
         home_count = sum_by_cell(~np.isnan(self._site_w))
-        available_w = import_limit_w + self._solar_w - np.nan_to_num(self._load_w)
+        available_w = import_limit_w + self._solar_w - self._load_w
         demand_w = np.maximum(self._rows["charging_w"], -available_w.clip(0))
         change_w = np.where(generation_cap_w < baseline_w, self._solar_w - baseline_w, 0)
         change_w += np.where(load_cap_w < -demand_w, self._charging_w - demand_w, 0)
@@ -180,6 +195,7 @@ class ShardReport:
             mean_age_ms=np.full_like(home_count, UNKNOWN),
             kind_power_w=kind_power_w,
             kind_change_w=np.zeros_like(kind_power_w),
+            estimated_home_count=home_count - sum_by_cell(~np.isnan(self._rows["site_export_w"])),
         )
 
     def _compute_limits_at_reading(self, now_s: float, ramp_s: float) -> Float64Array:
@@ -191,7 +207,8 @@ class ShardReport:
         start_s = end_s - rows["reading_duration_s"]
         previous_w, ramp_start_w = rows["previous_limits_w"], rows["ramp_start_w"]
         followed_w = get_followed_limits_w(rows, now_s)
-        no_generation_w = np.fmin(self._site_w - self._solar_w, 0)
+        site_w = estimate_site_w(rows, np.nan_to_num(rows["last_load_w"]))
+        no_generation_w = np.fmin(site_w - self._solar_w, 0)
         for limits_w in (previous_w, ramp_start_w, followed_w):  # as a negative limit is served
             np.copyto(limits_w[:, 0], no_generation_w, where=limits_w[:, 0] < 0)
         ramped_w = np.minimum(
@@ -208,7 +225,7 @@ class ShardReport:
         reading, it is the rating.
         """
         export_limit_w, _, generation_cap_w, _ = self._limits_w - POWER_TOLERANCE_W
-        is_hidden = self._find_hidden(self._solar_w, self._rows["available_w"], generation_cap_w)
+        is_hidden = self._is_solar_hidden
         is_limited = (self._site_w >= export_limit_w) | np.isnan(self._solar_w)
         is_limited &= ~(self._solar_w >= generation_cap_w)
         available_w = np.where(is_limited, self._register.frame.solar_w, self._solar_w)
@@ -222,7 +239,7 @@ class ShardReport:
         """
         _, import_limit_w, _, load_cap_w = self._limits_w - POWER_TOLERANCE_W
         power_w, rated_w = -self._charging_w, -self._register.frame.ev_charger_w
-        is_hidden = self._find_hidden(power_w, -self._rows["charging_w"], load_cap_w)
+        is_hidden = self._is_charging_hidden
         is_limited = (-self._site_w >= import_limit_w) & ~(power_w >= load_cap_w) & ~is_hidden
         is_waiting = is_limited & (power_w <= POWER_TOLERANCE_W)
         demand_w = np.where(is_limited & ~is_waiting, rated_w, self._charging_w)

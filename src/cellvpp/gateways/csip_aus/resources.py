@@ -28,6 +28,7 @@ from cellvpp.gateways.csip_aus.documents import (
 )
 from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable
+from cellvpp.gateways.csip_aus.loads import record_load
 from cellvpp.gateways.csip_aus.measurements import Meters, confirm_point
 from cellvpp.gateways.csip_aus.readings import (
     UsagePoint,
@@ -406,12 +407,16 @@ class Resources:
 
     def _update_home(self, device: Device, home: int, now: float) -> None:
         row, offset_s = self._homes.rows[home], self._issuer.unix_offset_s
-        measurement = self._create_meters(device).combine_samples(now)
+        meters, margin_s = self._create_meters(device), self._post_rate_s / 2
+        measurement = meters.combine_samples(now)
         # A client posts its meters one by one. The previous measurement stays until all have come,
         # or until the last post before it expires.
-        is_recent = now - offset_s + self._post_rate_s / 2 < row["reading_expiry_s"]
+        is_recent = now - offset_s + margin_s < row["reading_expiry_s"]
         if is_recent and row["is_reading_complete"] and not measurement.is_complete:
             return
+        if not measurement.is_complete and measurement.expiry_time <= now + margin_s:
+            # A silent meter's last sample would expire the other meters' readings with it.
+            measurement = meters.combine_samples(now, margin_s)
         for quantity in READING_COLUMNS:
             row[quantity] = measurement.values.get(quantity, math.nan)
         row["reading_s"] = reading_s = measurement.time - offset_s
@@ -419,6 +424,7 @@ class Resources:
         row["reading_duration_s"] = measurement.duration_s
         row["reading_expiry_s"] = measurement.expiry_time - offset_s
         row["is_reading_complete"] = measurement.is_complete
+        record_load(row, self._homes.terms)
         # The export limit applies at the connection point, and the import limit to the devices.
         site_w, device_w = map(measurement.values.get, ("site_export_w", "device_export_w"))
         if device_w is not None:

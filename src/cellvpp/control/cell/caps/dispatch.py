@@ -136,12 +136,16 @@ class CapDispatch:
         self._offers_w = sent.compute_offers_w() * self._is_offering
         offers.polled_w[:] = self._sum_by_cell(self._offers_w * estimator.gains).T
         self._total_offers_w = offers.polled_w.sum(axis=0)
-        weather_w = powers.compute_totals_w() - reported.compute_totals_w()
+        shift_w = powers.compute_totals_w() - reported.compute_totals_w()
+        # `flexibility` lets the devices alone use the whole import limit.
+        baseline_w = reported.compute_totals_w() - limits.load_w[devices.homes]
+        includes_load = telemetry.import_limit_includes_load[devices.homes]
+        shift_w += (baseline_w - flexibility.baseline_w[devices.homes]) * includes_load
         lapse_change_w = flexibility.lapse_change_w[devices.homes] * is_leased
-        weather_w, offers.polled_lapse_change_w[:] = self._sum_by_cell(
-            np.stack([weather_w * is_leased, lapse_change_w])
+        shift_w, offers.polled_lapse_change_w[:] = self._sum_by_cell(
+            np.stack([shift_w * is_leased, lapse_change_w])
         )
-        offers.baseline_w[:] += weather_w
+        offers.baseline_w[:] += shift_w
 
         held_w = powers.compute_changes_w(estimator.held_caps_w)
         probabilities = self._reboots.update_probabilities(self._terms.renewal_s, now_s)

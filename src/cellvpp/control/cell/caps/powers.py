@@ -83,6 +83,7 @@ class PolledDevices:
         self._is_unobserved = (self._ratings_w > 0) & np.array([[True], [not has_direct_solar]])
         self._reported_w = np.full(len(self.homes), UNKNOWN, np.int32)
         self._reported_irradiance = np.full(len(self.homes), np.nan)
+        self._was_unread = np.zeros(len(self.homes), np.bool_)
 
     def gather_devices(self, power_w: Int32Array, kinds: int | list[int] | slice) -> Int32Array:
         """Return the elements of `power_w`, (devices,), by kind and home. No device gives 0."""
@@ -129,21 +130,24 @@ class PolledDevices:
         """Move each available solar power as its cell's `irradiance` has moved since its report.
 
         A power that a cap already hid at this head's first round is from an unknown irradiance,
-        so its own fraction of the rating stands for that.
+        so its own fraction of the rating stands for that. The same holds for the power that a home
+        without any reading asks for.
         """
         irradiance, (charging_w, reported_w) = irradiance[self.cells], reported.uncapped_w
         is_hidden = self.gather_devices(self._telemetry.preferred_age_ms, SOLAR) != UNKNOWN
         is_first = np.isnan(self._reported_irradiance)
-        is_new = is_first | (reported_w != self._reported_w)
+        is_unread = self._telemetry.reading_age_ms[self.homes] == UNKNOWN
+        is_unread &= (self._telemetry.estimated_load_w[self.homes] != UNKNOWN) & ~is_hidden
+        is_new = is_first | (reported_w != self._reported_w) | (is_unread != self._was_unread)
         # Until its gateway has answered, a home reports 0.
-        is_inherited = is_hidden & (is_first | (self._reported_w == 0))
+        is_inherited = is_hidden & (is_first | (self._reported_w == 0)) | is_unread
         own_irradiance = reported_w / self._rating_w.clip(1)
         np.copyto(
             self._reported_irradiance,
             np.where(is_inherited, own_irradiance, irradiance),
             where=is_new,
         )
-        self._reported_w = reported_w
+        self._reported_w, self._was_unread = reported_w, is_unread
         step_w = np.nan_to_num(irradiance - self._reported_irradiance) * self._rating_w
         solar_w = np.minimum(reported_w + step_w.astype(np.int32), self._rating_w).clip(0)
         total_w = reported.total_w + solar_w - reported_w

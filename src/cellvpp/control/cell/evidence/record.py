@@ -78,7 +78,8 @@ class EvidenceRecord:
         is_offering = self._find_offering(
             leases, status, received_s, timing.renewal_s / 2 + delay_s
         )
-        limits = HomeLimits(is_offering, telemetry.load_w, leases.limits_w, leases.default_limits_w)
+        load_w = telemetry.compute_expected_load_w()
+        limits = HomeLimits(is_offering, load_w, leases.limits_w, leases.default_limits_w)
         expiry_s = leases.expiry_s
         if expiry_s.min() == -np.inf:
             inherited_s = (self._started_s + self.lease_s).repeat(telemetry.home_counts)

@@ -68,7 +68,9 @@ def sample_cells(
         band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
     )
     arrays = [getattr(telemetry, name) for name in _Readings._fields[:-1]]
-    return _sample_homes(table, _Readings._make([*arrays, setpoints_w]), limits)
+    readings = _Readings._make([*arrays, setpoints_w])
+    readings = readings._replace(load_w=telemetry.compute_expected_load_w())
+    return _sample_homes(table, readings, limits)
 
 
 @kernel

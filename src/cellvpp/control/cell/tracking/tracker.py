@@ -397,7 +397,7 @@ class Tracker:
             offering.offers.leased_home_count,
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
             telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
-            sum_spans(telemetry.load_w * offering.is_offering, home_start),
+            sum_spans(telemetry.compute_expected_load_w() * offering.is_offering, home_start),
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
 
