@@ -1,7 +1,13 @@
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.history.files import HistoryFiles
-from cellvpp.history.spool import IDLE_TIMEOUT_S, SampleSpool, list_pending_periods
+from cellvpp.history.spool import (
+    IDLE_TIMEOUT_S,
+    RETRY_INTERVAL_S,
+    SampleSpool,
+    list_pending_periods,
+)
 from cellvpp.history.store import HistoryStore
 from tests.history.support import create_sample, list_paths
 
@@ -51,3 +57,22 @@ def test_secondary_replica_sums_a_period_only_if_it_lacks_the_rows(tmp_path, has
         spool.finish_periods("samples/0", now_s, is_primary=False)
     assert homes_path.exists() and not list_paths(tmp_path, "samples/0/*")
     assert (cells_path.stat().st_ino == inode) == has_all_rows
+
+
+def test_period_that_fails_is_reported_and_retried_and_blocks_no_other(tmp_path, caplog):
+    spool = store_samples(tmp_path, range(10, 601, 10))
+    spool.store_sample(replace(create_sample(15), parts=[b"not compressed"]))
+    [invalid_path] = tmp_path.glob("samples/0/15-*")
+
+    assert finish_periods(tmp_path, spool, 0) == finish_periods(tmp_path, spool, 1) == [300]
+    assert len(caplog.records) == 1
+    assert [(each.shard, each.start.timestamp()) for each in spool.list_failed_periods()] == [
+        (0, 0)
+    ]
+    assert list_pending_periods(HistoryFiles(tmp_path)) == {(0, 0)}
+    finish_periods(tmp_path, spool, RETRY_INTERVAL_S)
+    assert len(caplog.records) == 2
+
+    invalid_path.unlink()
+    assert finish_periods(tmp_path, spool, RETRY_INTERVAL_S + 1) == [300, 300]
+    assert not spool.list_failed_periods()

@@ -72,3 +72,11 @@ def test_home_that_moves_between_shards_keeps_its_whole_period():
     assert select_columns(moved, "observed_s", "net_export_wh", "export_limit_w") == [
         (300, 300, 900)
     ]
+
+
+@pytest.mark.parametrize("number", [2, 125])
+def test_limit_number_without_a_name_counts_as_an_unnamed_operator_limit(number):
+    sample = create_sample(10, limit_names={200: "storm"}, cause=-number, withheld_w=500)
+    for table in sum_period(0, [sample]).values():
+        rows = select_columns(table, "export_cause", "export_operator_limit")
+        assert set(rows) == {("operator_limit", None)}

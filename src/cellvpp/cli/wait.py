@@ -1,6 +1,7 @@
 """`cellvpp wait`: the gate between the steps of a rolling operation."""
 
 import asyncio
+import contextlib
 import time
 from typing import Annotated, Final
 
@@ -41,6 +42,19 @@ async def wait_until_healthy(
         if problem and time.monotonic() > deadline_s:
             typer.echo(f"error: after {timeout_s:g} s, {problem}", err=True)
             raise typer.Exit(1)
+    await _print_failed_periods(client)
+
+
+async def _print_failed_periods(client: Client) -> None:
+    """Every replica keeps their samples, so they do not forbid stopping a host."""
+    with contextlib.suppress(ApiError):
+        for repair in (await client.get_history_repairs()).nodes:
+            for period in repair.failed_periods:
+                typer.echo(
+                    f"warning: node {repair.node} cannot sum the history of shard {period.shard} "
+                    f"from {period.start:%FT%TZ}; its log has the error",
+                    err=True,
+                )
 
 
 async def _find_missing_history(client: Client, since_s: float) -> str | None:

@@ -11,7 +11,13 @@ import msgspec
 
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.grid.ids import Axis, GridIds
-from cellvpp.protocol.history import PERIOD_S, HistoryAddress, HistoryPacket, HistoryProcess
+from cellvpp.protocol.history import (
+    PERIOD_S,
+    FailedPeriod,
+    HistoryAddress,
+    HistoryPacket,
+    HistoryProcess,
+)
 
 CHUNK_BYTES: Final = 1 << 19
 
@@ -88,6 +94,11 @@ class GetRepairAge(Request, frozen=True):
     timeout_s = 1.0
 
 
+class ListFailedPeriods(Request, frozen=True):
+    result_type = list[FailedPeriod]
+    timeout_s = 1.0
+
+
 class ReadRows(Request, frozen=True):
     process = "reader"
     result_type = StoredRows
@@ -109,7 +120,14 @@ class RenderView(Request, frozen=True):
 
 
 AnyRequest = (
-    GetAssignment | ListFiles | ListDirectories | ReadChunk | GetRepairAge | ReadRows | RenderView
+    GetAssignment
+    | ListFiles
+    | ListDirectories
+    | ReadChunk
+    | GetRepairAge
+    | ListFailedPeriods
+    | ReadRows
+    | RenderView
 )
 
 

@@ -18,6 +18,7 @@ from cellvpp.history.calls import (
     Caller,
     CallError,
     GetRepairAge,
+    ListFailedPeriods,
     Query,
     RenderView,
     create_reply,
@@ -96,8 +97,13 @@ class HistoryService:
     async def fetch_repair_status(self) -> RepairStatus:
         groups = [group for group in self._host.get_status().groups if group.role == "cell"]
         node_ids = sorted({node_id for group in groups for node_id in group.replicas})
-        ages_s = await self.caller.call_nodes(node_ids, GetRepairAge())
-        return RepairStatus([ReplicaRepair(node_id, ages_s.get(node_id)) for node_id in node_ids])
+        ages_s, failures = await asyncio.gather(
+            self.caller.call_nodes(node_ids, GetRepairAge()),
+            self.caller.call_nodes(node_ids, ListFailedPeriods()),
+        )
+        return RepairStatus(
+            [ReplicaRepair(each, ages_s.get(each), failures.get(each, [])) for each in node_ids]
+        )
 
     def _create_request(self, query: Query, format: Literal["json", "csv"]) -> RenderView:
         status, node_ids = (

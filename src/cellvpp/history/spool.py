@@ -5,21 +5,28 @@ shard's primary replica sums a period at once. Another does so only if it lacks 
 time at which it would delete the samples.
 """
 
+import logging
+import math
 from collections import defaultdict
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
 import msgspec
+from polars.exceptions import PanicException
 
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
 from cellvpp.history.store import HistoryStore
 from cellvpp.history.summation import sum_period
-from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S, PERIOD_S, HistorySample
+from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S, PERIOD_S, FailedPeriod, HistorySample
 
 # After this time without a new sample, an open period is summed, and a closed one is deleted.
 IDLE_TIMEOUT_S: Final = 2 * MAX_SAMPLE_INTERVAL_S
+RETRY_INTERVAL_S: Final = 30  # of a summation that has failed
 _SAMPLE_DECODER: Final = create_decoder(HistorySample)
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -27,6 +34,7 @@ class _Period:
     samples: list[HistoryFile]  # its own, and the one that closes it
     changed_s: float
     is_summed: bool = False
+    failed_s: float = -math.inf  # when its summation last failed
 
 
 class _PeriodFiles(NamedTuple):
@@ -56,12 +64,15 @@ def list_pending_periods(files: HistoryFiles) -> set[tuple[int, int]]:
     """Return each shard and period that is still open, or has a sample that no manifest lists."""
     pending = set()
     for directory in files.list_directories([SAMPLE_KIND]):
-        shard_id = int(directory.partition("/")[2])
         for start_s, period in _group_files(files.list_files(directory)).items():
             manifests = (_read_manifest(files, file, period.samples) for file in period.manifests)
             if period.samples and not (period.is_closed and any(manifests)):
-                pending.add((shard_id, start_s))
+                pending.add((_get_shard_id(directory), start_s))
     return pending
+
+
+def _get_shard_id(directory: str) -> int:
+    return int(directory.partition("/")[2])
 
 
 def _group_files(files: list[HistoryFile]) -> dict[int, _PeriodFiles]:
@@ -106,12 +117,33 @@ class SampleSpool:
                 period = periods[start_s] = _Period(samples, now_s)
             idle_s = now_s - period.changed_s
             if not period.is_summed and ((is_closed and is_primary) or idle_s > IDLE_TIMEOUT_S):
-                if not any(self._has_rows(manifest, samples) for manifest in manifests):
-                    self._write_rows(directory, start_s, samples)
-                period.is_summed = True
+                if now_s >= period.failed_s + RETRY_INTERVAL_S:
+                    period.is_summed = self._sum_samples(directory, start_s, manifests, samples)
+                    period.failed_s = -math.inf if period.is_summed else now_s
             elif idle_s > IDLE_TIMEOUT_S + (0 if is_closed else PERIOD_S):
                 self._files.supersede_files(sorted(own, reverse=True))  # the manifests last
                 del periods[start_s]
+
+    def list_failed_periods(self) -> list[FailedPeriod]:
+        """Another thread may call this during `finish_periods`."""
+        return [
+            FailedPeriod(_get_shard_id(directory), datetime.fromtimestamp(start_s, UTC))
+            for directory, periods in self._periods.copy().items()
+            for start_s, period in periods.copy().items()
+            if period.failed_s > -math.inf
+        ]
+
+    def _sum_samples(
+        self, directory: str, start_s: int, manifests: set[HistoryFile], samples: list[HistoryFile]
+    ) -> bool:
+        """Return whether the period has its rows. A failure must not stop the later periods."""
+        try:
+            if not any(self._has_rows(manifest, samples) for manifest in manifests):
+                self._write_rows(directory, start_s, samples)
+        except (Exception, PanicException):
+            _logger.exception("summation of %s failed for start_s=%d", directory, start_s)
+            return False
+        return True
 
     def _has_rows(self, manifest_file: HistoryFile, samples: list[HistoryFile]) -> bool:
         manifest, root = _read_manifest(self._files, manifest_file, samples), self._files.root

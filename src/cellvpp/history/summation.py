@@ -129,6 +129,7 @@ def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: l
         withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
         for number, name in sample.limit_names.items():
             causes[causes == -number] = len(Cause) + names.index(name)
+        causes[causes < 0] = Cause.OPERATOR_LIMIT  # a sample of 0.4.0 may lack the limit's name
         withheld_j[(withheld_w < 0).astype(int), causes, homes] += duration_s * abs(withheld_w)
         voltage_mpu = values[Column.VOLTAGE_MPU] * (duration_s > 0)
         np.minimum(min_mpu, np.where(voltage_mpu, voltage_mpu, _NO_MINIMUM_MPU), out=min_mpu)
@@ -152,7 +153,7 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         columns[f"{column.name.lower()}h"] = integrals[column] / 3600
     for index, direction in enumerate(("export", "import")):
         causes_j, limits_j = np.split(sums.withheld_j[index].copy(), [len(Cause)])
-        causes_j[Cause.OPERATOR_LIMIT] = limits_j.sum(axis=0)
+        causes_j[Cause.OPERATOR_LIMIT] += limits_j.sum(axis=0)
         limit_indices = np.vstack([np.zeros(len(ids)), limits_j]).argmax(axis=0)
         columns |= {
             f"{direction}_limit_w": integrals[Column.EXPORT_LIMIT_W + index]

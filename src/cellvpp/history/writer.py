@@ -20,6 +20,7 @@ from cellvpp.history.calls import (
     CallError,
     GetAssignment,
     ListDirectories,
+    ListFailedPeriods,
     ListFiles,
     ReadChunk,
 )
@@ -88,6 +89,8 @@ class HistoryWriter:
             return await asyncio.to_thread(list_paths, self._row_files, request)
         if isinstance(request, ListDirectories):
             return await asyncio.to_thread(self._row_files.list_directories, AXES)
+        if isinstance(request, ListFailedPeriods):
+            return self._spool.list_failed_periods()
         if isinstance(request, ReadChunk):
             return await asyncio.to_thread(read_chunk, self._row_files, request)
         self._sample_repair.due_s = self._row_repair.due_s = -math.inf

@@ -138,11 +138,19 @@ class HistoryFileList(msgspec.Struct, frozen=True):
     paths: list[str]
 
 
+class FailedPeriod(msgspec.Struct, frozen=True):
+    """A node has failed to sum these samples. It keeps them, logs the error and retries."""
+
+    shard: int
+    start: datetime
+
+
 class ReplicaRepair(msgspec.Struct, frozen=True):
     """The node has every history file of its shards that its peers had `age_s` ago."""
 
     node: int
     age_s: float | None  # null if it has completed no repair, or has not answered
+    failed_periods: list[FailedPeriod] = []
 
 
 class RepairStatus(msgspec.Struct, frozen=True):

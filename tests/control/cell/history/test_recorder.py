@@ -3,8 +3,10 @@ import polars as pl
 import pytest
 
 from cellvpp.audit.scoring import score_intervals
+from cellvpp.control.cell.history import recorder
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, SOLAR
+from cellvpp.protocol.history import Column, decompress_values
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import CutCells, HeatWave, SourceVoltage
@@ -203,3 +205,31 @@ def test_energy_of_polled_homes_follows_a_load_that_changes_between_polls(tmp_pa
     _, _, feeder = run.finish_period()
     true_wh = sum(score.true_net_export_mw for score in run.scores) * 4e6 / 3600
     assert feeder["net_export_wh"] == pytest.approx(true_wh, rel=0.05)
+
+
+def collect_samples(cluster):
+    """Return the list to which the samples that node 0 stores are appended."""
+    samples = []
+    cluster.environment.step_observers.append(
+        lambda address, output: samples.extend(() if address else output.history)
+    )
+    return samples
+
+
+def test_sample_names_a_limit_that_is_replaced_between_its_slices(tmp_path, monkeypatch):
+    monkeypatch.setattr(recorder, "_CELLS_PER_SLICE", 1)
+    limits = create_limit(duration_s=30), create_limit(30, "works")
+    cluster = RecordedRun(tmp_path, *limits).cluster
+    cluster.run_for(25)
+    [head] = cluster.list_heads(CELL_GROUP)
+    task = head._history._publish_sample()
+    next(task)
+    cluster.run_for(20)
+    samples = collect_samples(cluster)
+
+    head.context.start_task(task)
+    cluster.run_for(1)
+
+    causes = np.hstack([decompress_values(part)[Column.CAUSE] for part in samples[0].parts])
+    names = {samples[0].limit_names.get(-cause) for cause in causes[causes < 0]}
+    assert names == {"storm", "works"}

@@ -54,8 +54,10 @@ class HistoryRecorder:
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
         sample_cells, cells, parts = self._create_sampler(), range(grid.cell_count), []
+        limit_names: dict[int, str] = {}
         for cell in cells[::_CELLS_PER_SLICE]:
             parts.append(compress_values(sample_cells(cells[cell : cell + _CELLS_PER_SLICE])))
+            limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         sample = HistorySample(
             model.shard.id,
@@ -64,7 +66,7 @@ class HistoryRecorder:
             grid.ids,
             grid.mv.connection_start,
             grid.lv.connection_start,
-            dict(self._limits.limit_names),
+            limit_names,
             parts,
         )
         context.publish(context.group, sample)
