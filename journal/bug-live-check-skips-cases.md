@@ -20,6 +20,9 @@ One record of `--preset town --seed 8111`, checked before and after:
 | the upper limit's check, with 600 W added to every limit | no failure, so the check was vacuous | 3 failures |
 | the upper and lower limit's checks on the record | pass | pass |
 
+All 50 checks pass on that record, and all 44 on `--preset town --phases 3 --short --seed 5`. The median error of `expected_mw` had
+failed at 11.7%, and passes only because the 16 reports moved the median.
+
 The forgotten lapses were 5.4 MW just after the restart and 0.15 MW a minute later. Their estimate uses an offline home's last reading.
 
 **Tests:** `test_report_after_a_restart_must_state_the_true_lapse`, and `test_allowance_applies_only_where_load_alone_is_outside_the_band`

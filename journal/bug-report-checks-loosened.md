@@ -13,6 +13,9 @@
 **Not zero.** A report predicts the end of its interval, and the audit cannot tell which events it could have foreseen. In 300 seeds, 164 had
 at least one inaccurate report, and the longest run of them was 12 s.
 
+Of the 137 short seeds from 9,820,000 to 9,820,999 with a polled fraction of 1, two do not recover: 9820250 and 9820579. Both also fail
+the looser check.
+
 ## What now fails
 
 In seed 7113072, field links with 6 s of delay make six reports in a row inaccurate. Setpoints of earlier targets arrive late and move
