@@ -19,6 +19,9 @@ stops import, and export on the other phases, and these homes' readings are alwa
 
 That is noon in virtual time: 2,000 homes on three phases, 70% polled, seed 1, 150 s after three polls. Evening EV power stayed at 6%.
 
+**Cost.** On the short scorecard's `noon-polled` row (town, uneven cells), solar curtailed rose from 49.8 and 53.8% to 63.3 and 63.1%. The second
+pair includes the other fixes of the same day.
+
 **Still open.** Where the step takes over 75% of a row, the room for growth is overstated: by 0.016 pu for 9 kW at the weakest home
 of the tests' grid. Plans [reserve the step](bug-weak-bus-reserve.md) there all the same, so what remains is the corner of the box at
 which other phases export and this one does not.
