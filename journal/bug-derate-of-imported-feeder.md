@@ -54,6 +54,24 @@ check of each round, and in a model change. The port still limits the sum.
 
 **Test.** `test_derate_scales_each_cable_behind_an_unrated_transformer`.
 
+## Two more layouts hid the rating behind a breaker
+
+**Found by** an independent test of the operator's tools. A derate to 0.25 of a line of 200 kVA left 128 kW. The import had moved a
+breaker's 12 MVA to an unrated line before it. In a model's tables, a breaker that was the feeder's first bus took the derate too.
+
+**Cause.** Each earlier fix guessed from a branch's kind or impedance whether its rating was the feeder's.
+
+**Fix.** A derate continues past any rating that is above the minimum cut of the branches and cells below it, whatever that branch is.
+The feeder's totals also keep to the derated cut, so one path's defaults leave less for the others. A first bus can be a switch. A
+breaker's rating is no longer moved to an unrated transformer, where it hid the cables. The audit holds a feeder to the same cut.
+
+**Cost.** In a generated grid of 200,000 homes, 22 of 60 feeders have a cut below their first rating, by at most 8%. With four feeders
+and 2,000 homes in virtual time, one feeder's export limits fall from 2,444 to 2,170 kW at a factor of 0.8, and from 1,530 to 1,467 kW at
+0.5. The other three are unchanged. A model with only a few of a feeder's cells is derated at their transformers.
+
+**Tests.** `test_derate_scales_the_minimum_cut_of_a_random_import` computes the cut from the file; 400 seeds passed once, and 40 are in the suite.
+`test_derate_scales_the_audited_rating_of_random_tables`, and the cases with an unrated branch in `tests/control/test_derate_scope.py`.
+
 ## The audit shared the planner's choice of ratings
 
 **Found by** reading the fixes above. Both used `find_exit_branches`, so the audit passed any error in it.

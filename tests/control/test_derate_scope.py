@@ -1,5 +1,7 @@
 """A derate reaches the line or cell that limits an imported feeder."""
 
+import random
+
 import numpy as np
 import pandapower as pp
 import pytest
@@ -8,7 +10,9 @@ from cellvpp.audit.derates import compute_derate_ratings_va
 from cellvpp.audit.records import HeldEnvelopes
 from cellvpp.audit.run import audit_run
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid import substations
+from cellvpp.grid.model import UNRATED_VA
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.substations import find_exit_branches
@@ -21,9 +25,11 @@ from cellvpp.simulator.virtual.run import VirtualRun
 
 ZONE = "zone,grid,bar,2,3,10000"
 BREAKER = "breaker,grid,bar,0,0,12000"
+BARE_BREAKER = "breaker,grid,start,0,0,12000"  # the import can move its rating to the next branch
 LINE = "line,bar,end,1,1,100"
 CELL = "t,end,cell,0.01,0.01,500"
 FACTOR = 0.5
+LV_RATIO = np.sqrt(3) * 230 / 410  # a rated current at the nominal 230 V, over that at 410 V
 
 
 def prepare_network(directory, source_kv, branches, home_counts=(("cell", 10),)):
@@ -42,9 +48,9 @@ def prepare_network(directory, source_kv, branches, home_counts=(("cell", 10),))
     return prepare_grid(GridSpec(network=str(directory)), Planning(), directory)[0]
 
 
-def run_derate(grid):
+def run_derate(grid, factor=FACTOR):
     """Return the run's records, and the total of the homes' export limits in kW over time."""
-    derate = DerateFeeders(at_s=4, feeders=1, factor=FACTOR)
+    derate = DerateFeeders(at_s=4, feeders=1, factor=factor)
     scenario = Scenario(grid=grid, duration_s=90, events=(derate,))
     records = VirtualRun(VirtualCluster(scenario)).play_to_end()
     held = (each for _, each in records.field if isinstance(each, HeldEnvelopes))
@@ -66,8 +72,20 @@ def list_scaled_branches(grid):
         (11, [BREAKER, LINE, CELL]),
         (11, ["breaker,grid,bar,0.001,0.001,7600", LINE, CELL]),
         (11, ["breaker,grid,bar,0,0,100", "line,bar,end,1,1,4000", CELL]),
+        (11, [BARE_BREAKER, "exit,start,pole,0.1,0.1,", "line,pole,end,1,1,100", CELL]),
+        (11, [BARE_BREAKER, "exit,start,end,0.1,0.1,", "t,end,cell,0.01,0.01,100"]),
+        (11, [BARE_BREAKER, "t,start,cell-0,0.01,0.01,", "cable,cell-0,cell,0.004,0.004,100"]),
     ],
-    ids=["only feeder", "cell on a busbar", "breaker", "switch with impedance", "small breaker"],
+    ids=[
+        "only feeder",
+        "cell on a busbar",
+        "breaker",
+        "switch with impedance",
+        "small breaker",
+        "unrated line, then a line",
+        "unrated line, then a transformer",
+        "unrated transformer, then a cable",
+    ],
 )
 def test_derate_binds_behind_a_substation_or_a_breaker(tmp_path, source_kv, branches):
     records, held_kw = run_derate(prepare_network(tmp_path, source_kv, branches))
@@ -86,8 +104,8 @@ def test_derate_of_cells_on_a_busbar_leaves_the_lines_of_other_feeders(tmp_path)
 
     assert list_scaled_branches(grid) == ["t0", "zone"]
     phase_count = grid.mv.resistance_pu.shape[1]
-    cell_va = 100_000 * np.sqrt(3) * 230 / 410  # the rated current, at the nominal 230 V
-    assert compute_derate_ratings_va(grid) * phase_count == pytest.approx([cell_va, 2e5, 2e5])
+    expected_va = np.array([100_000, 90_000, 90_000]) * LV_RATIO
+    assert compute_derate_ratings_va(grid) * phase_count == pytest.approx(expected_va)
 
 
 def test_derate_stops_at_a_line_that_supplies_a_cell_before_a_transformer(tmp_path):
@@ -126,8 +144,89 @@ def test_derate_scales_each_cable_behind_an_unrated_transformer(tmp_path):
     assert held_kw[-1] > 40 and audit_run(records).findings == []
 
 
+def test_defaults_above_one_derated_rating_leave_less_for_the_other_paths(tmp_path):
+    branches = ["line,grid,end,0.1,0.1,4000", "a,end,pole-a,1,1,2000", "b,end,pole-b,1,1,200"]
+    branches += [f"t{name},pole-{name},cell-{name},0.002,0.002,2500" for name in "ab"]
+    grid = prepare_network(tmp_path, 11, branches, (("cell-a", 20), ("cell-b", 20)))
+
+    records, held_kw = run_derate(grid, factor=0.05)
+
+    assert 80 < held_kw[-1] <= 0.05 * 2200 and audit_run(records).findings == []
+
+
+def draw_layout(rng, source_kv):
+    """Return the rows of a random radial network, its cells, and its minimum cut in kVA."""
+    rows, cells = [], []
+
+    def add_branch(start, name, impedance_ohm, ratings_kva, ratio=1.0):
+        rating_kva = rng.choice(ratings_kva)
+        rows.append(f"to-{name},{start},{name},{impedance_ohm},{impedance_ohm},{rating_kva}")
+        return ratio * (rating_kva or np.inf)
+
+    def add_subtree(start, depth):
+        name = f"bus{len(rows)}"
+        if depth and rng.random() < depth / 5:
+            cells.append(f"cell{len(rows) + 1}")
+            cut_kva = add_branch(start, f"cell-{name}", 0.004, ["", 100, 500], LV_RATIO)
+            return min(cut_kva, add_branch(f"cell-{name}", cells[-1], 0.004, [""]))
+        cut_kva = add_branch(start, name, rng.choice([0, 0.001, 0.5]), ["", 150, 400, 12_000])
+        return min(cut_kva, sum(add_subtree(name, depth + 1) for _ in range(rng.choice([1, 1, 2]))))
+
+    if source_kv == 11:
+        return rows, cells, add_subtree("grid", 0)
+    cut_kva = add_branch("grid", "secondary", 0.2, ["", 300, 10_000])
+    return rows, cells, min(cut_kva, add_subtree("secondary", 0))
+
+
+def compute_derated_cuts_va(grid):
+    """Return the most that each source's MV branches and ports carry, with every feeder derated."""
+    tiers = Tiers(grid, Planning())
+    rating_va = tiers.derate_feeders(np.full(grid.feeder_count, FACTOR, np.float32))
+    forest = tiers.feeders.forest
+    first_buses = forest.bus_start[:-1].repeat(np.diff(forest.bus_start))
+    cut_va = np.where(np.isin(np.arange(len(rating_va)), tiers.port_buses), np.inf, 0)
+    for bus in reversed(range(len(cut_va))):
+        cut_va[bus] = min(cut_va[bus], rating_va[bus].max())
+        if forest.parent[bus] >= 0:
+            cut_va[first_buses[bus] + forest.parent[bus]] += cut_va[bus]
+    return cut_va[forest.bus_start[:-1]]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_derate_scales_the_minimum_cut_of_a_random_import(tmp_path, seed):
+    source_kv = (11, 66)[seed % 2]
+    rows, cells, cut_kva = draw_layout(random.Random(seed), source_kv)
+    spec = prepare_network(tmp_path, source_kv, rows, [(cell, 2) for cell in cells])
+    grid = open_grid(spec).grid
+
+    (derated_va,) = compute_derated_cuts_va(grid)
+
+    assert derated_va <= 1.0001 * FACTOR * compute_derate_ratings_va(grid).sum()
+    if grid.feeder_count == 1:  # otherwise no feeder has the substation's transformer
+        assert derated_va * grid.mv.resistance_pu.shape[1] <= 1000.1 * FACTOR * cut_kva
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_derate_scales_the_audited_rating_of_random_tables(seed):
+    """Any bus may be a breaker or unrated, including a feeder's first."""
+    rng = np.random.default_rng(seed)
+    grid = open_grid(GridSpec(homes=800, cells=80, feeders=20, seed=seed)).build(range(20))
+    is_line = (rng.random(len(grid.mv.parent)) < 0.6)[:, None, None]
+    mv = grid.mv._replace(
+        rating_va=rng.choice(np.float32([5e4, 1.5e5, 12e6, UNRATED_VA]), len(is_line)),
+        resistance_pu=grid.mv.resistance_pu * is_line,
+        reactance_pu=grid.mv.reactance_pu * is_line,
+    )
+    grid = grid._replace(mv=mv)
+
+    ratios = compute_derated_cuts_va(grid) / (FACTOR * compute_derate_ratings_va(grid))
+
+    assert 0.9 < ratios.min() <= ratios.max() <= 1.0001
+
+
 def test_audit_fails_a_derate_that_stops_at_a_breaker(tmp_path, monkeypatch):
     monkeypatch.setattr(substations, "_MAX_SWITCH_DROP_PU", 0)
+    monkeypatch.setattr(substations, "_sum_cuts_va", lambda parents, *_: np.inf + parents)
 
     records, _ = run_derate(prepare_network(tmp_path, 11, [BREAKER, LINE, CELL]))
 

@@ -16,7 +16,10 @@ def compute_derate_ratings_va(grid: Grid) -> Float64Array:
 
 
 def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
-    """A line's rating replaces those below it. Any other branch carries no more than they do."""
+    """Return the minimum cut. Unrated homes count with their devices, except behind a bottleneck.
+
+    A bottleneck is a line that is rated no higher than all that is below it.
+    """
     mv, buses = grid.mv, slice(*grid.mv.bus_start[feeder : feeder + 2])
     parents, ratings_va = mv.parent[buses], mv.rating_va[buses]
     is_busbar, is_outlet = (
@@ -24,31 +27,34 @@ def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
         for numbers in (grid.substations.busbar, grid.substations.supply_busbar)
     )
     impedance_pu = np.hypot(mv.resistance_pu[buses], mv.reactance_pu[buses]).max(axis=(1, 2))
-    is_switch = (impedance_pu * ratings_va < _MAX_SWITCH_DROP_PU) & ((parents >= 0) | is_outlet)
-    capacity_va = np.zeros(len(parents))
+    is_switch = impedance_pu * ratings_va < _MAX_SWITCH_DROP_PU
+    capacity_va = np.zeros((len(parents), 2))  # with unrated homes at their devices, and unlimited
     # A bus is direct if it reaches a cell without passing a busbar.
     has_cell, is_direct = np.zeros((2, len(parents)), np.bool_)
     for cell in range(*mv.connection_start[feeder : feeder + 2]):
         bus = mv.connection_bus[cell]
-        capacity_va[bus] += _compute_cell_rating_va(grid, cell)
+        capacity_va[bus] += _compute_cell_ratings_va(grid, cell)
         has_cell[bus] = is_direct[bus] = True
     for bus in reversed(np.arange(len(parents))):
         is_direct[bus] &= not is_busbar[bus]
         if has_cell[bus] and ratings_va[bus] < UNRATED_VA:
             is_line = is_direct[bus] and not is_switch[bus]
-            capacity_va[bus] = min(ratings_va[bus], np.inf if is_line else capacity_va[bus])
+            is_bottleneck = is_line and ratings_va[bus] <= capacity_va[bus, 1]
+            capacity_va[bus] = np.minimum(
+                ratings_va[bus], np.inf if is_bottleneck else capacity_va[bus]
+            )
         if (parent := parents[bus]) >= 0:
             capacity_va[parent] += capacity_va[bus]
             has_cell[parent] |= has_cell[bus]
             is_direct[parent] |= is_direct[bus]
-    return float(capacity_va[is_outlet.argmax()])
+    return float(capacity_va[is_outlet.argmax(), 0])
 
 
-def _compute_cell_rating_va(grid: Grid, cell: int) -> float:
-    """Sum the first rating on each home's path. A home with none counts with its devices."""
+def _compute_cell_ratings_va(grid: Grid, cell: int) -> tuple[float, float]:
+    """Sum the first rating on each path: with unrated homes at their devices, and unlimited."""
     lv, homes, first_bus = grid.lv, grid.homes, grid.lv.bus_start[cell]
     if lv.rating_va[first_bus] < UNRATED_VA:
-        return float(lv.rating_va[first_bus])
+        return float(lv.rating_va[first_bus]), float(lv.rating_va[first_bus])
     rated_buses, unrated_w = set(), 0.0
     for home in range(*lv.connection_start[cell : cell + 2]):
         device_w = homes.battery_w[home] + max(homes.solar_w[home], homes.ev_charger_w[home])
@@ -61,4 +67,5 @@ def _compute_cell_rating_va(grid: Grid, cell: int) -> float:
             unrated_w += device_w
         elif device_w:
             rated_buses.add(rated_bus)
-    return float(lv.rating_va[list(rated_buses)].sum() + unrated_w / lv.resistance_pu.shape[1])
+    rated_va = float(lv.rating_va[list(rated_buses)].sum())
+    return rated_va + unrated_w / lv.resistance_pu.shape[1], np.inf if unrated_w else rated_va

@@ -59,14 +59,17 @@ def find_outlets(grid: Grid) -> tuple[Int64Array, Int64Array]:
 class ExitBranches(NamedTuple):
     """What derates scale: the first rating on each path from a feeder's start to its homes.
 
-    A substation or a switch can be rated far above the feeder, so the next rating is scaled too.
+    The next ratings are scaled too if they carry less together, so the scaled ratings include a
+    minimum cut of the feeder. They are also scaled behind a substation or a switch.
     """
 
     buses: Int64Array  # the MV buses whose branch has such a rating, parents first
     bus_feeders: Int64Array
-    cells: Int64Array  # those with no rated MV line on their path
+    cells: Int64Array  # those on whose path no MV rating is the last to be scaled
     cell_feeders: Int64Array
     cell_rating_va: Float64Array  # per phase; with no rating in the cell, that of the devices
+    first_buses: Int64Array  # (feeders,)
+    capacity_va: Float64Array  # (feeders,) of the scaled ratings; infinite if the bus is shared
 
 
 def find_exit_branches(grid: Grid) -> ExitBranches:
@@ -76,10 +79,11 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     first_buses[feeders] = outlets
     parents, cell_buses = _list_global_buses(mv)
     is_rated = mv.rating_va < UNRATED_VA
-    is_final = is_rated & ~_mark_supply_equipment(grid, parents, cell_buses)
-    if is_final[first_buses].all():
-        no_cells, positions = np.zeros(0, np.int64), np.arange(len(first_buses))
-        return ExitBranches(first_buses, positions, no_cells, no_cells, np.zeros(0))
+    rating_va = np.where(is_rated, mv.rating_va, np.inf)
+    home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
+    rated_cell_va = _compute_cell_ratings_va(grid.lv, np.where(home_w > 0, np.inf, 0))
+    is_final = is_rated & (rating_va <= _sum_cuts_va(parents, rating_va, cell_buses, rated_cell_va))
+    is_final &= ~_mark_supply_equipment(grid, parents, cell_buses)
     is_first = np.isin(np.arange(len(parents)), first_buses)
     is_open = np.zeros(len(parents) + 1, np.bool_)  # the next rating below the bus is scaled
     is_scaled = np.zeros(len(parents), np.bool_)
@@ -87,26 +91,40 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         is_reached = is_first[bus] or is_open[parent]
         is_open[bus] = is_reached and not is_final[bus]
         is_scaled[bus] = is_reached and is_rated[bus]
-    home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
-    lv_va = _fill_ratings_va(grid.lv, home_w / grid.lv.resistance_pu.shape[1])
-    cell_va, has_cell = lv_va[grid.lv.bus_start[:-1]], _mark_paths(parents, cell_buses)
-    buses = np.flatnonzero(is_scaled & has_cell)
+    cell_va = _compute_cell_ratings_va(grid.lv, home_w / grid.lv.resistance_pu.shape[1])
+    buses = np.flatnonzero(is_scaled & _mark_paths(parents, cell_buses))
     cells = np.flatnonzero(is_open[cell_buses] & (cell_va > 0))
+    rating_va[~is_scaled] = np.inf
+    scaled_cell_va = np.where(is_open[cell_buses], cell_va, np.inf)
+    cut_va = np.minimum(rating_va, _sum_cuts_va(parents, rating_va, cell_buses, scaled_cell_va))
+    capacity_va = cut_va[first_buses]
+    capacity_va[np.setdiff1d(find_suppliers(grid)[feeders], feeders)] = np.inf
     return ExitBranches(
         buses,
         mv.bus_start.searchsorted(buses, side="right") - 1,
         cells,
         mv.connection_start.searchsorted(cells, side="right") - 1,
         cell_va[cells],
+        first_buses,
+        capacity_va,
     )
+
+
+def _sum_cuts_va(
+    parents: Int64Array, rating_va: Float64Array, cell_buses: Int64Array, cell_va: Float64Array
+) -> Float64Array:
+    """Return the most that the branches and cells below each bus can carry: their minimum cut."""
+    cut_va = np.bincount(cell_buses, cell_va, len(parents) + 1)
+    for bus in reversed(range(len(parents))):
+        cut_va[parents[bus]] += min(rating_va[bus], cut_va[bus])
+    return np.asarray(cut_va[:-1], np.float64)
 
 
 def _mark_supply_equipment(grid: Grid, parents: Int64Array, cell_buses: Int64Array) -> BoolArray:
     """Mark switches, substations' transformers, and branches that supply only substations."""
-    mv, (_, busbars, supplies) = grid.mv, grid.substations
+    mv, busbars = grid.mv, grid.substations.busbar
     drop_pu = np.hypot(mv.resistance_pu, mv.reactance_pu).max(axis=(1, 2)) * mv.rating_va
-    is_source = (parents < 0) & (np.resize(supplies, len(parents)) == 0)
-    is_marked: BoolArray = (drop_pu < _MAX_SWITCH_DROP_PU) & ~is_source
+    is_marked: BoolArray = drop_pu < _MAX_SWITCH_DROP_PU
     if busbars.any():
         is_marked |= (busbars > 0) | ~_mark_paths(np.where(busbars > 0, -1, parents), cell_buses)
     return is_marked
@@ -138,15 +156,18 @@ def find_exit_cables(grid: Grid, exits: ExitBranches) -> tuple[Int64Array, Int64
     return np.array(buses, np.int64), np.array(feeders, np.int64)
 
 
-def _fill_ratings_va(forest: Forest, connection_va: Float64Array) -> Float64Array:
-    """Return each branch's rating, or else the sum of those below it. With no connection, 0."""
+def _compute_cell_ratings_va(forest: Forest, home_va: Float64Array) -> Float64Array:
+    """Return the sum of the first ratings in each cell, with `home_va` on a path that has none."""
+    root_va = forest.rating_va[forest.bus_start[:-1]].astype(np.float64)
+    if (root_va < UNRATED_VA).all():
+        return root_va
     parents, connection_buses = _list_global_buses(forest)
-    filled_va = np.bincount(connection_buses, connection_va, len(parents) + 1)
+    filled_va = np.bincount(connection_buses, home_va, len(parents) + 1)
     for bus in reversed(range(len(parents))):
         if filled_va[bus] and forest.rating_va[bus] < UNRATED_VA:
             filled_va[bus] = forest.rating_va[bus]
         filled_va[parents[bus]] += filled_va[bus]
-    return np.where(forest.rating_va < UNRATED_VA, forest.rating_va, filled_va[:-1])
+    return np.where(root_va < UNRATED_VA, root_va, filled_va[forest.bus_start[:-1]])
 
 
 def join_feeders(grid: Grid) -> Grid:

@@ -315,8 +315,9 @@ class FeederRows:
         room_w = _compute_feeder_flow_room(tiers, state, rating_va)
         floor_flow_w = compute_usage(self.trees, floor.budget_w)[FLOW]
         total_flow_w = compute_usage(self.trees, self._divide_totals(floor.total_w))[FLOW]
+        total_va = np.minimum(rating_va, tiers.derate_totals(rating_factor))
         self._total_room: Float32Array = np.stack(
-            [np.full_like(room_w, UNLIMITED), rating_va * (1 - 1e-5) - 2]
+            [np.full_like(room_w, UNLIMITED), total_va * (1 - 1e-5) - 2]
         )
         default_flow_w = compute_usage(self.trees, self._divide_totals(default_total_w))[FLOW]
         np.maximum(self._total_room[FLOW], default_flow_w, out=self._total_room[FLOW])

@@ -99,6 +99,16 @@ class Tiers:
         derated_va[self._exit_buses[factors < 1]] = exit_va[factors < 1]
         return derated_va
 
+    def derate_totals(self, rating_factor: Float32Array) -> Float32Array:
+        """Return the most that a derated feeder's totals put on its first branch, (buses, 1, 1).
+
+        One path's defaults may exceed its derated rating, so the other paths must make up for it.
+        """
+        total_va = np.full((len(self._feeder_rating_va), 1, 1), UNLIMITED, np.float32)
+        derated_va = np.minimum(self._capacity_va * rating_factor, UNLIMITED)
+        total_va[self._first_buses[rating_factor < 1], 0, 0] = derated_va[rating_factor < 1]
+        return total_va
+
     def derate_cables(self, rating_factor: Float32Array) -> tuple[Int64Array, Float32Array]:
         """Return the LV buses that a derate scales, and their power at V_min, (buses, 1, 1)."""
         factors = rating_factor[self._cable_feeders]
@@ -159,6 +169,7 @@ class Tiers:
         self._exit_buses = np.append(self.mv_buses[exits.buses], ports)
         self._exit_feeders = np.append(exits.bus_feeders, exits.cell_feeders)
         self._exit_rating_va = rating_va[self._exit_buses]
+        self._first_buses, self._capacity_va = self.mv_buses[exits.first_buses], exits.capacity_va
         rating_va[ports] = UNLIMITED
         self._feeder_rating_va: Float32Array = rating_va
         self._cable_buses, self._cable_feeders = find_exit_cables(grid, exits)

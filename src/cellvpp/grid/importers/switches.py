@@ -37,7 +37,8 @@ def transfer_switch_ratings(network: Network) -> list[Branch]:
     """Return the branches, with each switch's rating moved to a branch that carries its current.
 
     The switch is then unrated, so it does not change the topology. One that has other branches or
-    power at both of its ends keeps its rating.
+    power at both of its ends keeps its rating. An unrated transformer takes none from its primary,
+    because a derate would scale that instead of the cables behind it.
     """
     branches = list(network.branches)
     switches = [index for index, branch in enumerate(branches) if is_switch(branch)]
@@ -89,5 +90,14 @@ def _collect_terminals(network: Network) -> dict[str, set[_Terminal]]:
 def _is_in_series(branches: list[Branch], switch: Branch, others: set[_Terminal]) -> bool:
     """Return whether `others`, the rest of one end of `switch`, is at most one branch."""
     return len(others) <= 1 and all(
-        index != _INJECTION and branches[index].phases == switch.phases for index, _ in others
+        index != _INJECTION
+        and branches[index].phases == switch.phases
+        and not _is_unrated_primary(branches[index], bus)
+        for index, bus in others
     )
+
+
+def _is_unrated_primary(branch: Branch, bus: str) -> bool:
+    if branch.turns_ratio is None or math.isfinite(branch.rating_a):
+        return False
+    return bus == (branch.from_bus if branch.turns_ratio < 1 else branch.to_bus)
