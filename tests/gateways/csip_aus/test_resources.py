@@ -69,6 +69,54 @@ def test_client_gets_no_control_for_a_home_that_it_has_lost(tmp_path):
     assert not gateway.list_controls()
 
 
+@pytest.fixture
+def aggregated_gateway(tmp_path):
+    """`DEVICE` belongs to an aggregator whose row for its home has been replaced by another."""
+    gateway = Gateway(tmp_path, home_count=4)
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"000002"})
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    gateway.send_request("PUT", f"/edev/{DEVICE}/cp", encode_connection_point("000002"), AGGREGATOR)
+    gateway.send_request("POST", "/mup", encode_site_meter(DEVICE), AGGREGATOR)
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"000003"})
+    return gateway
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        *(("GET", f"/edev/{DEVICE}{name}", b"") for name in ("", "/dderc", "/derc", "/derp")),
+        ("PUT", f"/edev/{DEVICE}/cp", encode_connection_point("000002")),
+        ("POST", "/mup", encode_site_meter(DEVICE)),
+        ("POST", f"/edev/{DEVICE}/mup/01", encode_readings(DEVICE, 0)),
+    ],
+    ids=lambda value: str(value)[-6:],
+)
+def test_device_of_a_deleted_row_is_refused(aggregated_gateway, method, path, body):
+    with pytest.raises(RequestError, match="no longer has access") as error:
+        aggregated_gateway.send_request(method, path, body, AGGREGATOR)
+    assert error.value.status == 403
+
+
+def test_device_of_a_deleted_row_is_listed_again_when_the_row_returns(aggregated_gateway):
+    gateway = aggregated_gateway
+    for names, is_listed in (({"000003"}, False), ({"000002"}, True)):
+        gateway.registry.access[AGGREGATOR] = ClientAccess(True, names)
+        for path in ("/edev", "/mup"):
+            assert (DEVICE in gateway.send_request("GET", path, client=AGGREGATOR)) == is_listed
+
+
+@pytest.mark.parametrize("new_lfdi", ["E" * 40, DEVICE, None])
+def test_device_of_a_deleted_row_does_not_block_the_new_home(aggregated_gateway, new_lfdi):
+    gateway, path = aggregated_gateway, f"/edev/{new_lfdi or DEVICE}/cp"
+    if new_lfdi:
+        gateway.send_request("POST", "/edev", encode_device(new_lfdi), AGGREGATOR)
+    gateway.send_request("PUT", path, encode_connection_point("000003"), AGGREGATOR)
+
+    assert ">000003<" in gateway.send_request("GET", path, client=AGGREGATOR)
+    with pytest.raises(RequestError, match="one EndDevice per home"):
+        gateway.send_request("POST", "/edev", encode_device("F" * 40), AGGREGATOR)
+
+
 def test_sfdi_has_a_check_digit():
     assert compute_sfdi("3E4F45AB31EDFE5B67E343E5E4562E31984E23E5") == 167261211391
 

@@ -88,6 +88,22 @@ class Registry:
             return name if self.devices_by_home.get(name) is device else None
         return None
 
+    def is_revoked(self, device: Device) -> bool:
+        """Whether the client table no longer has the row of the device's client and home."""
+        name, access = device.registration.home_name, self.access.get(device.registration.client)
+        return name is not None and not (access and name in access.home_names)
+
+    def check_access(self, device: Device) -> None:
+        if self.is_revoked(device):
+            name = device.registration.home_name
+            message = f"this client no longer has access to connection point {name!r}"
+            raise RequestError(message, HTTPStatus.FORBIDDEN)
+
+    def list_devices(self, client: str) -> list[Device]:
+        """Omit an aggregator's revoked devices, so that their refusals do not stop its poll."""
+        devices, access = self.devices[client].values(), self.access[client]
+        return [each for each in devices if not (access.is_aggregator and self.is_revoked(each))]
+
     def get_device(self, client: str, lfdi: str) -> Device:
         if (device := self.devices[client].get(lfdi.upper())) is None:
             raise RequestError(f"this client has no EndDevice {lfdi!r}", HTTPStatus.NOT_FOUND)
@@ -101,10 +117,14 @@ class Registry:
             raise RequestError(f"lFDI must be 40 hexadecimal digits, not {lfdi!r}")
         if not access.is_aggregator and lfdi != client:
             raise RequestError(f"lFDI {lfdi} is not that of the certificate", HTTPStatus.FORBIDDEN)
-        if lfdi in self.devices[client]:
+        devices = self.devices[client]
+        if lfdi in devices and not (access.is_aggregator and self.is_revoked(devices[lfdi])):
             raise RequestError(f"EndDevice {lfdi} is already registered", HTTPStatus.CONFLICT)
-        if len(self.devices[client]) >= len(access.home_names):
+        home_count = len(access.home_names)
+        if len(devices) >= home_count and len(self.list_devices(client)) >= home_count:
             raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
+        if lfdi in devices:
+            self.remove_device(devices[lfdi])
         device = Device(registration, Schedule(now_s))
         if access.only_home_name:
             self.set_home(device, access.only_home_name)

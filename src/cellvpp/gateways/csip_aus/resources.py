@@ -129,6 +129,8 @@ class Resources:
             return handler(request)
         device = self.registry.get_device(request.client, identifiers[0])
         self._assign_implied_home(device, request.now_s)
+        if handler not in (self._remove_device, self._set_connection_point):
+            self.registry.check_access(device)
         reply = handler(request, device, *identifiers[1:])
         self._save_state(device, request.now_s)
         return reply
@@ -193,7 +195,7 @@ class Resources:
     # Discovery and registration
 
     def _get_capability(self, request: Request) -> Reply:
-        devices = self.registry.devices[request.client].values()
+        devices = self.registry.list_devices(request.client)
         point_count = sum(len(device.registration.usage_points) for device in devices)
         capability = DeviceCapabilityResponse(
             href="/dcap",
@@ -208,7 +210,7 @@ class Resources:
         return Reply(render_time(self._issuer.compute_unix_time(request.now_s)))
 
     def _list_devices(self, request: Request) -> Reply:
-        devices = self.registry.devices[request.client].values()
+        devices = self.registry.list_devices(request.client)
         return self._render_page(
             request, "EndDeviceList", "/edev", devices, discovery.render_device
         )
@@ -244,6 +246,7 @@ class Resources:
         if (name := point.id or point.id_v11 or "") != device.registration.home_name:
             self._check_home(request.client, name)
             self._move_device(device, name, request.now_s)
+        self.registry.check_access(device)
         return Reply(status=HTTPStatus.CREATED, location=f"{device.href}/cp")
 
     def _list_assignments(self, request: Request, device: Device) -> Reply:
@@ -330,7 +333,7 @@ class Resources:
     # Telemetry
 
     def _list_usage_points(self, request: Request) -> Reply:
-        devices = self.registry.devices[request.client].values()
+        devices = self.registry.list_devices(request.client)
         return self._render_page(
             request,
             "MirrorUsagePointList",
@@ -342,6 +345,8 @@ class Resources:
     def _add_usage_point(self, request: Request) -> Reply:
         document = parse_document(request.body, metering_mirror.MirrorUsagePointRequest)
         device = self.registry.get_device(request.client, document.deviceLFDI)
+        self._assign_implied_home(device, request.now_s)
+        self.registry.check_access(device)
         mrid, readings = document.mRID.upper(), document.mirrorMeterReadings or []
         if not (mrid.isascii() and mrid.isalnum() and document.roleFlags.isalnum()):
             raise RequestError("mRID and roleFlags must consist of hexadecimal digits")
