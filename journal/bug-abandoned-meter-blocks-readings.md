@@ -8,11 +8,15 @@ its first time.
 
 **Fix.** Points without a time are taken as declared in their stored order. Posting a superseded usage point again makes it the newest.
 
+A third form was a tool that declared a set of meters once, while the client kept running. That set is dropped once the older site
+meter has outlasted its site meter by two polls. A device meter that posted later than that site meter is not part of it.
+
 **Rejected.** Counting every repeated `POST /mup`: two meters that are declared in turn at each poll would supersede each other for
 ever, and a dead one would count as 0 W. So a point's second repetition counts only after two silent polls.
 
 **Cost.** A meter that is already dead at the upgrade, and is not its home's last, is taken for abandoned. 0.4.0 ignored it too.
-A silent meter that no later declaration supersedes still needs a `DELETE`, as it may belong to a running inverter.
+Any other silent meter that no later declaration supersedes still needs a `DELETE`, as it may belong to a running inverter.
 
 **Tests.** `test_upgrade_replaces_only_abandoned_device_meters`, `test_client_may_return_to_earlier_mrids`,
-`test_meters_that_are_declared_at_each_poll_do_not_replace_each_other`.
+`test_meters_that_are_declared_at_each_poll_do_not_replace_each_other`,
+`test_meters_that_another_tool_declared_once_do_not_hide_the_load`, `test_meter_that_outlasted_a_second_site_meter_is_not_abandoned`.

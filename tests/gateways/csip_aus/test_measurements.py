@@ -17,7 +17,6 @@ from checks.harness.csip_aus import (
     UNIX_OFFSET_S,
     Gateway,
 )
-from tests.known_issues import mark_known_issue
 
 SHORT_TERMS = LeaseClass(lease_s=25, renewal_s=10, settle_s=45, clock_allowance_s=60)
 
@@ -273,7 +272,22 @@ def test_capped_device_reading_beside_an_older_site_reading_keeps_the_estimate(g
     assert (telemetry.measured_w[0], telemetry.preferred_w[0]) == (1000, 2800)
 
 
-@mark_known_issue("nothing replaces the newest usage points")
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_meter_that_outlasted_a_second_site_meter_is_not_abandoned(tmp_path, gateway, has_restart):
+    gateway.add_meter("0B", DEVICE_ROLE)
+    gateway.now_s += 100
+    gateway.add_meter("A1", SITE_ROLE)
+    gateway.add_meter("A2", DEVICE_ROLE)
+    for index in range(8):
+        if index == 4 and has_restart:
+            gateway = Gateway(tmp_path, now_s=gateway.now_s)
+        start_poll(gateway)
+        gateway.send_reading(-1600)
+        for mrid in ("0B", "A2") if index < 4 else ("0B",):
+            gateway.send_powers(mrid, 700)
+    assert get_powers_w(gateway) == (UNKNOWN, -1600)
+
+
 def test_meters_that_another_tool_declared_once_do_not_hide_the_load(gateway):
     gateway.add_meter("0B", DEVICE_ROLE)
     gateway.now_s += 100

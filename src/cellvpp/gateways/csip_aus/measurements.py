@@ -125,7 +125,33 @@ class Meters:
                     if (mrid == old_id if point.is_site else point.declared_time <= middle_time)
                     and self._received_times[mrid] < new_time
                 }
+                replaced_ids |= self._find_abandoned_ids(old_id, new_id, now)
         return replaced_ids
+
+    def _find_abandoned_ids(self, old_id: str, new_id: str, now: float) -> set[str]:
+        """Return the silent meters declared with site meter `new_id`, if `old_id` outlasted it."""
+        old_time, new_time = (self._points[mrid].declared_time for mrid in (old_id, new_id))
+        last_time = max(new_time, self._received_times[new_id])
+        has_outlasted = self._received_times[old_id] > last_time
+        if (
+            not has_outlasted
+            or self._has_timed_out(old_id, now)
+            or not self._is_silent(new_id, now)
+        ):
+            return set()
+        return {
+            mrid
+            for mrid, point in self._points.items()
+            if (mrid == new_id or not point.is_site)
+            and point.declared_time > old_time + self._skew_s
+            and abs(point.declared_time - new_time) <= self._skew_s
+            and self._is_silent(mrid, now)
+            and self._received_times[mrid] <= last_time + self._skew_s
+        }
+
+    def _is_silent(self, mrid: str, now: float) -> bool:
+        declared_time = self._points[mrid].declared_time
+        return self._has_timed_out(mrid, now) and declared_time + self._timeout_s <= now
 
     def _has_timed_out(self, mrid: str, now: float) -> bool:
         return max(self._received_times[mrid], self._start_time) + self._timeout_s <= now
