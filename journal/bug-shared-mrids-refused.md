@@ -1,9 +1,13 @@
-# A change to shared reading mRIDs is refused
+# CSIP-AUS clients that changed to shared reading mRIDs got 403
 
-**Found by** a test with real CSIP-AUS clients. CSIP-AUS clients that change to shared reading mRIDs get 403.
+**Found by** reading the rule that conformance procedure S-ALL-05 needs: a usage point may not redefine a reading under another
+device's mRID. After a client update from unique to shared mRIDs, every installation but the first was refused.
 
-**Cause,** as its test states it: conformance procedure S-ALL-05 requires a refusal of the same request.
+**Fix.** An mRID is a device's own only if no second device uses it, and that device declared the reading with it from the start.
+Samples are stored by device, so sharing exposes nothing.
 
-**Open.** No fix has landed, so there is no cost.
+**Open.** If exactly one new installation has the shared mRIDs before any older one updates, the update is the very request that
+the procedure sends, and gets 403 until a second new installation appears or the client deletes its usage point.
 
-**Expected failure:** `test_every_client_may_change_to_shared_reading_mrids`.
+**Tests.** `test_every_client_may_change_to_shared_reading_mrids`, `test_client_may_change_to_the_reading_mrids_of_new_installations`
+(an expected failure with one).

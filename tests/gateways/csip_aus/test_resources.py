@@ -171,7 +171,21 @@ def test_mrid_of_another_device_may_add_a_reading_but_not_redefine_it(tmp_path, 
     assert len(point.channels) == (6 if is_accepted else 3)
 
 
-@mark_known_issue("conformance procedure S-ALL-05 requires a refusal of the same request")
+@pytest.mark.parametrize(
+    "new_count",
+    [2, pytest.param(1, marks=mark_known_issue("procedure S-ALL-05 requires this refusal"))],
+)
+def test_client_may_change_to_the_reading_mrids_of_new_installations(tmp_path, new_count):
+    new_clients = [f"{'E' * 39}{index}" for index in range(new_count)]
+    gateway, errors = Gateway(tmp_path, clients=(CLIENT, *new_clients)), []
+    body = encode_site_meter(CLIENT).replace(b"<mRID>" + b"A" * 30, b"<mRID>" + b"E" * 30)
+    try:
+        gateway.send_request("POST", "/mup", body)
+    except RequestError as error:
+        errors.append(str(error))
+    assert errors == []
+
+
 def test_every_client_may_change_to_shared_reading_mrids(tmp_path):
     gateway, errors = Gateway(tmp_path), []
     for client in (CLIENT, OTHER_CLIENT):

@@ -64,6 +64,7 @@ class Registry:
         self.devices = defaultdict[str, dict[str, Device]](dict)  # by client, then by LFDI
         self.devices_by_home: dict[str, Device] = {}
         self._devices_by_reading: dict[str, Device] = {}  # one of those that use each mRID
+        self._shared_reading_ids: set[str] = set()  # that several devices have used at once
         try:
             self._database = sqlite3.connect(path, isolation_level=None)
             self._database.executescript(
@@ -165,14 +166,13 @@ class Registry:
             self._store_registration(device, registration)
 
     def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
-        """Devices may share reading mRIDs, but none may redefine a reading under another's mRID."""
+        """Devices may share reading mRIDs, but none may redefine a reading under another's own."""
         if (previous := device.registration.usage_points.get(mrid)) == point:
             return
         channels = previous.channels if previous else {}
         for reading_id in point.channels.keys() - channels:
-            is_foreign = self._devices_by_reading.get(reading_id, device) is not device
             channel = point.channels[reading_id]
-            if is_foreign and channel and channel in channels.values():
+            if channel and channel in channels.values() and self._is_foreign(reading_id, device):
                 message = f"reading {reading_id} belongs to another EndDevice"
                 raise RequestError(message, HTTPStatus.FORBIDDEN)
         points = device.registration.usage_points | {mrid: point}
@@ -189,6 +189,20 @@ class Registry:
         self._store_registration(device, replace(device.registration, usage_points=points))
         device.samples.pop(mrid, None)
 
+    def _is_foreign(self, reading_id: str, device: Device) -> bool:
+        """Whether one other device alone uses `reading_id`, and has from its first declaration.
+
+        An mRID that a device has changed to comes from a client update, which others will repeat.
+        """
+        owner = self._devices_by_reading.get(reading_id, device)
+        if owner is device or reading_id in self._shared_reading_ids:
+            return False
+        return any(
+            next(mrid for mrid, other in point.channels.items() if other == channel) == reading_id
+            for point in owner.registration.usage_points.values()
+            if (channel := point.channels.get(reading_id))
+        )
+
     def _store_registration(self, device: Device, registration: Registration) -> None:
         self._database.execute(
             "REPLACE INTO devices VALUES (?, ?, ?)",
@@ -203,7 +217,10 @@ class Registry:
         self.devices[registration.client][registration.lfdi] = device
         if registration.home_name:
             self.devices_by_home[registration.home_name] = device
-        self._devices_by_reading |= dict.fromkeys(registration.list_reading_ids(), device)
+        for reading_id in registration.list_reading_ids():
+            if self._devices_by_reading.get(reading_id, device) is not device:
+                self._shared_reading_ids.add(reading_id)
+            self._devices_by_reading[reading_id] = device
 
     def _unindex_device(self, device: Device) -> None:
         if device.registration.home_name:
