@@ -45,8 +45,10 @@ def test_device_that_chose_its_home_stays_there_while_that_row_is_invalid(tmp_pa
     gateway.send_request("POST", "/edev", encode_device(DEVICE), DEVICE)
     gateway.registry.set_home(gateway.registry.devices[DEVICE][DEVICE], "000002")
 
-    for access in ClientAccess(False, {"000003"}), both:
-        gateway.registry.access[DEVICE] = access
+    gateway.registry.access[DEVICE] = ClientAccess(False, {"000003"})
+    with pytest.raises(RequestError, match="no longer has access"):
         gateway.send_request("GET", f"/edev/{DEVICE}/derc", client=DEVICE)
+    gateway.registry.access[DEVICE] = both
+    gateway.send_request("GET", f"/edev/{DEVICE}/derc", client=DEVICE)
 
     assert ">000002<" in gateway.send_request("GET", path, client=DEVICE)
