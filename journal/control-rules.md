@@ -214,12 +214,12 @@ copies of a row, the fullest counts. An element that moved between shards has a 
 The cell charges a lease until its expiry plus `clock_allowance_s` plus `settle_s`, whatever happens to
 the gateway. A control releases older leases sooner only when all of these hold:
 
-- The client has responded that it started, and has fetched the default of that lease.
+- The client has responded that it started, and has [received](bug-default-response-lost.md) the default of that lease.
 - A reading taken at least `settle_s` later is inside its limits or a later control's, within 50 W.
 - It ends no sooner than a control from before the gateway's start could. The client might resume that one.
 
 This rests on the wall-clock assumption, and on clients that store each
-default that they fetch: the protocol has no response for a default. A client that runs beside its inverter, such as
+default that they receive: the protocol has no response for a default. A client that runs beside its inverter, such as
 open-dynamic-export, sets a limit that the inverter drops 60 s after the client fails. Set the inverter's own fallback
 export limit to at most the home's default.
 

@@ -15,7 +15,14 @@ from envoy_schema.server.schema.sep2.event import EventStatusType
 
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale, Limits, Schedule
+from cellvpp.gateways.csip_aus.controls import (
+    Control,
+    ControlIssuer,
+    DeviceScale,
+    Limits,
+    Schedule,
+    ServedDefault,
+)
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.gateways.csip_aus.resources import Resources
@@ -51,8 +58,10 @@ class ScriptedIssuer(ControlIssuer):
         scale = super().compute_scale(home, rating_w, supports_fixed_var)
         return scale._replace(ramp_rate=self.ramp_rate)
 
-    def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
-        return self.default
+    def serve_default(
+        self, schedule: Schedule, home: int | None, is_zero_var: bool, now_s: float
+    ) -> ServedDefault:
+        return ServedDefault(self.default, 0, is_zero_var, now_s)
 
     def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
         for control in schedule.controls:

@@ -95,7 +95,7 @@ class Gateway:
     """Each of `clients` is registered for one home with 5 kW of solar, with a site meter."""
 
     def __init__(self, directory, clients=(CLIENT, OTHER_CLIENT), now_s=0.0, home_count=3):
-        self.now_s, self._home_count = now_s, home_count
+        self.now_s, self._home_count, self._confirmations = now_s, home_count, {}
         access = {lfdi: ClientAccess(False, {f"{home:06}"}) for home, lfdi in enumerate(clients)}
         self.homes = HomeTable()
         path = directory / "registrations.sqlite"
@@ -138,8 +138,16 @@ class Gateway:
         self.uplink.receive_frame(0, frame, self.now_s)
 
     def send_request(self, method, path, body=b"", client=CLIENT):
+        """Each client keeps one connection open, until `close_connections`."""
+        if confirm_receipt := self._confirmations.pop(client, None):
+            confirm_receipt(self.now_s)
         request = Request(client, self.now_s, body, limit=255)
-        return self.resources.handle_request(method, path, request).body
+        reply = self.resources.handle_request(method, path, request)
+        self._confirmations[client] = reply.confirm_receipt
+        return reply.body
+
+    def close_connections(self):
+        self._confirmations.clear()
 
     def list_controls(self):
         body = self.send_request("GET", f"/edev/{CLIENT}/derc")

@@ -257,7 +257,46 @@ def test_restarted_gateway_serves_the_negative_default_of_the_register(gateway):
     assert gateway.get_default().DERControlBase_.opModGenLimW.value == 0
 
 
-@mark_known_issue("a default counts as stored as soon as the gateway has served it")
+def run_poll(gateway, sequence, default_export_w, is_connection_kept):
+    """Return the settled sequence and the reported default after one poll and its ramp."""
+    gateway.send_lease(sequence, export_w=4000, default_export_w=default_export_w)
+    gateway.get_default()
+    if not is_connection_kept:
+        gateway.close_connections()
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
+    return gateway.send_reading(0), gateway.get_telemetry().default_export_w[0]
+
+
+def test_lower_default_releases_nothing_until_a_request_follows_it_on_its_connection(gateway):
+    assert run_poll(gateway, 1, 1500, is_connection_kept=True) == (1, 1500)
+    assert run_poll(gateway, 2, 600, is_connection_kept=False) == (1, 1500)
+    assert run_poll(gateway, 3, 600, is_connection_kept=True) == (3, 600)
+
+
+def test_client_that_closes_each_connection_confirms_the_oldest_of_three_defaults(gateway):
+    run_poll(gateway, 1, 1500, is_connection_kept=True)
+    results = [run_poll(gateway, sequence, 1000 - sequence, False) for sequence in range(2, 6)]
+    assert results == [(1, 1500), (1, 1500), (2, 998), (3, 997)]
+
+
+def test_retries_within_one_poll_confirm_no_default(gateway):
+    run_poll(gateway, 1, 1500, is_connection_kept=True)
+    for sequence in range(2, 8):
+        gateway.now_s += 1
+        gateway.send_lease(sequence, export_w=4000, default_export_w=600 - sequence // 2)
+        gateway.get_default()
+        gateway.close_connections()
+    assert gateway.get_telemetry().default_export_w[0] == 1500
+
+
+@mark_known_issue("a client that closes each connection gives no proof of receipt")
+def test_default_is_not_acknowledged_if_three_polls_lose_its_response(gateway):
+    run_poll(gateway, 1, 1500, is_connection_kept=True)
+    results = [run_poll(gateway, sequence, 600, False) for sequence in range(2, 5)]
+    assert results[-1] == (1, 1500)
+
+
 def test_default_is_not_acknowledged_if_its_response_is_lost(gateway):
     gateway.send_lease(1, export_w=4000, default_export_w=1500)
     stored_w = get_export_limit_w(gateway.get_default())

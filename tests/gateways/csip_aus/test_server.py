@@ -6,6 +6,7 @@ import aiohttp
 import pytest
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.gateways.csip_aus.controls import ControlIssuer
 from cellvpp.gateways.csip_aus.server import MAX_REQUEST_BYTES, HttpServer
 from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
@@ -14,7 +15,7 @@ from checks.harness.csip_aus import Gateway
 GET_TIME = ("GET", "/tm", None)
 
 
-async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True):
+async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True, headers=None):
     authority = create_authority("test")
     lfdi, pem = issue_client_certificate(authority if is_trusted else create_authority("test"))
     (directory / "client.pem").write_bytes(pem)
@@ -27,8 +28,9 @@ async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True):
     tls, statuses = create_tls_context(directory / "server.pem", directory / "ca.pem"), []
     with closing(await http.listen("127.0.0.1", 0, tls)) as server:
         url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        async with aiohttp.ClientSession(url) as session:
+        async with aiohttp.ClientSession(url, headers=headers) as session:
             for method, path, body in requests:
+                path = path.replace("LFDI", lfdi)
                 async with session.request(method, path, data=body, ssl=client_tls) as response:
                     statuses.append(response.status)
     return statuses
@@ -44,6 +46,17 @@ async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True):
 )
 def test_request_limits(tmp_path, requests, expected_statuses):
     assert asyncio.run(fetch_statuses(tmp_path, requests)) == expected_statuses
+
+
+@pytest.mark.parametrize(("connection", "expected_count"), [("keep-alive", 1), ("close", 0)])
+def test_only_a_request_on_the_same_connection_confirms_a_default(
+    tmp_path, monkeypatch, connection, expected_count
+):
+    calls = []
+    monkeypatch.setattr(ControlIssuer, "confirm_default", lambda *call: calls.append(call))
+    requests = [("GET", "/edev/LFDI/dderc", None), GET_TIME, GET_TIME]
+    asyncio.run(fetch_statuses(tmp_path, requests, headers={"Connection": connection}))
+    assert len(calls) == expected_count
 
 
 def test_unlisted_client_is_forbidden(tmp_path):

@@ -16,6 +16,8 @@ _STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
 _MAX_RAMP_RATE: Final = 2**16 - 1
 _MAX_OVERSIZING: Final = 2  # of registered panels against an inverter that has sent no `setMaxW`
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
+# Without proof of receipt, one of the defaults of this many polls is assumed to have arrived.
+_MAX_UNCONFIRMED_POLL_COUNT: Final = 3
 
 
 class Limits(NamedTuple):
@@ -62,14 +64,22 @@ class Control:
     started_s: float = math.inf  # when the client's response arrived, on the monotonic clock
 
 
+class ServedDefault(NamedTuple):
+    limits: Limits
+    version: int
+    is_zero_var: bool
+    served_s: float
+
+
 @dataclass(slots=True)
 class Schedule:
     """The controls that one device has been served by this process, oldest first."""
 
     created_s: float  # any other control of its home was served before this monotonic time
     controls: list[Control] = field(default_factory=list)
-    default_version: int = -1  # of the default that it fetched last
-    zero_var_since_s: float = math.inf  # since when every default that it fetched has set 0 var
+    default_version: int = -1  # of the newest default that it has received
+    zero_var_since_s: float = math.inf  # since when every default that it may hold has set 0 var
+    unconfirmed_defaults: list[ServedDefault] = field(default_factory=list)  # served since then
 
 
 class ControlIssuer:
@@ -96,23 +106,45 @@ class ControlIssuer:
     def compute_unix_time(self, monotonic_s: float) -> int:
         return math.floor(monotonic_s + self.unix_offset_s)
 
-    def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
-        """Return the default limits, which for a home in no register are the safest."""
-        if home is None:
-            return Limits(NO_GENERATION_W, 0)
-        row = self._homes.rows[home]
-        row["served_default_w"] = row["default_w"]
-        schedule.default_version = int(row["default_version"])
-        return Limits(*row["default_w"].tolist())
-
-    def record_var_mode(
+    def serve_default(
         self, schedule: Schedule, home: int | None, is_zero_var: bool, now_s: float
-    ) -> None:
-        """Call this when a default is served. `is_zero_var` says whether it sets 0 var."""
-        since_s = min(schedule.zero_var_since_s, now_s)
-        schedule.zero_var_since_s = since_s if is_zero_var else math.inf
-        if home is not None and not is_zero_var:
-            self._homes.rows["is_volt_var_disabled"][home] = False
+    ) -> ServedDefault:
+        """Return the default, which for a home in no register is the safest.
+
+        Until `confirm_default`, the client may also hold an earlier one.
+        """
+        if home is None:
+            return ServedDefault(Limits(NO_GENERATION_W, 0), -1, is_zero_var, now_s)
+        row, unconfirmed = self._homes.rows[home], schedule.unconfirmed_defaults
+        limits, version = Limits(*row["default_w"].tolist()), int(row["default_version"])
+        default = ServedDefault(limits, version, is_zero_var, now_s)
+        row["served_default_w"] = np.maximum(row["served_default_w"], row["default_w"])
+        if not is_zero_var:
+            schedule.zero_var_since_s, row["is_volt_var_disabled"] = math.inf, False
+        min_interval_s = self._homes.terms.renewal_s / 2  # closer requests are of one poll
+        is_repeat = bool(unconfirmed) and default == unconfirmed[-1]._replace(served_s=now_s)
+        if not is_repeat or now_s >= unconfirmed[-1].served_s + min_interval_s:
+            unconfirmed.append(default)
+        poll_count, poll_s = 0, math.inf
+        for earlier in reversed(unconfirmed):
+            if earlier.served_s <= poll_s - min_interval_s:
+                poll_count, poll_s = poll_count + 1, earlier.served_s
+            if poll_count == _MAX_UNCONFIRMED_POLL_COUNT:
+                self.confirm_default(schedule, home, earlier)
+                break
+        return unconfirmed[-1]
+
+    def confirm_default(self, schedule: Schedule, home: int, default: ServedDefault) -> None:
+        """Record that the client holds `default`, or one that was served later."""
+        if default not in (defaults := schedule.unconfirmed_defaults):
+            return
+        del defaults[: defaults.index(default)]
+        limits_w = [each.limits[:2] for each in defaults]
+        self._homes.rows["served_default_w"][home] = np.max(limits_w, axis=0)
+        schedule.default_version = default.version
+        if all(each.is_zero_var for each in defaults):
+            schedule.zero_var_since_s = min(schedule.zero_var_since_s, default.served_s)
+        del defaults[0]
 
     def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
         """Issue a control for the home's newest lease, and return all that have not ended."""
@@ -135,7 +167,7 @@ class ControlIssuer:
     def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
         """Withdraw the controls of a device that has moved to another home."""
         schedule.created_s, schedule.default_version = now_s, -1
-        schedule.zero_var_since_s = math.inf
+        schedule.zero_var_since_s, schedule.unconfirmed_defaults = math.inf, []
         for control in schedule.controls:
             control.status, control.lease_id = EventStatusType.Cancelled, 0
             control.status_time = self.compute_unix_time(now_s)

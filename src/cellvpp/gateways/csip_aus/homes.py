@@ -38,7 +38,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
 # What the client has fetched or reported. These survive a restart, so none may release capacity.
 CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "contact_expiry_s": -np.inf,  # two poll intervals after its last poll
-    "served_default_w": np.zeros(2, np.int32),
+    "served_default_w": np.zeros(2, np.int32),  # the largest default that it may hold
     "served_expiry_s": -np.inf,  # the latest end of any control
     "started_expiry_s": -np.inf,
     "started_limits_w": np.array([0, 0, UNKNOWN, UNKNOWN], np.int32),

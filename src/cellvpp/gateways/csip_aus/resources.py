@@ -69,6 +69,8 @@ class Reply(NamedTuple):
     body: str = ""
     status: HTTPStatus = HTTPStatus.OK
     location: str | None = None
+    # Call it with the time at the next request on the same connection, which proves the receipt.
+    confirm_receipt: Callable[[float], None] | None = None
 
 
 _NO_CONTENT: Final = Reply(status=HTTPStatus.NO_CONTENT)
@@ -274,9 +276,18 @@ class Resources:
 
     def _get_default(self, request: Request, device: Device) -> Reply:
         home, scale = self._find_home(device), self._compute_scale(device)
-        limits = self._issuer.serve_default(device.schedule, home)
-        self._issuer.record_var_mode(device.schedule, home, scale.supports_fixed_var, request.now_s)
-        return Reply(self._renderer.render_default(device.registration.lfdi, limits, scale))
+        lfdi, schedule = device.registration.lfdi, device.schedule
+        default = self._issuer.serve_default(
+            schedule, home, scale.supports_fixed_var, request.now_s
+        )
+
+        def confirm_receipt(now_s: float) -> None:
+            if home is not None and self._find_home(device) == home:
+                self._issuer.confirm_default(schedule, home, default)
+                self._save_state(device, now_s)
+
+        body = self._renderer.render_default(lfdi, default.limits, scale)
+        return Reply(body, confirm_receipt=confirm_receipt)
 
     def _list_controls(self, request: Request, device: Device) -> Reply:
         lfdi, scale = device.registration.lfdi, self._compute_scale(device)

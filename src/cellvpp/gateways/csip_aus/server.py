@@ -54,6 +54,10 @@ class HttpServer:
         except OSError as error:
             raise InputError(f"cannot listen on {address}:{port}: {error.strerror}") from error
 
+    def confirm_receipt(self, reply: Reply) -> None:
+        if reply.confirm_receipt:
+            reply.confirm_receipt(self._clock())
+
     def handle_request(self, client: str, method: str, target: str, body: bytes) -> Reply:
         """Raise `RequestError` unless the LFDI `client` is listed and within its rate limit."""
         if (access := self._resources.registry.access.get(client)) is None:
@@ -82,6 +86,7 @@ class _Connection(asyncio.Protocol):
         self._target, self._body = b"", bytearray()
         self._received_bytes = 0  # since the last complete request
         self._is_active = True  # a request was completed since the last timeout check
+        self._last_reply = self._earlier_reply = Reply()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -105,6 +110,8 @@ class _Connection(asyncio.Protocol):
             message = f"the request exceeds {MAX_REQUEST_BYTES} bytes"
             self._send_reply(_create_error(message, HTTPStatus.REQUEST_ENTITY_TOO_LARGE))
             return
+        # Requests that arrive together were sent before any of their replies, and prove nothing.
+        self._earlier_reply = self._last_reply
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserCallbackError as error:
@@ -112,6 +119,10 @@ class _Connection(asyncio.Protocol):
             self._send_reply(Reply(status=HTTPStatus.INTERNAL_SERVER_ERROR))
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._send_reply(_create_error(f"invalid HTTP: {error}", HTTPStatus.BAD_REQUEST))
+
+    def on_message_begin(self) -> None:
+        self._server.confirm_receipt(self._earlier_reply)
+        self._earlier_reply = Reply()
 
     def on_url(self, fragment: bytes) -> None:
         self._target += fragment
@@ -130,7 +141,7 @@ class _Connection(asyncio.Protocol):
         except RequestError as error:
             reply = _create_error(str(error), error.status)
         self._target, self._body = b"", bytearray()
-        self._received_bytes, self._is_active = 0, True
+        self._received_bytes, self._is_active, self._last_reply = 0, True, reply
         is_admitted = reply.status not in _CLOSING_STATUSES
         self._send_reply(reply, keeps_alive=is_admitted and self._parser.should_keep_alive())
 
