@@ -16,13 +16,10 @@ Holding a request until its lease arrives: an aggregator would wait seconds for 
 
 **Cost.** One unsynchronised SQLite write per request for a device. With the checks of readings, `benchmarks.csip_aus_polls`
 fell from 154 to 137 polls per CPU-second with handshakes and 6 requests, and from 1,090 to 606 on an open connection (one run
-each, on a loaded machine). A start takes one lease round longer. Once at the upgrade, each client spends one poll interval on a
-default that allows no power.
+each, on a loaded machine). A start takes one lease round longer. Once at the upgrade, each client spends one poll interval on its
+default.
 
-**Open.** So does a client whose last poll is over two intervals old when the gateway returns: some after an outage of over one poll,
-and all after two. An independent test showed it with 1.3 polls. The home is offline, so it gets no lease, and a new process learns
-defaults only from leases. A fix needs the head to send the defaults of offline homes, and was not attempted.
-`test_outage_of_under_two_polls_keeps_the_default` is an expected failure.
+That first fix caused [another bug](bug-outage-drops-default.md).
 
 **Tests.** `tests/gateways/csip_aus/test_restarts.py`, `test_poll_that_finds_no_lease_ends_the_fetched_one`. The py20305 test now
 waits for the `started` line, which is no longer the log's first.

@@ -135,6 +135,7 @@ class Telemetry(GatewayFrame, frozen=True):
     setpoints_id: LeaseId = NO_LEASE_ID  # the highest in any `Setpoints`
     lease_end_s: float | None = None  # `token.time_s` plus the least `duration_s` of `lease_id`
     estimated_load_w: OptionalPerHome = None  # replaces an unknown `load_w`, except in leases
+    needs_defaults: bool = False  # asks for the defaults in each `Envelopes`, even if unchanged
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""

@@ -6,7 +6,14 @@ from msgspec.structs import replace
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.numerics.arrays import UNKNOWN
-from cellvpp.protocol.gateway_frames import HomeRegister, RegisterRequest, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    NO_LEASE,
+    OFFLINE,
+    Envelopes,
+    HomeRegister,
+    RegisterRequest,
+    Telemetry,
+)
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, start_run
@@ -43,6 +50,24 @@ def test_poll_that_finds_no_lease_ends_the_fetched_one(monkeypatch):
     for elapsed_s in (1, 5):
         store_frame(store, gateway, frame, now_s + elapsed_s)
         assert store.fetched_expiry_s[gateway.home_indices[home]] == pytest.approx(now_s + 1)
+
+
+@pytest.mark.parametrize("needs_defaults", [False, True])
+def test_defaults_of_offline_homes_are_sent_on_request(needs_defaults):
+    cluster, frames = start_run({0: 0}, 60).cluster, []
+    alter_frames(
+        cluster,
+        Telemetry,
+        lambda frame: replace(
+            frame, status=np.full_like(frame.status, OFFLINE), needs_defaults=needs_defaults
+        ),
+    )
+    alter_frames(cluster, Envelopes, lambda frame: frames.append(frame) or frame)
+    cluster.run_for(13)
+
+    assert (frames[-1].export_limit_w == NO_LEASE).all()
+    assert (frames[-1].default_export_w is not None) == needs_defaults
+    assert not needs_defaults or frames[-1].default_export_w.max() > 0
 
 
 def test_unknown_load_is_not_shown_as_zero():

@@ -8,9 +8,8 @@ import pytest
 from cellvpp.gateways.csip_aus.process import FIRST_LEASE_TIMEOUT_S, wait_for_leases
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, OFFLINE
 from checks.harness.csip_aus import TERMS, Gateway
-from tests.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -104,11 +103,31 @@ def test_control_of_a_shortened_lease_releases_nothing_before_the_previous_one_e
     assert gateway.send_reading(0) == 0
 
 
-@mark_known_issue("a home that is offline after the outage gets no lease, and so no default")
+def test_default_without_a_lease_follows_only_the_newest_round(tmp_path, gateway):
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 3 * TERMS.renewal_s)
+    assert gateway.states.count_unleased_homes(gateway.now_s) == 1
+    gateway.send_lease(3, export_w=NO_LEASE, default_export_w=600)
+    gateway.send_lease(2, export_w=NO_LEASE, default_export_w=1500)
+    gateway.send_register(0, 2)
+
+    assert gateway.states.count_unleased_homes(gateway.now_s) == 0
+    assert gateway.get_default().DERControlBase_.opModExpLimW.value == 600
+    assert not gateway.list_controls()
+
+
+def test_restarted_gateway_asks_for_the_defaults_that_it_reports_as_stored(tmp_path, gateway):
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 10)
+    assert gateway.get_telemetry().needs_defaults
+    gateway.send_lease(2, export_w=4000, default_export_w=1500)
+    assert not gateway.get_telemetry().needs_defaults
+
+
 def test_outage_of_under_two_polls_keeps_the_default(tmp_path, gateway):
     stopped_s = gateway.now_s + 0.8 * TERMS.renewal_s
     gateway = Gateway(tmp_path, now_s=stopped_s + 1.3 * TERMS.renewal_s)
     if gateway.get_telemetry().status[0] != OFFLINE:  # a head leases only to online homes
         gateway.send_lease(2, export_w=4000, default_export_w=1500)
+    elif gateway.get_telemetry().needs_defaults:
+        gateway.send_lease(2, export_w=NO_LEASE, default_export_w=1500)
 
     assert gateway.get_default().DERControlBase_.opModExpLimW.value == 1500

@@ -39,6 +39,7 @@ class Gateway(GatewayScope):
 
     request: LeaseRequest | None = None  # None while its telemetry is missing or out of date
     is_responsive: bool = True  # see `GatewayMonitor`
+    needs_defaults: bool = False  # as in its newest telemetry
     stored_wh: Int32Array | int = 0  # its part of its cells' totals
     storable_wh: Int32Array | int = 0
 
@@ -113,6 +114,7 @@ class TelemetryStore:
         if previous and previous.boot_id == frame.token.boot_id and previous > frame.token:
             return
         gateway.request = LeaseRequest(frame.token, now_s)
+        gateway.needs_defaults = frame.needs_defaults
         homes, settled_id = gateway.homes, frame.pack_settled_ids()
         self.status[homes] = frame.status
         self.settled_id[homes] = settled_id

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.homes import CLIENT_COLUMNS, TIME_COLUMNS, HomeTable
@@ -71,9 +72,13 @@ class ClientStateStore:
                 row["inherited_expiry_s"] = row["served_expiry_s"]
 
     def count_unleased_homes(self, now_s: float) -> int:
-        """Count the online homes that have had no lease in this process, registered or not."""
+        """Count the online homes that have had no lease in this process, registered or not.
+
+        A registered home that has ever polled also counts until a round has brought its default.
+        """
         rows, now = self._homes.rows, now_s + self._unix_offset_s
         is_unleased = (rows["contact_expiry_s"] > now_s) & (rows["lease_id"] == 0)
+        is_unleased |= np.isfinite(rows["contact_expiry_s"]) & (rows["round_version"] < 0)
         return int(is_unleased.sum()) + sum(
             record.columns["contact_expiry_s"] + record.unix_offset_s > now
             for record in self._pending_records.values()

@@ -31,6 +31,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "cap_ramp_s": 0.0,
     "default_w": np.zeros(2, np.int32),
     "default_version": np.int64(0),  # counts the changes of `default_w`
+    "round_version": np.int64(-1),  # the model version of the newest round, even without a lease
     "settled_id": np.int64(0),
     "is_volt_var_disabled": False,  # its default sets 0 var, and such a control has settled
     "inherited_expiry_s": -np.inf,  # `served_expiry_s` as the previous process left it
@@ -110,8 +111,9 @@ class HomeTable:
         device_w = np.column_stack([register.solar_w, register.ev_charger_w])
         self.rows["installed_w"][indices] = device_w + register.battery_w[:, None]
         initial_w = 0 if register.initial_export_w is None else register.initial_export_w
-        default_w, has_lease = self.rows["default_w"][:, 0], self.rows["lease_id"][indices] > 0
-        default_w[indices] = np.where(has_lease, default_w[indices], initial_w)
+        default_w = self.rows["default_w"][:, 0]
+        has_round = self.rows["round_version"][indices] >= 0
+        default_w[indices] = np.where(has_round, default_w[indices], initial_w)
         names = _list_names(register)
         for index, name, lease_class in zip(indices, names, register.lease_class, strict=True):
             if register.model_version < self._version_by_name.get(name, 0):
@@ -130,8 +132,14 @@ class HomeTable:
                 del self._version_by_name[name]
                 self.index_by_name.pop(name, None)
 
-    def accept_leases(self, frame: Envelopes, register: HomeRegister, indices: Int64Array) -> None:
-        """Apply rules 2, 3 and 8 of the gateway protocol to the polled homes at `indices`."""
+    def accept_leases(
+        self, frame: Envelopes, register: HomeRegister, indices: Int64Array, is_newest: bool
+    ) -> None:
+        """Apply rules 2, 3 and 8 of the gateway protocol to the polled homes at `indices`.
+
+        A home that has had no lease in this process takes its default from a frame that `is_newest`
+        in its shard, so that its first poll after an outage does not replace it with 0.
+        """
         if frame.polled_duration_s is None:
             return
         rows, lease_id = self.rows, frame.lease_id.pack()
@@ -144,6 +152,10 @@ class HomeTable:
         is_accepted = (
             is_newer & (frame.export_limit_w != NO_LEASE) & (register.lease_class == POLLED_CLASS)
         )
+        takes_default = (rows["lease_id"][indices] == 0) & (register.lease_class == POLLED_CLASS)
+        takes_default &= is_newest & (frame.model_version >= rows["round_version"][indices])
+        takes_default |= is_accepted
+        rows["round_version"][indices[takes_default]] = frame.model_version
         rows["settled_id"][indices[is_accepted & has_moved]] = 0
         accepted = indices[is_accepted]
         duration_s = frame.polled_duration_s.astype(float).repeat(register.home_counts)
@@ -162,6 +174,6 @@ class HomeTable:
         for column, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if default_w is not None:
                 is_changed = default_w != rows["default_w"][indices, column]
-                is_changed &= is_accepted & (default_w != UNKNOWN)
+                is_changed &= takes_default & (default_w != UNKNOWN)
                 rows["default_w"][indices[is_changed], column] = default_w[is_changed]
                 rows["default_version"][indices[is_changed]] += 1

@@ -125,6 +125,7 @@ class ShardReport:
         self._homes.rows["estimated_load_w"][register.indices] = self._load_w
         preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
         preferred_age_s = (token.time_s - read_s[register.devices]).clip(0, _MAX_AGE_S)
+        is_polled = register.frame.lease_class == POLLED_CLASS
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
         no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
         fetched_s = np.maximum(rows["started_s"], rows["empty_poll_s"])
@@ -164,6 +165,7 @@ class ShardReport:
             load_cap_w=load_cap_w,
             preferred_age_ms=_encode_values(1000 * preferred_age_s),
             import_limit_includes_load=np.ones(len(rows), np.uint8),
+            needs_defaults=bool((rows["lease_id"][is_polled] == 0).any()),
             estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
         )
 

@@ -123,10 +123,10 @@ class Uplink:
     def _accept_envelopes(self, frame: Envelopes, register: ShardRegister) -> None:
         if frame.token.boot_id == self._boot_id:
             shard = self._shards[frame.shard]
-            if frame.lease_id > shard.envelopes_id:
+            if is_newest := frame.lease_id > shard.envelopes_id:
                 shard.envelopes_id = frame.lease_id
                 shard.lease_end_s = frame.token.time_s + float(frame.duration_s.min())
-            self._homes.accept_leases(frame, register.frame, register.indices)
+            self._homes.accept_leases(frame, register.frame, register.indices, is_newest)
 
     def _answer_setpoints(
         self, node_id: int, frame: Setpoints, register: ShardRegister, now_s: float

@@ -360,7 +360,7 @@ class EnvelopeIssuer:
         is_outdated = self._telemetry.default_w[:, homes] != defaults_w
         if ledger.default_charges is not ledger.defaults:
             is_outdated |= ledger.default_charges[:, homes] != defaults_w
-        if not (is_outdated & is_leased[homes]).any():
+        if not (gateway.needs_defaults or (is_outdated & is_leased[homes]).any()):
             return None, None
         return defaults_w[EXPORT].copy(), defaults_w[IMPORT].copy()
 
