@@ -13,8 +13,8 @@ IEEE 2030.5 has `opModFixedVar`, and says that the reactive mode with the least 
 procedures require only `opModEnergize` and five active power limits. So that gateway sends 0 var only to a client that declares the
 mode. No real inverter was tried. We could not read AS/NZS 4777.2 itself: the utility must check that its connection rules allow this.
 
-**The simulator** disables the response before a run, as it stores the defaults. `fixed_volt_var_fraction` keeps it. Seeds keep it on
-balanced grids, and `feeders-polled-curves` and the promise check's curves keep it too.
+**The simulator** keeps every response, unless `fixed_volt_var_fraction` is below 1. At first it disabled them in three-phase seeds. That
+removed the failing case from their workload, so it was undone, and the seeds above still fail.
 
 **Cost.** Short scorecard, seed 1, with curves. Homes also lose the curve's relief of a voltage that load alone breaks.
 
@@ -28,7 +28,7 @@ balanced grids, and `feeders-polled-curves` and the promise check's curves keep 
 
 **Open: a response that cannot be disabled.** With every response fixed, 3 of the first 60 three-phase seeds with curves from 13300000
 fail the audit, and so do the seeds above. Zero active power already violates, so no limit helps. Only de-energising the inverters would,
-which was not built. The first 100 seeds with curves pass as drawn.
+which was not built. With the response disabled, those seeds pass.
 
 **Live,** six homes on one phase of a 600 m line reach 1.0889 pu with the response disabled. With it fixed they reach 1.1133, and the run fails.
 

@@ -10,4 +10,4 @@ In 9650604 each device had at most 2 W. 9771005 passes with the response disable
 117.7% against 93.3% in the test, and 134.9% against 80.6% in seed 7013082.
 
 **Tests.** `test_response_does_not_overload_a_transformer`, whose `fixed` case is an expected failure, and
-`test_devices_do_not_keep_a_transformer_overloaded`.
+`test_seed_is_safe_with_a_disabled_volt_var_response`.

@@ -15,7 +15,6 @@ from checks.workloads.public_networks import FEEDER_PATHS
 TOWN_HOME_COUNT, RUVELA_HOME_COUNT = PRESETS["town"].homes, PRESETS["ruvela"].homes
 REALISTIC = {"model": "realistic"}
 CURVES = {"volt_var": True, "volt_watt": True}
-FIXED_CURVES = CURVES | {"fixed_volt_var_fraction": 1.0}  # CSIP-AUS requires no var control
 ONE_POLLED_HOME = {"polled_fraction": 0.003}  # selects home 11, and no other of the first 180
 SETTLED_S = {"direct": 90, "polled": 900}  # after the first dispatch; the latter is three polls
 STEP_RESPONSE_S = 20  # after a step of the target, before intervals count
@@ -273,7 +272,7 @@ ROWS = {
     "feeders": partial(measure_feeders, {}, 22),
     "feeders-curves": partial(measure_feeders, CURVES, 22),
     "feeders-polled": partial(measure_feeders, {"polled_fraction": 1.0}, 30),
-    "feeders-polled-curves": partial(measure_feeders, FIXED_CURVES | {"polled_fraction": 1.0}, 26),
+    "feeders-polled-curves": partial(measure_feeders, CURVES | {"polled_fraction": 1.0}, 26),
     "one-polled-home": measure_one_polled_home,
     "cre21": measure_cre21,
     "wrong-records": partial(measure_wrong_records, "wrong-records", compute_curtailed_percentage),

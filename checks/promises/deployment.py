@@ -62,7 +62,6 @@ class Deployment:
         scenario["seed"], scenario["grid"]["preset"] = settings.seed, settings.preset
         scenario["field"] = {"model": settings.field_model}
         scenario["field"] |= dict.fromkeys(("volt_var", "volt_watt"), settings.has_curves)
-        scenario["field"]["fixed_volt_var_fraction"] = float(settings.has_curves)
         scenario["grid"]["phases"] = settings.phase_count
         if settings.has_polled_homes:
             scenario["timing"] = {"polled": POLLED_TERMS}

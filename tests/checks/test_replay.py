@@ -41,7 +41,7 @@ def test_opendss_reproduces_the_traced_voltages(paths):
 
 def test_shapes_and_reactive_power_of_inverters_are_in_the_trace(paths, tmp_path):
     network = str(paths[0])
-    field = {"load_profiles": network, "volt_var": True, "fixed_volt_var_fraction": 1.0}
+    field = {"load_profiles": network, "volt_var": True}
     scenario = write_scenario(tmp_path, duration_s=4, grid={"network": network}, field=field)
     output = tmp_path / "output"
 

@@ -67,7 +67,7 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     phase_error_fraction: Fraction = 0.0  # of single-phase homes
     volt_var: bool = False
     volt_watt: bool = False
-    fixed_volt_var_fraction: Fraction = 0.0  # of homes, whose gateway cannot disable `volt_var`
+    fixed_volt_var_fraction: Fraction = 1.0  # of homes, whose gateway cannot disable `volt_var`
     load_profiles: str | None = None  # the path of a CSV table or an OpenDSS file
     solar_profiles: str | None = None
 

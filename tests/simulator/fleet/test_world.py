@@ -144,7 +144,7 @@ def test_response_settles_on_the_australian_curves_or_on_a_home_s_own_thresholds
 def test_response_relieves_voltage_inside_the_ratings_and_the_envelopes(step_pu, sign):
     event = SourceVoltage(at_s=0, feeders=2, step_pu=step_pu)
 
-    head = run_world(24, event, volt_var=True, volt_watt=True, fixed_volt_var_fraction=1.0)
+    head = run_world(24, event, volt_var=True, volt_watt=True)
 
     *_, previous, step = head.list_records(TraceStep)
     passive = run_world(24, event).list_records(TraceStep)[-1]

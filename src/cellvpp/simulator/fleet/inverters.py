@@ -22,7 +22,8 @@ class Inverters:
         # A gateway disables the response when it connects a home, if the inverters allow that.
         self.has_volt_var = np.zeros(len(homes.solar_w), np.bool_)
         if fraction := field.volt_var * field.fixed_volt_var_fraction:
-            self.has_volt_var = generator.random(len(homes.solar_w)) < fraction
+            draws = generator.random(len(homes.solar_w)) if fraction < 1 else 0
+            self.has_volt_var[:] = draws < fraction
         self.response: VoltageResponse | None = None
         if field.volt_var or field.volt_watt:
             self.response = VoltageResponse(homes, self.has_volt_var, field.volt_watt)

@@ -11,13 +11,13 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
 from tests.control.cell.leasing.plant import Plant
 
-FIXED_RESPONSE = FieldSettings(volt_var=True, fixed_volt_var_fraction=1.0)
+FIXED_RESPONSE = FieldSettings(volt_var=True)
 UNBOUNDED_RESPONSE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a fixed volt-var response needs no active power"
 )
 FIELDS = [
     pytest.param(FieldSettings(), id="absent"),
-    pytest.param(FieldSettings(volt_var=True), id="disabled"),
+    pytest.param(FieldSettings(volt_var=True, fixed_volt_var_fraction=0), id="disabled"),
     pytest.param(FIXED_RESPONSE, id="fixed", marks=UNBOUNDED_RESPONSE),
 ]
 ONE_PHASE_STREET = [1] * 6, 600, 200, 50

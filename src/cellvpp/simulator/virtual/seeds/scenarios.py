@@ -46,8 +46,6 @@ def draw_trial(seed: int) -> Trial:
         grid = replace(grid, batteries=grid.homes, ev_chargers=grid.homes)
     step_pu = rng.choice((-1, 0, 1, 1)) * basic.planning.source_tolerance_pu
     source = events.SourceVoltage(at_s=0, feeders=grid.resolve_counts().feeders, step_pu=step_pu)
-    # On three phases, no limit makes a response safe that a gateway cannot disable.
-    field = replace(basic.field, fixed_volt_var_fraction=float(grid.phases == 1))
     scenario = replace(
         basic,
         events=(source, *basic.events),
@@ -55,7 +53,7 @@ def draw_trial(seed: int) -> Trial:
         duration_s=basic.duration_s + 2 * settle_s,
         grid=grid,
         timing=replace(basic.timing, polled=UNSET),  # the field sets that class
-        field=replace(field, model=model, volt_var=has_curves, volt_watt=has_curves),
+        field=replace(basic.field, model=model, volt_var=has_curves, volt_watt=has_curves),
     )
     return trial._replace(scenario=scenario)
 
