@@ -13,7 +13,9 @@ voltage does not. A new head's first sample may have no readings either, so a fe
 **Cost.** Up to three state estimates a round instead of one, while such a change is prepared. Where readings are worse than the
 band, limits must fall first: one virtual move of a cell with 30% of the homes offline took 19 s instead of 11.
 `test_moved_homes_that_are_offline_bring_their_leases_to_the_new_shard` bounded that time by 18 s to show that no lease is waited
-out. It now asserts that directly, at `prepared`.
+out. It now asserts that directly, at `prepared`. The two added rounds remain: one lowers the limits, and one logs their release. But 6 s
+of the 19 were a wait for the report of a desk that had sent nothing during preparation. That time now counts toward the wait, so the move
+takes 12.6 s (`test_change_that_moves_offline_homes_is_active_within_the_shortest_lease`). With an active desk nothing changes.
 
 **Not covered.** A cell that arrives from another shard brings no residual, so an error in its own records shows only after the
 activation.

@@ -27,7 +27,6 @@ from tests.control.model_change.support import (
     wait_for_stage,
 )
 from tests.control.support import restart_every_node
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 EVERY_EDIT = {
@@ -152,12 +151,11 @@ def test_change_that_offline_homes_do_not_fit_names_them_and_changes_nothing():
     check_dispatch(cluster)
 
 
-@pytest.mark.parametrize("timeout_s", [20, pytest.param(18, marks=mark_known_issue("takes 19 s"))])
-def test_change_that_moves_offline_homes_is_active_within_the_shortest_lease(timeout_s):
+def test_change_that_moves_offline_homes_is_active_within_the_shortest_lease():
     cluster = start_cluster(FieldLink(at_s=0, offline=0.3))
     started_s = cluster.loop.now_s
     apply_change(cluster, moved_cells=1)
-    assert cluster.loop.now_s < started_s + timeout_s
+    assert cluster.loop.now_s < started_s + 18
 
 
 def test_moved_homes_that_are_offline_bring_their_leases_to_the_new_shard():

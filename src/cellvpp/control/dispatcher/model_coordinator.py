@@ -61,6 +61,8 @@ class ChangeCoordinator:
         self._is_committing = self._is_polling = False
         self._stage_started_s = context.now_s
         self._ready_since: tuple[float, int] | None = None  # with the last reported sequence
+        # The time of the newest target or entry of the change, and that target's sequence.
+        self._last_activity = context.now_s, state.last_sequence
         self._loaded_groups: dict[int, list[int]] = {}  # by node
         self._progress: dict[int, ShardProgress] = {}  # by shard
         self._unready_until_s: dict[int, float] = {}  # by gateway
@@ -178,6 +180,7 @@ class ChangeCoordinator:
 
         def start_stage() -> None:
             self._is_committing = False
+            self._last_activity = self._context.now_s, self._state.last_sequence
             if not is_same_stage:
                 self._stage_started_s = self._context.now_s
             on_commit()
@@ -198,6 +201,8 @@ class ChangeCoordinator:
         self._is_polling = bool(change and change.is_open)
         if change and self._is_polling:
             self._context.call_later(_POLL_PERIOD_S, self._poll_change)
+            if self._last_activity[1] != self._state.last_sequence:
+                self._last_activity = self._context.now_s, self._state.last_sequence
             if change.stage == "distributing":
                 self._poll_distribution(change)
             elif change.stage != "activating":
@@ -260,14 +265,18 @@ class ChangeCoordinator:
             self._commit_change(replace(change, stage="activating"))
 
     def _is_between_dispatches(self) -> bool:
-        """Wait for a report, so that the heads restart before the desk's next target."""
+        """Wait for a report, so that the heads restart before the desk's next target.
+
+        Time in preparation counts toward the timeout while the desk sends no target.
+        """
         context, state = self._context, self._state
         reported_sequence = state.last_sequence - bool(state.open_plan)
         self._ready_since = self._ready_since or (context.now_s, reported_sequence)
         ready_s, sequence = self._ready_since
         # A timeout of `dispatch_interval_s` alone can expire just before the next target arrives.
         timeout_s = context.timing.dispatch_interval_s + context.timing.report_cutoff_s
-        return reported_sequence > sequence or context.now_s > ready_s + timeout_s
+        waiting_since_s = min(ready_s, self._last_activity[0])
+        return reported_sequence > sequence or context.now_s > waiting_since_s + timeout_s
 
     def _is_overdue(self, change: ModelChange, default_timeout_s: float) -> bool:
         timeout_s = change.options.timeout_s or default_timeout_s
