@@ -1,4 +1,5 @@
 import asyncio
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -48,6 +49,20 @@ def create_sample(time_s, home_count=2, shard=0, model_version=1, limit_names=()
     starts = np.array([0, 1], np.int32), np.array([0, home_count], np.int32)
     ids, parts = create_ids([1, 1, home_count]), [compress_values(values)]
     return HistorySample(shard, time_s, model_version, ids, *starts, dict(limit_names), parts)
+
+
+def create_chain(times_s, provisional_times_s=(), **columns):
+    """Return a sample for each time but the first. A provisional one has no net export."""
+    return [
+        msgspec.structs.replace(
+            create_sample(
+                time_s, **{"net_export_w": 3600 * (time_s not in provisional_times_s)} | columns
+            ),
+            since_s=since_s,
+            is_provisional=time_s in provisional_times_s,
+        )
+        for since_s, time_s in pairwise(times_s)
+    ]
 
 
 class HistoryCluster:

@@ -1,11 +1,20 @@
 import csv
 import os
+import shutil
+
+import pytest
 
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.spool import IDLE_TIMEOUT_S, SampleSpool
 from cellvpp.history.store import HistoryStore
 from checks.harness.processes import run_async
-from tests.history.support import HistoryCluster, create_sample, list_paths, write_rows
+from tests.history.support import (
+    HistoryCluster,
+    create_chain,
+    create_sample,
+    list_paths,
+    write_rows,
+)
 
 
 async def read_csv_column(cluster, name, until_s, **options):
@@ -149,3 +158,44 @@ async def test_row_that_lacks_a_sample_is_pending_and_then_replaced_everywhere(t
         store.merge_files(directory, until_s=3600)
         [energy_wh] = store.read_rows(directory[:-2], 0, range(0, 300, 300))["net_export_wh"]
         assert energy_wh == (400 if directory == "homes/0" else 800)
+
+
+def sum_samples(root, samples):
+    spool = SampleSpool(HistoryFiles(root))
+    for sample in samples:
+        spool.store_sample(sample)
+    for now_s in 0, IDLE_TIMEOUT_S + 1:
+        spool.finish_periods("samples/0", now_s)
+        if list_paths(root):
+            break
+
+
+@pytest.mark.parametrize("span_s", [(275, 280), (295, 299), (295, 302)])
+@run_async
+async def test_complete_row_ignores_the_unlogged_sample_of_a_returning_head(tmp_path, span_s):
+    cluster, logged = HistoryCluster(tmp_path), create_chain([0, *range(5, 316, 10)])
+    sum_samples(cluster.roots[0], logged)
+    before = await cluster.read_view(1, 0, 300, node_ids=[0, 1])
+    assert before.is_complete and before.rows[0].status == "complete"
+    earlier = [sample for sample in logged if sample.time_s <= span_s[0]]
+
+    sum_samples(cluster.roots[2], earlier + create_chain(span_s, net_export_w=36_000))
+    assert (await cluster.read_view(1, 0, 300)).rows[0].net_export_wh == 300
+    sum_samples(cluster.roots[2], logged)
+
+    assert (await cluster.read_view(1, 0, 300)).rows == before.rows
+
+
+@run_async
+async def test_period_is_pending_until_its_closing_sample_is_known_to_be_logged(tmp_path):
+    cluster = HistoryCluster(tmp_path)
+    sum_samples(cluster.roots[0], create_chain([0, *range(5, 306, 10)]))
+    assert (await cluster.read_view(1, 0, 300)).rows[0].status == "pending"
+
+
+@run_async
+async def test_manifest_without_its_rows_is_no_gap(tmp_path):
+    cluster = HistoryCluster(tmp_path)
+    sum_samples(cluster.roots[0], create_chain([0, *range(5, 316, 10)]))
+    shutil.rmtree(cluster.roots[0] / "homes")
+    assert (await cluster.read_view(1, 0, 300)).rows[0].status == "pending"

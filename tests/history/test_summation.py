@@ -4,7 +4,7 @@ import pytest
 from cellvpp.history.rows import SCHEMA, add_rows, round_rows
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.history import Cause
-from tests.history.support import create_sample
+from tests.history.support import create_chain, create_sample
 
 
 def select_columns(table, *names):
@@ -39,7 +39,7 @@ def test_cell_sums_its_homes_and_shows_their_mean_coverage():
         (20, 20, 20, 1000, None, None),
     ]
     for axis in ("cells", "feeders"):
-        assert select_columns(tables[axis], *names) == [(25, 10, 50, 440, 1010, 1020)]
+        assert select_columns(tables[axis], *names) == [(25, 10, 50, 700, 1010, 1020)]
 
 
 def test_cause_and_limit_name_are_those_that_withheld_most_energy():
@@ -80,3 +80,21 @@ def test_limit_number_without_a_name_counts_as_an_unnamed_operator_limit(number)
     for table in sum_period(0, [sample]).values():
         rows = select_columns(table, "export_cause", "export_operator_limit")
         assert set(rows) == {("operator_limit", None)}
+
+
+def test_offline_home_adds_nothing_to_the_limits_of_its_cell():
+    sample = create_sample(10, 3, is_observed=[1, 1, 0], export_limit_w=[1009, 2009, 0])
+    for table in sum_period(0, [sample]).values():
+        assert table["export_limit_w"].sum() == 3000
+
+
+@pytest.mark.parametrize("provisional_times_s", [(5,), (105,), (105, 115, 125), (305,)])
+def test_near_sample_counts_instead_of_a_provisional_one(provisional_times_s):
+    homes = sum_period(0, create_chain(range(-5, 316, 10), provisional_times_s))["homes"]
+    assert select_columns(homes, "observed_s", "net_export_wh") == 2 * [(300, 300)]
+
+
+def test_time_of_a_missing_logged_sample_is_not_observed():
+    samples = create_chain(range(-5, 316, 10))
+    del samples[7]
+    assert sum_period(0, samples)["homes"]["observed_s"].to_list() == [290, 290]

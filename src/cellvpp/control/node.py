@@ -181,9 +181,9 @@ class ControlNode:
             case Beacon():
                 self._router.handle_beacon(message)
                 self.replicas.high_water.merge_sequence(message.last_sequence)
-            case ClockQuery(version):
+            case ClockQuery(version, group):
                 node_id, time = self.settings.node_id, self.settings.read_wall_clock()
-                reading = ClockReading(DISPATCHER_GROUP, node_id, time, model_version=version)
+                reading = ClockReading(group, node_id, time, model_version=version)
                 self._outbox.send_to_node(sender, reading)
             case WitnessQuery() | WitnessNotice():
                 self._evidence.handle_message(sender, message)

@@ -3,6 +3,9 @@
 Only the arrival of samples finishes a period, so this node's wall clock plays no part. The
 shard's primary replica sums a period at once. Another does so only if it lacks the result by the
 time at which it would delete the samples.
+
+A sample's file spans the time since the previous logged sample, so the names form a chain. A
+sample is known to be logged once another continues from it.
 """
 
 import logging
@@ -31,7 +34,7 @@ _logger = logging.getLogger(__name__)
 
 @dataclass
 class _Period:
-    samples: list[HistoryFile]  # its own, and the one that closes it
+    samples: list[HistoryFile]
     changed_s: float
     is_summed: bool = False
     failed_s: float = -math.inf  # when its summation last failed
@@ -40,7 +43,7 @@ class _Period:
 class _PeriodFiles(NamedTuple):
     own: set[HistoryFile]
     manifests: set[HistoryFile]
-    samples: list[HistoryFile]  # its own, and the one that closes it
+    samples: list[HistoryFile]  # its own, the one that closes it, and that one's successor
     is_closed: bool
 
 
@@ -61,12 +64,12 @@ def get_period_start_s(file: HistoryFile) -> int:
 
 
 def list_pending_periods(files: HistoryFiles) -> set[tuple[int, int]]:
-    """Return each shard and period that is still open, or has a sample that no manifest lists."""
+    """Return each shard and period that is still open, or lacks the rows of all its samples."""
     pending = set()
     for directory in files.list_directories([SAMPLE_KIND]):
         for start_s, period in _group_files(files.list_files(directory)).items():
-            manifests = (_read_manifest(files, file, period.samples) for file in period.manifests)
-            if period.samples and not (period.is_closed and any(manifests)):
+            has_rows = (_has_rows(files, file, period.samples) for file in period.manifests)
+            if period.samples and not (period.is_closed and any(has_rows)):
                 pending.add((_get_shard_id(directory), start_s))
     return pending
 
@@ -80,21 +83,40 @@ def _group_files(files: list[HistoryFile]) -> dict[int, _PeriodFiles]:
     all_samples, periods = [file for file in files if file.path.endswith(".sample")], {}
     for start_s in sorted(set(map(get_period_start_s, files))):
         own = {file for file in files if get_period_start_s(file) == start_s}
-        end_s, manifests = start_s + PERIOD_S, own.difference(all_samples)
-        closing = [each for each in all_samples if 0 <= each.end_s - end_s <= MAX_SAMPLE_INTERVAL_S]
-        samples = sorted({*own - manifests, *closing[:1]})
-        periods[start_s] = _PeriodFiles(own, manifests, samples, bool(closing))
+        manifests = own.difference(all_samples)
+        periods[start_s] = _PeriodFiles(own, manifests, *_select_samples(all_samples, start_s))
     return periods
 
 
-def _read_manifest(
-    files: HistoryFiles, file: HistoryFile, samples: list[HistoryFile]
-) -> _Manifest | None:
-    """Return the manifest if it is intact, and covers all of `samples`."""
-    if (content := files.read_file(file)) is None:
-        return None
+def _select_samples(files: list[HistoryFile], start_s: int) -> tuple[list[HistoryFile], bool]:
+    """Return the samples that a period is summed from, by time, and whether they close it.
+
+    Of the samples that continue from the same one, only the latest can be logged. A file that
+    spans no time is outside the chain, as are those of 0.4.0.
+    """
+    end_s = start_s + PERIOD_S
+    nearby = [each for each in files if start_s < each.end_s <= end_s + MAX_SAMPLE_INTERVAL_S]
+    latest = {each.start_s: each for each in nearby if each.start_s < each.end_s}
+    samples = []
+    for sample in sorted(nearby, key=lambda each: each.end_s):
+        is_chained = sample.start_s < sample.end_s
+        if not is_chained or latest[sample.start_s] == sample:
+            samples.append(sample)
+            if sample.end_s >= end_s:
+                successors = [each for each in files if each.end_s > each.start_s == sample.end_s]
+                if is_chained and successors:
+                    return [*samples, successors[0]], True
+                return samples, not is_chained
+    return samples, False
+
+
+def _has_rows(files: HistoryFiles, manifest_file: HistoryFile, samples: list[HistoryFile]) -> bool:
+    """Return whether the manifest is intact and covers all of `samples`, and its rows are here."""
+    if (content := files.read_file(manifest_file)) is None:
+        return False
     manifest = msgspec.json.decode(content, type=_Manifest)
-    return manifest if all(each.path in manifest.sample_paths for each in samples) else None
+    has_samples = all(each.path in manifest.sample_paths for each in samples)
+    return has_samples and all((files.root / path).exists() for path in manifest.row_paths)
 
 
 class SampleSpool:
@@ -104,9 +126,8 @@ class SampleSpool:
 
     def store_sample(self, sample: HistorySample) -> None:
         directory = get_sample_directory(sample.shard)
-        self._files.create_file(
-            directory, sample.time_s, sample.time_s, ENCODER.encode(sample), "sample"
-        )
+        since_s = sample.time_s if sample.since_s is None else sample.since_s
+        self._files.create_file(directory, since_s, sample.time_s, ENCODER.encode(sample), "sample")
 
     def finish_periods(self, directory: str, now_s: float, is_primary: bool = True) -> None:
         """Write the rows of a shard's finished periods, and again if a late sample has arrived."""
@@ -121,7 +142,7 @@ class SampleSpool:
                     period.is_summed = self._sum_samples(directory, start_s, manifests, samples)
                     period.failed_s = -math.inf if period.is_summed else now_s
             elif idle_s > IDLE_TIMEOUT_S + (0 if is_closed else PERIOD_S):
-                self._files.supersede_files(sorted(own, reverse=True))  # the manifests last
+                self._files.supersede_files([*own - manifests, *manifests])
                 del periods[start_s]
 
     def list_failed_periods(self) -> list[FailedPeriod]:
@@ -138,16 +159,12 @@ class SampleSpool:
     ) -> bool:
         """Return whether the period has its rows. A failure must not stop the later periods."""
         try:
-            if not any(self._has_rows(manifest, samples) for manifest in manifests):
+            if not any(_has_rows(self._files, manifest, samples) for manifest in manifests):
                 self._write_rows(directory, start_s, samples)
         except (Exception, PanicException):
             _logger.exception("summation of %s failed for start_s=%d", directory, start_s)
             return False
         return True
-
-    def _has_rows(self, manifest_file: HistoryFile, samples: list[HistoryFile]) -> bool:
-        manifest, root = _read_manifest(self._files, manifest_file, samples), self._files.root
-        return manifest is not None and all((root / path).exists() for path in manifest.row_paths)
 
     def _write_rows(self, directory: str, start_s: int, files: list[HistoryFile]) -> None:
         samples = {

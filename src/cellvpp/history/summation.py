@@ -31,19 +31,20 @@ class _Sums(NamedTuple):
     """The last axis of each array is the element."""
 
     integrals: Float64Array  # over time, of the columns before `Column.VOLTAGE_MPU`
+    limits_w: Float64Array  # (2, elements) the sums of the homes' means over their observed time
     withheld_j: Float64Array  # (2, causes and then operator limits, elements)
     voltage_min_mpu: Int32Array
     voltage_max_mpu: Int32Array
     home_count: Int32Array
 
     def aggregate(self, child_start: Int32Array) -> "_Sums":
-        operations = np.add, np.add, np.minimum, np.maximum, np.add
+        operations = np.add, np.add, np.add, np.minimum, np.maximum, np.add
         pairs: Iterator[tuple[np.ufunc, Any]] = zip(operations, self, strict=True)
         return _Sums._make(each.reduceat(values, child_start[:-1], -1) for each, values in pairs)
 
 
 def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
-    """Return the observed rows. `samples` are those of the period and the next one, by time."""
+    """Return the observed rows. `samples` are those of the period and the next two, by time."""
     durations_s = _compute_durations_s(start_s, samples)
     versions = groupby(zip(samples, durations_s, strict=True), lambda pair: pair[0].model_version)
     parts = [_sum_samples(list(pairs)) for _, pairs in versions]
@@ -66,30 +67,52 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
 def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list[int]:
     """Return the time that each sample counts for, which is that since the previous one.
 
-    A model's first sample has only the inherited grants, so the previous one counts instead.
+    The time of a logged sample that is missing stays unobserved, so a whole row lacks no sample.
     """
-    durations_s, previous_s = [0] * len(samples), start_s
+    durations_s, previous_s, end_s = [0] * len(samples), start_s, start_s + PERIOD_S
     for index, sample in enumerate(samples):
+        since_s = previous_s if sample.since_s is None else sample.since_s
+        if sample.time_s - since_s > MAX_SAMPLE_INTERVAL_S:
+            since_s = sample.time_s - MIN_SAMPLE_INTERVAL_S
+        since_s = max(since_s, previous_s)
         is_new_model = index > 0 and sample.model_version != samples[index - 1].model_version
-        if sample.time_s - previous_s > MAX_SAMPLE_INTERVAL_S:
-            previous_s, is_new_model = sample.time_s - MIN_SAMPLE_INTERVAL_S, False
-        duration_s = max(min(sample.time_s, start_s + PERIOD_S) - previous_s, 0)
-        durations_s[index - 1 if is_new_model else index] += duration_s
+        # A model's first sample has only the inherited grants, so the previous one counts instead.
+        source = _find_settled_index(
+            samples, index - (is_new_model and since_s == previous_s), end_s
+        )
+        durations_s[source] += max(min(sample.time_s, end_s) - since_s, 0)
         previous_s = sample.time_s
     return durations_s
 
 
+def _find_settled_index(samples: Sequence[HistorySample], index: int, end_s: int) -> int:
+    """Return `index`, or that of a near sample of its model if its own is provisional.
+
+    An earlier one is preferred. The one after the period's closing sample may not be logged.
+    """
+    sample = samples[index]
+    later = (each for each in range(index + 1, len(samples)) if samples[each - 1].time_s < end_s)
+    for candidate_index in chain(range(index, -1, -1), later):
+        candidate = samples[candidate_index]
+        is_near = abs(candidate.time_s - sample.time_s) <= MAX_SAMPLE_INTERVAL_S
+        is_same_model = candidate.model_version == sample.model_version
+        if is_near and is_same_model and not candidate.is_provisional:
+            return candidate_index
+    return index
+
+
 def _sum_arrivals(start_s: int, samples: Sequence[HistorySample]) -> Iterator[Tables]:
     """Cover the time by which a moved element's old shard may have activated the model earlier."""
-    for previous, sample in pairwise(samples):
+    for index, (previous, sample) in enumerate(pairwise(samples), start=1):
         since_s = max(start_s, sample.time_s - MIN_SAMPLE_INTERVAL_S)
         duration_s = min(sample.time_s, start_s + PERIOD_S) - since_s
         if sample.model_version != previous.model_version and duration_s > 0:
+            source = samples[_find_settled_index(samples, index, start_s + PERIOD_S)]
             yield {
                 axis: table.filter(
                     getattr(previous.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT
                 )
-                for axis, table in _sum_samples([(sample, duration_s)]).items()
+                for axis, table in _sum_samples([(source, duration_s)]).items()
             }
 
 
@@ -134,8 +157,17 @@ def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: l
         voltage_mpu = values[Column.VOLTAGE_MPU] * (duration_s > 0)
         np.minimum(min_mpu, np.where(voltage_mpu, voltage_mpu, _NO_MINIMUM_MPU), out=min_mpu)
         np.maximum(max_mpu, voltage_mpu, out=max_mpu)
+    limits_w = np.round(
+        integrals[[Column.EXPORT_LIMIT_W, Column.IMPORT_LIMIT_W]]
+        / integrals[Column.IS_OBSERVED].clip(1)
+    )
     return _Sums(
-        integrals.astype(np.float64), withheld_j, min_mpu, max_mpu, np.ones(home_count, np.int32)
+        integrals.astype(np.float64),
+        limits_w - limits_w % _LIMIT_RESOLUTION_W,
+        withheld_j,
+        min_mpu,
+        max_mpu,
+        np.ones(home_count, np.int32),
     )
 
 
@@ -156,8 +188,7 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         causes_j[Cause.OPERATOR_LIMIT] += limits_j.sum(axis=0)
         limit_indices = np.vstack([np.zeros(len(ids)), limits_j]).argmax(axis=0)
         columns |= {
-            f"{direction}_limit_w": integrals[Column.EXPORT_LIMIT_W + index]
-            / observed_s.clip(1e-9),
+            f"{direction}_limit_w": sums.limits_w[index],
             f"{direction}_cause": _CAUSES[causes_j.argmax(axis=0)],
             f"{direction}_operator_limit": pl.Series([None, *names], dtype=pl.String)[
                 limit_indices

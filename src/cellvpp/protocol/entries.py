@@ -245,6 +245,13 @@ class OfflineLoads(Entry, frozen=True, tag=32):
     load_w: Int32Array
 
 
+class SampleTime(Entry, frozen=True, tag=40):
+    """The shard's newest history sample. The next one counts from its Unix time."""
+
+    time_s: int
+    gap_s: tuple[int, int] = (0, 0)  # the last interval between samples that exceeded a period
+
+
 class LoggedOperation(Entry, frozen=True, tag=60):
     """Adds an operator's request, or its outcome, to the operator log."""
 
@@ -279,6 +286,7 @@ CellEntry = (
     ModelEntry
     | LimitTable
     | OfflineLoads
+    | SampleTime
     | CurtailmentDigest
     | EnergyDigest
     | LeaseRound
@@ -317,6 +325,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     peak_sunlight: float = 1.0
     offline_loads: OfflineLoads | None = None
     sent_id: LeaseId | None = None
+    sample_time: SampleTime | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

@@ -62,6 +62,9 @@ class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
     home_start: Int32Array  # (cells + 1,)
     limit_names: dict[int, str]  # of operator limits
     parts: list[bytes]  # from `compress_values`, for consecutive homes
+    # The time of the previous logged sample. None in a shard's first, and in those of 0.4.0.
+    since_s: int | None = None
+    is_provisional: bool = False  # its head did not know yet what the homes follow
 
 
 def compress_values(values: Int32Array) -> bytes:

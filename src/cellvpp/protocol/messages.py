@@ -191,9 +191,10 @@ class WitnessNotice(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class ClockQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    """From the dispatcher to every node, while an operator limit is due to expire."""
+    """From the head of `group`, which expires an operator limit or dates history samples."""
 
-    model_version: int  # of the dispatcher's head
+    model_version: int  # of that head
+    group: int
 
 
 class ClockReading(HeadMessage, frozen=True):

@@ -39,6 +39,7 @@ from cellvpp.protocol.messages import (
     METERED_ESTIMATED_COUNT,
     AbortCommand,
     Call,
+    ClockReading,
     Grants,
     LimitCommand,
     Metering,
@@ -102,7 +103,13 @@ class CellHead:
             context, model, self.telemetry, self.envelopes, self.dispatch, held_limits
         )
         self._history = HistoryRecorder(
-            context, model, self.telemetry, held_limits, self._inspector.create_sampler
+            context,
+            state,
+            model,
+            self.telemetry,
+            held_limits,
+            self.dispatch,
+            self._inspector.create_sampler,
         )
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         self._meters = MeterCollector(
@@ -125,6 +132,8 @@ class CellHead:
                 self.envelopes.limits.handle_command(message, self.envelopes.refresh.request)
             case Grants():
                 self.envelopes.handle_grants(message)
+            case ClockReading():
+                self._history.clock.handle_reading(message)
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
         if frame.model_version != self.model.version:

@@ -42,6 +42,7 @@ from cellvpp.protocol.entries import (
     ModelState,
     OfflineLoads,
     OpenLoop,
+    SampleTime,
     TrackingEntry,
     TrackingState,
     UnresponsiveDevices,
@@ -67,6 +68,7 @@ class CellState:
         self.energy: EnergyDigest | None = None
         self.tracking: TrackingState | None = None
         self.unresponsive: UnresponsiveDevices | None = None
+        self.sample_time: SampleTime | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
 
     @property
@@ -78,16 +80,14 @@ class CellState:
             case LeaseRound(change, peak_sunlight=peak_sunlight, sent_id=sent_id):
                 self.ledger, self.peak_sunlight = apply_change(self.ledger, change), peak_sunlight
                 self.sent_id = self.sent_id if sent_id == NO_LEASE_ID else sent_id
-            case HomeDigest() as digest:
-                self.digest = digest
-            case CurtailmentDigest() as curtailment:
-                self.curtailment = curtailment
-            case EnergyDigest() as energy:
-                self.energy = energy
+            case HomeDigest() | CurtailmentDigest() | EnergyDigest() as digest:
+                self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
             case OfflineLoads() as offline_loads:
                 self.offline_loads = offline_loads
+            case SampleTime() as sample_time:
+                self.sample_time = sample_time
             case AcceptedShares(sequence) as shares:
                 if sequence <= self.last_sequence:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
@@ -116,6 +116,7 @@ class CellState:
             peak_sunlight=self.peak_sunlight,
             offline_loads=self.offline_loads,
             sent_id=self.sent_id,
+            sample_time=self.sample_time,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -127,8 +128,17 @@ class CellState:
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
-        self.sent_id = snapshot.sent_id
+        self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
+
+    def _apply_digest(self, digest: HomeDigest | CurtailmentDigest | EnergyDigest) -> None:
+        match digest:
+            case HomeDigest():
+                self.digest = digest
+            case CurtailmentDigest():
+                self.curtailment = digest
+            case EnergyDigest():
+                self.energy = digest
 
     def _apply_tracking_entry(self, entry: TrackingEntry) -> None:
         match entry:

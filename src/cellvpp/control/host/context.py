@@ -47,6 +47,7 @@ class HeadContext:
         self.catalog = catalog
         self.list_nodes = replicas.list_nodes
         self.high_water = replicas.high_water
+        self.send_to_node = outbox.send_to_node
         self.send_to_gateway = outbox.send_to_gateway
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish

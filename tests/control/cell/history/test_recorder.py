@@ -1,3 +1,6 @@
+import dataclasses
+from datetime import timedelta
+
 import numpy as np
 import polars as pl
 import pytest
@@ -233,3 +236,62 @@ def test_sample_names_a_limit_that_is_replaced_between_its_slices(tmp_path, monk
     causes = np.hstack([decompress_values(part)[Column.CAUSE] for part in samples[0].parts])
     names = {samples[0].limit_names.get(-cause) for cause in causes[causes < 0]}
     assert names == {"storm", "works"}
+
+
+def test_failovers_lose_no_dispatched_energy(tmp_path):
+    kills = [KillNode(at_s=at_s, node="cell_head", duration_s=5) for at_s in range(41, 300, 50)]
+    run = RecordedRun(tmp_path, *kills, target_mw=-0.3)
+    _, _, feeder = run.finish_period()
+    true_wh = sum(score.true_mw for score in run.scores) * 4e6 / 3600
+    assert (feeder["observed_s"], feeder["estimated_s"]) == (300, 0)
+    assert feeder["dispatched_wh"] == pytest.approx(true_wh, rel=0.01)
+
+
+def step_wall_clocks(cluster, node_ids, offset_s):
+    """Restart the nodes in turn, with wall clocks that are `offset_s` ahead."""
+    for node in (cluster.nodes[node_id] for node_id in node_ids):
+        node.kill()
+        node.settings = dataclasses.replace(
+            node.settings,
+            read_wall_clock=lambda: cluster.read_wall_clock() + timedelta(seconds=offset_s),
+        )
+        node.start()
+
+
+def collect_time_errors_s(cluster, duration_s):
+    """Run, and return how far ahead of the true time each sample is dated."""
+    errors_s = []
+    cluster.environment.step_observers.append(
+        lambda _, output: errors_s.extend(
+            sample.time_s - cluster.read_wall_clock().timestamp()
+            for sample in getattr(output, "history", ())
+        )
+    )
+    cluster.run_for(duration_s)
+    return errors_s.copy()
+
+
+@pytest.mark.parametrize("offset_s", [-120, 3600])
+def test_wrong_wall_clock_of_the_head_does_not_date_samples(tmp_path, offset_s):
+    cluster = RecordedRun(tmp_path).cluster
+    cluster.run_for(30)
+    node_id = cluster.find_head_node(CELL_GROUP)
+    step_wall_clocks(cluster, [node_id], offset_s)
+    cluster.wait_until(lambda: cluster.nodes[node_id].process.machine.get_head(CELL_GROUP), 120)
+    errors_s = collect_time_errors_s(cluster, 40)
+    assert len(errors_s) >= 9 and max(map(abs, errors_s)) < 2
+
+
+def test_clocks_that_all_step_back_date_no_sample_into_recorded_time(tmp_path):
+    cluster = RecordedRun(tmp_path).cluster
+    cluster.run_for(30)
+    step_wall_clocks(cluster, range(3), -120)
+    assert not collect_time_errors_s(cluster, 100)
+    assert collect_time_errors_s(cluster, 40)
+
+
+def test_history_resumes_when_clocks_that_were_all_ahead_are_corrected(tmp_path):
+    cluster = RecordedRun(tmp_path).cluster
+    for offset_s in 0, 86_400, 0:
+        step_wall_clocks(cluster, range(3), offset_s)
+        assert collect_time_errors_s(cluster, 60)[-1] == pytest.approx(offset_s, abs=2)

@@ -1,21 +1,28 @@
 """Sends a sample of a shard's homes to the shard's replicas every few rounds.
 
-The head keeps no sums. A stored sample counts for the time since the previous one, whichever head
-or model version that came from, so a takeover loses nothing.
+    take -> date -> confirm leadership -> send to the replicas -> log its time
+
+The head keeps no sums. A sample counts for the time since the previous logged one, whichever head
+or model version that came from, so a takeover loses nothing. The log thereby decides which samples
+a period consists of. One that was sent but not logged is replaced by the next head's first.
 """
 
 import math
 from collections.abc import Callable
 from typing import Final
 
+from cellvpp.control.cell.dispatch_loop import DispatchLoop
+from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.numerics.arrays import UNKNOWN, Int32Array
-from cellvpp.protocol.history import MIN_SAMPLE_INTERVAL_S, HistorySample, compress_values
+from cellvpp.protocol.entries import SampleTime
+from cellvpp.protocol.history import MIN_SAMPLE_INTERVAL_S, Column, HistorySample, compress_values
 
 _CELLS_PER_SLICE: Final = 64
 # A sample waits this much longer for a poll with power readings, and while the node sheds history.
@@ -26,13 +33,19 @@ class HistoryRecorder:
     def __init__(
         self,
         context: HeadContext,
+        state: CellState,
         model: ShardModel,
         telemetry: TelemetryStore,
         limits: HeldLimits,
+        dispatch: DispatchLoop,
         create_sampler: Callable[[], Callable[[range], Int32Array]],
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._limits, self._create_sampler = limits, create_sampler
+        self._state, self._dispatch = state, dispatch
+        self.clock = SampleClock(context)
+        self._is_first_sample = True
+        self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
         self._due_s = context.now_s - _MAX_DELAY_S
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
 
@@ -53,21 +66,43 @@ class HistoryRecorder:
 
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
+        is_provisional = self._is_first_sample or self._may_have_unknown_setpoints()
         sample_cells, cells, parts = self._create_sampler(), range(grid.cell_count), []
         limit_names: dict[int, str] = {}
         for cell in cells[::_CELLS_PER_SLICE]:
-            parts.append(compress_values(sample_cells(cells[cell : cell + _CELLS_PER_SLICE])))
+            values = sample_cells(cells[cell : cell + _CELLS_PER_SLICE])
+            values[Column.IS_ESTIMATED] |= values[Column.IS_OBSERVED] & is_provisional
+            parts.append(compress_values(values))
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
+        previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S
+        entry = self.clock.create_time(previous)
+        self.clock.request_readings()
+        if entry is None:
+            self._due_s = context.now_s
+            return
         sample = HistorySample(
             model.shard.id,
-            round(context.settings.read_wall_clock().timestamp()),
+            entry.time_s,
             model.version,
             grid.ids,
             grid.mv.connection_start,
             grid.lv.connection_start,
             limit_names,
             parts,
+            previous.time_s if previous and previous.time_s < entry.time_s else None,
+            is_provisional,
         )
-        context.publish(context.group, sample)
-        self._due_s = context.now_s + MIN_SAMPLE_INTERVAL_S
+        context.confirm_leadership(lambda: self._send_sample(sample, entry, due_s))
+
+    def _send_sample(self, sample: HistorySample, entry: SampleTime, next_due_s: float) -> None:
+        def schedule_next_sample() -> None:
+            self._due_s, self._is_first_sample = next_due_s, False
+
+        self._context.publish(self._context.group, sample)
+        self._context.commit(entry, schedule_next_sample)
+
+    def _may_have_unknown_setpoints(self) -> bool:
+        """Homes follow the previous head's setpoints until those expire or are replaced."""
+        is_inherited = self._state.shares is not None and self._dispatch.active is None
+        return is_inherited and self._context.now_s < self._inherited_expiry_s
