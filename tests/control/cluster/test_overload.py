@@ -8,6 +8,7 @@ from cellvpp.control.warm_up import create_node
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Acknowledgement, Envelopes, MeterReading
+from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S
 from cellvpp.protocol.requests import GetCapacity, GetCell
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
@@ -109,6 +110,19 @@ def test_twice_the_capacity_costs_no_lease_and_no_report(part, field_model):
     for process in processes:
         process.pass_duration_s = 0.0
     check_recovery(cluster)
+
+
+def test_twice_the_capacity_leaves_no_gap_in_history():
+    cluster, samples = start_twelve_shards("realistic"), []
+    set_load(cluster, [node.process for node in cluster.nodes], 2.0)
+    cluster.environment.step_observers.append(
+        lambda _, output: samples.extend(getattr(output, "history", ()))
+    )
+    post_targets(cluster, 15)
+    for shard in cluster.topology.shards:
+        spans_s = {(each.since_s, each.time_s) for each in samples if each.shard == shard.id}
+        assert len(spans_s) >= 2
+        assert all(end_s - start_s <= MAX_SAMPLE_INTERVAL_S for start_s, end_s in spans_s)
 
 
 def test_loss_of_a_node_in_an_overloaded_cluster_costs_no_lease():

@@ -16,7 +16,6 @@ from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 
 LIMIT = OperatorLimitEvent(at_s=0, name="storm", feeders=(0, 1), export_limit_mw=0.1)
 
@@ -115,7 +114,6 @@ def test_only_consecutive_observations_count_and_evidence_expires():
     assert not len(table.rank_elements(RETENTION_S))
 
 
-@mark_known_issue("an obedient polled home is listed while its load rises", is_strict=False)
 def test_obedient_homes_that_poll_every_five_minutes_give_no_anomaly():
     scenario = Scenario(
         grid=GridSpec(homes=600, cells=3, feeders=2),
@@ -128,3 +126,14 @@ def test_obedient_homes_that_poll_every_five_minutes_give_no_anomaly():
     VirtualRun(cluster)
     cluster.run_for(scenario.duration_s)
     assert list_anomalies(cluster).homes == []
+
+
+def test_polled_inverters_that_ignore_their_limits_are_named():
+    cluster = run_cluster(
+        LIMIT, noncompliant_fraction=0.05, polled_fraction=1.0, poll_interval_s=60
+    )
+    cluster.run_for(180)
+    inverters = cluster.fleet.machine.simulations[0].homes.inverters
+    expected_ids = set(np.flatnonzero(inverters.excess_solar_w > 1000))
+    listed_ids = {home.id for home in list_anomalies(cluster).homes}
+    assert set() < expected_ids <= listed_ids <= set(inverters.noncompliant_homes)

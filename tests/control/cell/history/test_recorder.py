@@ -295,3 +295,9 @@ def test_history_resumes_when_clocks_that_were_all_ahead_are_corrected(tmp_path)
     for offset_s in 0, 86_400, 0:
         step_wall_clocks(cluster, range(3), offset_s)
         assert collect_time_errors_s(cluster, 60)[-1] == pytest.approx(offset_s, abs=2)
+
+
+def test_time_between_the_polls_of_a_home_is_estimated(tmp_path):
+    homes, _, _ = RecordedRun(tmp_path, polled_fraction=0.5).finish_period()
+    assert homes["estimated_s"].is_between(240, 300).mean() == pytest.approx(0.5, abs=0.1)
+    assert (homes["estimated_s"] == 0).mean() == pytest.approx(0.5, abs=0.1)

@@ -18,7 +18,7 @@ from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.leases.ledger import Ledger
-from cellvpp.numerics.arrays import UNKNOWN, Int64Array
+from cellvpp.numerics.arrays import MAX_HOME_POWER_W, UNKNOWN, Int32Array, Int64Array
 from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.protocol.gateway_frames import OFFLINE
 
@@ -55,6 +55,29 @@ class EvidenceTable:
         return elements[np.argsort(-abs(self.evidence[0, elements]), kind="stable")]
 
 
+class PolledCharges:
+    """A polled home's reading can precede its fetch, so an older, higher limit may explain it."""
+
+    def __init__(self, homes: Int64Array) -> None:
+        self._homes = homes
+        self._assessed_s = -math.inf
+        # (2, homes) as of the previous assessment. An earlier head's limits are unknown.
+        self._charges_w = self._held_w = np.full((2, len(homes)), MAX_HOME_POWER_W, np.int32)
+
+    def raise_charges(
+        self, charges_w: Int32Array, telemetry: TelemetryStore, now_s: float
+    ) -> Int32Array:
+        """Return the highest charges since the last assessment before each home's reading."""
+        if not len(self._homes):
+            return charges_w
+        is_new = telemetry.compute_reading_times_s()[self._homes] > self._assessed_s
+        present_w, held_w = charges_w[:, self._homes], charges_w.copy()
+        self._held_w = np.maximum(np.where(is_new, self._charges_w, self._held_w), present_w)
+        self._charges_w, self._assessed_s = present_w, now_s
+        held_w[:, self._homes] = self._held_w
+        return held_w
+
+
 class AnomalyMonitor:
     """A new head starts with no evidence."""
 
@@ -62,6 +85,7 @@ class AnomalyMonitor:
         self._context, self._telemetry = context, telemetry
         self._tiers = model.tiers
         self._is_polled = model.register.is_polled
+        self._polled_charges = PolledCharges(np.flatnonzero(self._is_polled))
         self._no_load_pu = model.grid.lv.voltage_ratio  # each assessment corrects it
         polled = context.timing.polled
         terms = polled if polled and self._is_polled.any() else context.timing.direct
@@ -100,6 +124,7 @@ class AnomalyMonitor:
         is_fresh = is_recent & ~self._is_polled
         recent_w = np.where(is_recent, telemetry.net_export_w, UNKNOWN)
         fresh_load_w = np.where(is_fresh & telemetry.has_load_reading, load_w, UNKNOWN)
+        held_w = self._polled_charges.raise_charges(charges_w, telemetry, now_s)
         # An old reading is still the best estimate of a home's power, but not of its voltage.
         is_read = is_fresh & (telemetry.voltage_mpu != UNKNOWN)
         reading_pu = np.where(is_read, telemetry.voltage_mpu.astype(np.float32) / 1000, np.nan)
@@ -108,7 +133,7 @@ class AnomalyMonitor:
         net_va = np.where(is_known, telemetry.net_export_w, -mean_load_w).astype(np.complex64)
         net_va.imag = np.where(is_known & (export_var != UNKNOWN), export_var, -load_var)
         yield  # `telemetry` may change from here on
-        observation = compare_with_envelopes(recent_w, fresh_load_w, charges_w)
+        observation = compare_with_envelopes(recent_w, fresh_load_w, held_w)
         self.homes.record_observation(observation, now_s)
         yield
         trees = self._tiers.cells.trees

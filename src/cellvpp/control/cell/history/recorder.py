@@ -22,10 +22,17 @@ from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.numerics.arrays import UNKNOWN, Int32Array
 from cellvpp.protocol.entries import SampleTime
-from cellvpp.protocol.history import MIN_SAMPLE_INTERVAL_S, Column, HistorySample, compress_values
+from cellvpp.protocol.history import (
+    MAX_SAMPLE_INTERVAL_S,
+    MIN_SAMPLE_INTERVAL_S,
+    Column,
+    HistorySample,
+    compress_values,
+)
 
 _CELLS_PER_SLICE: Final = 64
 # A sample waits this much longer for a poll with power readings, and while the node sheds history.
+# It then has the priority of a renewal, because an overloaded node never gets to a lower one.
 _MAX_DELAY_S: Final = 8
 
 
@@ -45,8 +52,9 @@ class HistoryRecorder:
         self._state, self._dispatch = state, dispatch
         self.clock = SampleClock(context)
         self._is_first_sample = True
+        self._task: Task | None = None  # of the sample that is due
         self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
-        self._due_s = context.now_s - _MAX_DELAY_S
+        self._due_s = context.now_s
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
 
     def record_round(self) -> None:
@@ -60,9 +68,12 @@ class HistoryRecorder:
         readings = telemetry.measured_w, telemetry.net_export_w
         is_ready = any((power_w != UNKNOWN).any() for power_w in readings)
         is_ready &= not context.is_shed(Priority.HISTORY_AND_VIEWS)
-        if is_ready or context.now_s >= self._due_s + _MAX_DELAY_S:
-            self._due_s = math.inf
-            context.start_task(self._publish_sample(), Priority.HISTORY_AND_VIEWS)
+        if context.now_s >= self._due_s + _MAX_DELAY_S:
+            self._due_s, self._task = math.inf, self._task or self._publish_sample()
+            context.start_task(self._task, Priority.RENEWAL)
+        elif (is_ready or self._is_first_sample) and self._task is None:
+            self._task = self._publish_sample()
+            context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
 
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
@@ -71,15 +82,17 @@ class HistoryRecorder:
         limit_names: dict[int, str] = {}
         for cell in cells[::_CELLS_PER_SLICE]:
             values = sample_cells(cells[cell : cell + _CELLS_PER_SLICE])
-            values[Column.IS_ESTIMATED] |= values[Column.IS_OBSERVED] & is_provisional
+            ages_ms = self._telemetry.reading_age_ms[grid.lv.connection_start[cell] :]
+            is_old = ages_ms[: values.shape[1]] > 1000 * MAX_SAMPLE_INTERVAL_S
+            values[Column.IS_ESTIMATED] |= values[Column.IS_OBSERVED] & (is_old | is_provisional)
             parts.append(compress_values(values))
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S
         entry = self.clock.create_time(previous)
         self.clock.request_readings()
+        self._task, self._due_s = None, math.inf if entry else context.now_s
         if entry is None:
-            self._due_s = context.now_s
             return
         sample = HistorySample(
             model.shard.id,

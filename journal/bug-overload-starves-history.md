@@ -1,0 +1,19 @@
+# An overloaded node recorded almost no history
+
+**Found by** `history_covers_service` on live Ruvela (seed 8111), whose nodes were overloaded. That record is gone, so this is the
+cause that a smaller grid shows: 12 virtual shards on three slowed nodes. Ruvela was not run again.
+
+**Cause.** A sample ran at the lowest priority, which a saturated node reaches in only one slice of 16. Samples were 100 s apart, and
+an interval above 30 s counts for 10 s.
+
+**Fix.** A sample that is 8 s overdue continues at the priority of a renewal.
+
+| twice the capacity, 180 s | observed time before | after | lapses before | after |
+| --- | --- | --- | --- | --- |
+| no event | 11% | 100% | 0 | 0 |
+| a model change | 16% | 94% | 177 | 205 |
+| the loss of a node | 9% | 81% | 1,780 | 1,767 |
+
+**Cost.** The lapses above, from one run each. Where heads stall for over 30 s, rows are still `partial`.
+
+**Test.** `test_twice_the_capacity_leaves_no_gap_in_history`.
