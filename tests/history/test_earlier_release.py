@@ -5,12 +5,15 @@ import shutil
 from pathlib import Path
 
 import polars as pl
+import pytest
 
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.rows import deduplicate_rows
+from cellvpp.history.spool import IDLE_TIMEOUT_S, SampleSpool
 from cellvpp.history.store import HistoryStore
+from cellvpp.history.summation import sum_period
 from checks.harness.processes import run_async
-from tests.history.support import HistoryCluster, write_rows
+from tests.history.support import HistoryCluster, create_sample, write_rows
 
 RELEASE_DIRECTORY = Path(__file__).with_name("release_0_3_0")
 START_S = 1_799_431_800
@@ -42,3 +45,23 @@ def test_copy_without_a_sample_count_yields_only_to_one_that_covers_as_much_time
     rows = deduplicate_rows(table.with_columns(start=0, shard=0))
 
     assert rows.drop("start", "shard").rows() == [(1, 237, None), (2, 237, 60), (3, 80, 30)]
+
+
+@pytest.mark.parametrize(("times_s", "expected_wh"), [([250], 100), (range(10, 301, 10), 600)])
+def test_cell_and_its_homes_come_from_the_same_summation(tmp_path, times_s, expected_wh):
+    files = HistoryFiles(tmp_path)
+    store, spool = HistoryStore(files), SampleSpool(files)
+    old_samples = [
+        create_sample(time_s, is_observed=[1, 0], net_export_w=[3600, 0])
+        for time_s in range(10, 101, 10)
+    ]
+    for axis, table in sum_period(0, old_samples).items():
+        store.write_rows(axis, 0, table.drop("sample_count", "^.*_offset_s$"))
+    for time_s in times_s:
+        spool.store_sample(create_sample(time_s))
+    for now_s in 0, IDLE_TIMEOUT_S + 1:
+        spool.finish_periods("samples/0", now_s)
+
+    homes = pl.concat(store.read_rows("homes", home, range(300)) for home in (0, 1))
+    cell = store.read_rows("cells", 0, range(300))
+    assert homes["net_export_wh"].sum() == cell["net_export_wh"].item() == expected_wh

@@ -98,3 +98,16 @@ def test_time_of_a_missing_logged_sample_is_not_observed():
     samples = create_chain(range(-5, 316, 10))
     del samples[7]
     assert sum_period(0, samples)["homes"]["observed_s"].to_list() == [290, 290]
+
+
+@pytest.mark.parametrize("new_shard_delay_s", [-3, 0, 4])
+def test_home_that_moves_in_a_partial_period_is_not_counted_twice(new_shard_delay_s):
+    old_shard = [create_sample(time_s, 3) for time_s in range(10, 41, 10)]
+    old_shard += [create_sample(time_s, 2, 0, 2) for time_s in range(50, 101, 10)]
+    new_shard = [create_sample(time_s, 2, 1) for time_s in range(10, 41, 10)]
+    new_times_s = 50 + new_shard_delay_s, *range(60, 101, 10)
+    new_shard += [create_sample(time_s, 3, 1, 2) for time_s in new_times_s]
+    rows = pl.concat(sum_period(0, samples)["homes"] for samples in (old_shard, new_shard))
+
+    moved = round_rows(add_rows(rows.filter(id=2)))
+    assert select_columns(moved, "observed_s", "net_export_wh") == [(100, 100)]

@@ -4,7 +4,7 @@ from typing import Any, Final
 
 import polars as pl
 
-from cellvpp.protocol.history import PERIOD_S, Cause
+from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S, PERIOD_S, Cause
 
 CAUSE_TYPE: Final = pl.Enum([cause.name.lower() for cause in Cause])
 SCHEMA: Final = pl.Schema(
@@ -31,6 +31,9 @@ SCHEMA: Final = pl.Schema(
             "estimated_s": pl.Int32,
             "shard": pl.Int32,  # an element that moves has a row from each shard for that period
             "sample_count": pl.Int32,  # that its shard's rows were summed from; null from 0.4.0
+            # For an element that changes shard, where this row's time starts or ends in the period:
+            "arrival_offset_s": pl.Int32,
+            "departure_offset_s": pl.Int32,
         }
     )
 )
@@ -60,22 +63,27 @@ def deduplicate_rows(table: pl.DataFrame) -> pl.DataFrame:
 def add_rows(table: pl.DataFrame) -> pl.DataFrame:
     """Add the rows that cover different parts of one period, as around a model change.
 
-    Two shards' parts can overlap by one sample, so a total above `PERIOD_S` is scaled down to it.
+    Two shards' parts can overlap by one sample, so the total is scaled down by that time.
     """
     observed_s = pl.col("observed_s")
     total_s = observed_s.sum()
-    sums, causes = pl.col("^.*_(s|wh)$"), pl.col("^.*_cause$")
+    arrivals_s, departures_s = pl.col("arrival_offset_s"), pl.col("departure_offset_s")
+    is_moved = (pl.col("shard").n_unique() > 1) & (arrivals_s.count() == departures_s.count())
+    overlap_s = (departures_s.sum() - arrivals_s.sum()).clip(0, MAX_SAMPLE_INTERVAL_S) * is_moved
+    covered_s = (total_s - overlap_s).clip(observed_s.max().clip(upper_bound=PERIOD_S), PERIOD_S)
+    sums, causes = pl.col("^(observed_s|estimated_s|.*_wh)$"), pl.col("^.*_cause$")
     names = pl.col("^.*_operator_limit$")
     table = (
         table.sort("observed_s", maintain_order=True)
         .group_by("id", "start")
         .agg(
-            pl.when(sums.count() > 0).then(sums.sum() * (PERIOD_S / total_s).clip(upper_bound=1)),
+            pl.when(sums.count() > 0).then(sums.sum() * (covered_s / total_s)),
             (pl.col("^.*_limit_w$") * (observed_s / total_s)).sum(),
             causes.filter(causes != "none").last().fill_null("none"),
             names.drop_nulls().last(),
             pl.min("voltage_min_mpu"),
             pl.max("voltage_max_mpu"),
+            pl.max("arrival_offset_s", "departure_offset_s"),
             pl.last("shard", "sample_count"),
         )
     )

@@ -174,8 +174,9 @@ class SampleSpool:
         }
         if not samples:
             return
-        manifest = _Manifest(list(samples), [])
-        for axis, table in sum_period(start_s, list(samples.values())).items():
-            manifest.row_paths += self._store.write_rows(axis, start_s, table)
+        manifest, tables = _Manifest(list(samples), []), sum_period(start_s, list(samples.values()))
+        if not self._store.covers_feeder_rows(start_s, tables["feeders"]):
+            for axis, table in tables.items():
+                manifest.row_paths += self._store.write_rows(axis, start_s, table)
         content = msgspec.json.encode(manifest)
         self._files.create_file(directory, start_s, start_s + PERIOD_S, content, "manifest")

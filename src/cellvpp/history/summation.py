@@ -9,7 +9,7 @@ import polars as pl
 
 from cellvpp.grid.ids import ABSENT, AXES, Axis
 from cellvpp.history.rows import CAUSE_TYPE, add_rows, convert_to_start, round_rows
-from cellvpp.numerics.arrays import Float64Array, Int32Array
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.protocol.history import (
     MAX_SAMPLE_INTERVAL_S,
     MIN_SAMPLE_INTERVAL_S,
@@ -47,7 +47,15 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
     """Return the observed rows. `samples` are those of the period and the next two, by time."""
     durations_s = _compute_durations_s(start_s, samples)
     versions = groupby(zip(samples, durations_s, strict=True), lambda pair: pair[0].model_version)
-    parts = [_sum_samples(list(pairs)) for _, pairs in versions]
+    groups = [list(pairs) for _, pairs in versions]
+    parts = [_sum_samples(pairs) for pairs in groups]
+    for part, [(next_sample, _), *_] in zip(parts, groups[1:], strict=False):
+        for axis in AXES:
+            offset_s = pl.lit(min(next_sample.time_s - start_s, PERIOD_S), pl.Int32)
+            is_removed = pl.Series(_find_absent_rows(part[axis], axis, next_sample))
+            part[axis] = part[axis].with_columns(
+                departure_offset_s=pl.when(is_removed).then(offset_s)
+            )
     parts.extend(_sum_arrivals(start_s, samples))
     limits_w, tables = pl.col("^.*_limit_w$").round(), {}
     for axis in AXES:
@@ -109,11 +117,15 @@ def _sum_arrivals(start_s: int, samples: Sequence[HistorySample]) -> Iterator[Ta
         if sample.model_version != previous.model_version and duration_s > 0:
             source = samples[_find_settled_index(samples, index, start_s + PERIOD_S)]
             yield {
-                axis: table.filter(
-                    getattr(previous.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT
+                axis: table.filter(_find_absent_rows(table, axis, previous)).with_columns(
+                    arrival_offset_s=pl.lit(since_s - start_s, pl.Int32)
                 )
                 for axis, table in _sum_samples([(source, duration_s)]).items()
             }
+
+
+def _find_absent_rows(table: pl.DataFrame, axis: Axis, sample: HistorySample) -> BoolArray:
+    return np.asarray(getattr(sample.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT)
 
 
 def _sum_samples(pairs: list[tuple[HistorySample, int]]) -> Tables:
@@ -194,4 +206,7 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
                 limit_indices
             ],
         }
-    return pl.DataFrame(columns)
+    no_offset_s = pl.lit(None, pl.Int32)
+    return pl.DataFrame(columns).with_columns(
+        arrival_offset_s=no_offset_s, departure_offset_s=no_offset_s
+    )
