@@ -60,6 +60,7 @@ from cellvpp.protocol.messages import (
     Outcome,
     Reply,
     RoleMessage,
+    SampleReceipt,
     Shares,
     WitnessNotice,
     WitnessQuery,
@@ -188,7 +189,7 @@ class ControlNode:
             case WitnessQuery() | WitnessNotice():
                 self._evidence.handle_message(sender, message)
             case HeadroomRecord() | HistorySample():
-                self._outbox.store_record(message)
+                self._store_record(sender, message)
             case ModelMessage():
                 self.activator.handle_message(message)
             case FileRequest() | FileChunk():
@@ -314,6 +315,18 @@ class ControlNode:
     def _store_child_token(self, message: HeadToken, now_s: float) -> None:
         if head := self.get_head(message.group):
             head.context.child_tokens[message.child_group] = LeaseRequest(message.token, now_s)
+
+    def _store_record(self, sender: int, record: HeadroomRecord | HistorySample) -> None:
+        self._outbox.store_record(record)
+        shards = self.settings.topology.shards
+        if isinstance(record, HistorySample) and record.shard < len(shards):
+            receipt = SampleReceipt(
+                shards[record.shard].cell_group,
+                self.settings.node_id,
+                record.time_s,
+                model_version=record.model_version,
+            )
+            self._outbox.send_to_node(sender, receipt)
 
     def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
         if isinstance(message, Shares):

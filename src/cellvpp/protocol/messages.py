@@ -204,6 +204,13 @@ class ClockReading(HeadMessage, frozen=True):
     time: datetime
 
 
+class SampleReceipt(HeadMessage, frozen=True):
+    """A replica has received its head's history sample of `time_s`."""
+
+    node: int
+    time_s: int
+
+
 class PrepareCommand(HeadMessage, frozen=True):
     """Goes to a shard's feeder head, which fills in `rating_factor`, and on to its cell head."""
 
@@ -292,7 +299,7 @@ ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
 DispatchMessage = Shares | Outcome | Metering | MeteredBaseline
-RoleMessage = ChangeMessage | LimitMessage | DispatchMessage | Summary | Grants
+RoleMessage = ChangeMessage | LimitMessage | DispatchMessage | Summary | Grants | SampleReceipt
 NodeMessage = (
     RoleMessage
     | ActivationMessage

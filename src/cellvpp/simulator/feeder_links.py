@@ -18,6 +18,7 @@ from cellvpp.protocol.messages import (
     LimitMessage,
     MeteredBaseline,
     RoleMessage,
+    SampleReceipt,
 )
 from cellvpp.simulator.field_events import CutCells, select_cells
 
@@ -52,7 +53,9 @@ class FeederLinkFilter:
     ) -> RoleMessage | HeadToken:
         if (
             not self._cuts
-            or isinstance(message, HeadToken | ChangeMessage | LimitMessage | MeteredBaseline)
+            or isinstance(
+                message, HeadToken | ChangeMessage | LimitMessage | MeteredBaseline | SampleReceipt
+            )
             or message.group == DISPATCHER_GROUP
         ):
             return message

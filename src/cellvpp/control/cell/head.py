@@ -45,6 +45,7 @@ from cellvpp.protocol.messages import (
     Metering,
     PrepareCommand,
     RoleMessage,
+    SampleReceipt,
     Shares,
 )
 from cellvpp.protocol.requests import (
@@ -134,6 +135,8 @@ class CellHead:
                 self.envelopes.handle_grants(message)
             case ClockReading():
                 self._history.clock.handle_reading(message)
+            case SampleReceipt():
+                self._history.handle_receipt(message)
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
         if frame.model_version != self.model.version:

@@ -9,7 +9,7 @@ from cellvpp.audit.scoring import score_intervals
 from cellvpp.control.cell.history import recorder
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, SOLAR
-from cellvpp.protocol.history import Column, decompress_values
+from cellvpp.protocol.history import Column, HistorySample, decompress_values
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import CutCells, HeatWave, SourceVoltage
@@ -301,3 +301,17 @@ def test_time_between_the_polls_of_a_home_is_estimated(tmp_path):
     homes, _, _ = RecordedRun(tmp_path, polled_fraction=0.5).finish_period()
     assert homes["estimated_s"].is_between(240, 300).mean() == pytest.approx(0.5, abs=0.1)
     assert (homes["estimated_s"] == 0).mean() == pytest.approx(0.5, abs=0.1)
+
+
+def test_sample_that_only_its_head_has_is_not_logged_before_a_failover(tmp_path):
+    cluster, dropped = RecordedRun(tmp_path).cluster, []
+    cluster.run_for(30)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, HistorySample) and not dropped.append(packet)
+    )
+    cluster.wait_until(lambda: dropped, 20)
+    cluster.run_for(1)
+    cluster.kill_node(cluster.find_head_node(CELL_GROUP))
+    lost = dropped[0].message
+    cluster.wait_until(lambda: dropped[-1].message.time_s > lost.time_s, 20)
+    assert dropped[-1].message.since_s == lost.since_s

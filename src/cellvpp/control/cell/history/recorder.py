@@ -1,6 +1,6 @@
 """Sends a sample of a shard's homes to the shard's replicas every few rounds.
 
-    take -> date -> confirm leadership -> send to the replicas -> log its time
+    take -> date -> confirm leadership -> send to the replicas -> receipts -> log its time
 
 The head keeps no sums. A sample counts for the time since the previous logged one, whichever head
 or model version that came from, so a takeover loses nothing. The log thereby decides which samples
@@ -9,7 +9,7 @@ a period consists of. One that was sent but not logged is replaced by the next h
 
 import math
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.history.clock import SampleClock
@@ -29,11 +29,19 @@ from cellvpp.protocol.history import (
     HistorySample,
     compress_values,
 )
+from cellvpp.protocol.messages import SampleReceipt
 
 _CELLS_PER_SLICE: Final = 64
 # A sample waits this much longer for a poll with power readings, and while the node sheds history.
 # It then has the priority of a renewal, because an overloaded node never gets to a lower one.
 _MAX_DELAY_S: Final = 8
+_RECEIPT_TIMEOUT_S: Final = 8  # a sample that is lost on the way must not stop the later ones
+
+
+class _SentSample(NamedTuple):
+    entry: SampleTime
+    next_due_s: float
+    receiver_ids: set[int]
 
 
 class HistoryRecorder:
@@ -53,6 +61,7 @@ class HistoryRecorder:
         self.clock = SampleClock(context)
         self._is_first_sample = True
         self._task: Task | None = None  # of the sample that is due
+        self._sent: _SentSample | None = None  # until it is proposed to the log
         self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
         self._due_s = context.now_s
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
@@ -74,6 +83,10 @@ class HistoryRecorder:
         elif (is_ready or self._is_first_sample) and self._task is None:
             self._task = self._publish_sample()
             context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
+
+    def handle_receipt(self, receipt: SampleReceipt) -> None:
+        if self._sent and self._sent.entry.time_s == receipt.time_s:
+            self._record_receipt(self._sent, receipt.node)
 
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
@@ -109,11 +122,26 @@ class HistoryRecorder:
         context.confirm_leadership(lambda: self._send_sample(sample, entry, due_s))
 
     def _send_sample(self, sample: HistorySample, entry: SampleTime, next_due_s: float) -> None:
-        def schedule_next_sample() -> None:
-            self._due_s, self._is_first_sample = next_due_s, False
+        """A log entry overtakes a sample, so it waits until a successor would have the sample."""
+        context = self._context
+        sent = self._sent = _SentSample(entry, next_due_s, set())
+        context.publish(context.group, sample)
+        context.call_later(_RECEIPT_TIMEOUT_S, lambda: self._log_sample(sent))
+        self._record_receipt(sent, context.settings.node_id)
 
-        self._context.publish(self._context.group, sample)
-        self._context.commit(entry, schedule_next_sample)
+    def _record_receipt(self, sent: _SentSample, node_id: int) -> None:
+        sent.receiver_ids.add(node_id)
+        node_ids = self._context.list_nodes(self._context.group)
+        if 2 * len(sent.receiver_ids.intersection(node_ids)) > len(node_ids):
+            self._log_sample(sent)
+
+    def _log_sample(self, sent: _SentSample) -> None:
+        def schedule_next_sample() -> None:
+            self._due_s, self._is_first_sample = sent.next_due_s, False
+
+        if sent is self._sent:
+            self._sent = None
+            self._context.commit(sent.entry, schedule_next_sample)
 
     def _may_have_unknown_setpoints(self) -> bool:
         """Homes follow the previous head's setpoints until those expire or are replaced."""
