@@ -11,6 +11,8 @@ from cellvpp.numerics.compiler import kernel
 MAX_HORIZON_S: Final = HORIZONS_S[-1]
 BATTERY_EFFICIENCY: Final = 0.95  # assumed, in each direction
 TAPER_H: Final = 300 / 3600  # a battery is assumed to offer no more than it could hold for so long
+# Telemetry has no vehicle's energy. One that offers more charging is assumed to take it so long.
+EXTRA_CHARGING_H: Final = 0.5
 # Without it, the whole of an offer that declines at all, however slowly, would last for 0 s.
 HOLD_TOLERANCE: Final = 0.01
 
@@ -29,7 +31,9 @@ class OfferForecast(NamedTuple):
     limit_w: Float32Array  # (leads, batteries) of the rating and the envelope
     energy_wh: Float32Array  # (batteries,) at the terminals, until it is empty or full
     opposite_wh: Float32Array  # (batteries,) the same in the other direction
-    other_offer_w: Float64Array  # (leads,) of EV chargers and solar
+    charger_offer_w: Float64Array  # (leads,) as long as `charger_energy_wh` remains
+    charger_energy_wh: Float64Array  # (leads,) of the vehicles that offer, before any hold
+    solar_offer_w: Float64Array  # (leads,)
 
 
 def compute_sustained_fractions(forecast: OfferForecast) -> Float64Array:
@@ -54,6 +58,7 @@ def _find_lowest_offer_w(forecast: OfferForecast, change_w: float, lead_count: i
     energy_wh, opposite_wh = forecast.energy_wh.copy(), forecast.opposite_wh.copy()
     baseline_w, offer_w = np.empty_like(energy_wh), np.empty_like(energy_wh)
     lowest_w, zero, taper_rate = np.inf, np.float32(0), np.float32(1 / TAPER_H)
+    charged_wh = 0.0
     for lead in range(lead_count):
         for index in range(len(energy_wh)):
             limit_w = min(forecast.limit_w[lead, index], max(energy_wh[index], zero) * taper_rate)
@@ -61,7 +66,10 @@ def _find_lowest_offer_w(forecast: OfferForecast, change_w: float, lead_count: i
             baseline_w[index] = min(preferred_w, limit_w)
             offer_w[index] = limit_w - baseline_w[index]
         total_w = float(offer_w.sum())
-        lowest_w = min(lowest_w, total_w + forecast.other_offer_w[lead])
+        remaining_wh = max(forecast.charger_energy_wh[lead] - charged_wh, 0.0)
+        charger_w = min(forecast.charger_offer_w[lead], remaining_wh / TAPER_H)
+        charged_wh += _STEP_S / 3600 * min(max(change_w - total_w, 0.0), charger_w)
+        lowest_w = min(lowest_w, total_w + charger_w + forecast.solar_offer_w[lead])
         fraction = np.float32(min(change_w / max(total_w, 1.0), 1.0))
         for index in range(len(energy_wh)):
             used_wh = np.float32(_STEP_S / 3600) * (baseline_w[index] + fraction * offer_w[index])

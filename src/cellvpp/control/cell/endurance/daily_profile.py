@@ -48,10 +48,17 @@ class DailyProfile:
 
     def compute_forecast(self, leads_s: Float64Array) -> Float64Array:
         """Return (leads, columns) values for increasing `leads_s` from 0, the newest sample."""
-        times_s, values = self._select_slots(0, int(leads_s[-1] / SLOT_S) + 2)
-        if len(times_s) > _MIN_KNOWN_FRACTION * leads_s[-1] / SLOT_S:
-            return self._follow_profile(times_s, values, leads_s).clip(0)
+        if self.covers_lead(leads_s[-1]):
+            return self._follow_profile(*self._select_ahead(leads_s[-1]), leads_s).clip(0)
         return self._continue_trend(leads_s).clip(0)
+
+    def covers_lead(self, lead_s: float) -> bool:
+        """Return whether previous days, and not a trend, give the forecast up to `lead_s`."""
+        return bool(len(self._select_ahead(lead_s)[0]) > _MIN_KNOWN_FRACTION * lead_s / SLOT_S)
+
+    def _select_ahead(self, lead_s: float) -> tuple[Float64Array, Float32Array]:
+        """The previous slot is included, because the present one's centre may be ahead."""
+        return self._select_slots(-1, int(lead_s / SLOT_S) + 2)
 
     def _select_slots(self, start: int, stop: int) -> tuple[Float64Array, Float32Array]:
         """Return the known slots' centres and values. Slots and times count from the present."""

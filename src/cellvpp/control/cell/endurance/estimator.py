@@ -13,7 +13,12 @@ from cellvpp.control.cell.endurance.daily_profile import (
 )
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.endurance import LEADS_S, OfferForecast, compute_sustained_fractions
+from cellvpp.market.endurance import (
+    EXTRA_CHARGING_H,
+    LEADS_S,
+    OfferForecast,
+    compute_sustained_fractions,
+)
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 from cellvpp.model.register import Register
@@ -28,6 +33,8 @@ from cellvpp.numerics.arrays import (
 from cellvpp.protocol.entries import EnergyDigest
 
 _UPDATE_PERIOD_S: Final = 15.0
+# Until a profile shows when vehicles finish, leave and arrive, their offers decay in about an hour.
+_CHARGER_DECAY_S: Final = 3600.0
 # A digest is logged once per slot of the profile, and sooner if the mean deficit has moved so far.
 _MATERIAL_DEFICIT_WH: Final = 5.0
 
@@ -100,13 +107,18 @@ class EnduranceEstimator:
         self._profile.record_sample(sample, self._context.settings.read_wall_clock().timestamp())
         forecast = self._profile.compute_forecast(LEADS_S)
 
-        other_w = home_count * forecast[:, EV_OFFERS]
+        scale = 1 / (batteries.cell_scales.sum() or 1)  # from the shard to the sampled batteries
+        charger_w = scale * home_count * np.ascontiguousarray(forecast[:, EV_OFFERS].T)
+        if not self._profile.covers_lead(LEADS_S[-1]):
+            charger_w *= np.exp(-LEADS_S / _CHARGER_DECAY_S)
+        charger_wh = EXTRA_CHARGING_H * charger_w
+        charger_wh[UP] = np.inf  # a vehicle that pauses keeps its demand
         output_w = flexibility.device_baseline_w[devices]
         output_w = np.minimum(
             _forecast_solar_w(solar_w, rating_w, forecast[:, IRRADIANCE]),
             np.where(output_w < solar_w, output_w, np.inf),
         ).sum(axis=1)
-        other_w[:, DOWN] += available_w[DOWN, SOLAR] * output_w / max(output_w[0], 1)
+        solar_offer_w = np.outer(scale * available_w[:, SOLAR], output_w / max(output_w[0], 1))
         home_solar_w = _forecast_solar_w(
             batteries.solar_w, batteries.solar_rating_w, forecast[:, IRRADIANCE]
         )
@@ -117,9 +129,9 @@ class EnduranceEstimator:
             preferred_w, limit_w, energy_wh, opposite_wh = (
                 array.astype(np.float32) for array in arrays
             )
-            scaled_w = other_w[:, direction] / (batteries.cell_scales.sum() or 1)
+            others = charger_w[direction], charger_wh[direction], solar_offer_w[direction]
             self._fractions[direction] = compute_sustained_fractions(
-                OfferForecast(preferred_w, limit_w, energy_wh, opposite_wh, scaled_w)
+                OfferForecast(preferred_w, limit_w, energy_wh, opposite_wh, *others)
             )
 
 
