@@ -24,11 +24,8 @@ a Stop metered -2.98 MW and the next +1.83 MW. So Stop repeats its zero until me
 to any other client. That run never reached zero: it stayed near 880 kW, about the excess of the limited feeder, and the
 console said so. Holding zero against a script was rejected, because the plant would alternate between two targets.
 
-The first version compared meters with the score's tolerance of 2 W per home, which was a wrong guess. On realistic
-`town` with no fault, a zero target metered a steady +250 to +360 kW, or 0.4% of the 85 MW baseline. So Stop never
-finished, and a held -3 MW showed "Meters disagree". The cause of that offset was not found. The console now assumes that
-a metered change is good to 1% of the baseline, and Stop also needs two readings that agree. The price is that it cannot
-contradict a smaller target, so it always prints the reading.
+On realistic `town` with no fault, a zero target metered a steady +250 to +360 kW, so Stop never finished. For a time the console
+allowed 1% of the baseline for that. [Its cause](bug-zero-target-meters-change.md) is now known, and the tolerance is 2 W per home again.
 
 ## Reloads
 

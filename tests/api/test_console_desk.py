@@ -54,7 +54,7 @@ def test_stop_lasts_until_meters_show_it_and_yields_to_a_script(page, running_cl
         page,
         "/v1/overview",
         """({ reports }) => reports?.dispatches.forEach((report) => {
-            if (report.metered_mw !== null) report.metered_mw = isLagging ? -0.5 : 0.02;
+            if (report.metered_mw !== null) report.metered_mw = isLagging ? -0.5 : 0.005;
         })""",
     )
     click_button(page, "Stop")
@@ -63,7 +63,7 @@ def test_stop_lasts_until_meters_show_it_and_yields_to_a_script(page, running_cl
     with expect_post(page, 0):
         pass
     page.evaluate("isLagging = false")
-    expect(progress).to_contain_text("Stopped: the metered change was 20 kW")
+    expect(progress).to_contain_text("Stopped: the metered change was 5 kW")
     call_client(running_cluster.data_directory, lambda client: client.post_target(-0.1))
     expect(get_card(page, "Controlled by")).to_contain_text("Another client")
     expect(progress).to_contain_text("Running again")

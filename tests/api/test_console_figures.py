@@ -40,10 +40,34 @@ def test_reading_of_an_earlier_target_confirms_nothing(page):
 
     assert describe_tracking((5000, 18.2, 18.2), (0, 0, None)) == "Not yet at baseline"
     assert describe_tracking((0, 0, 0), (-7, -7, None), (0, 0, None)) == "Not yet at baseline"
-    assert describe_tracking((0, 0, 0.1), (0, 0, None)) == "At baseline"
+    assert describe_tracking((0, 0, 0.05), (0, 0, None)) == "At baseline"
+    assert describe_tracking((0, 0, 0.1), (0, 0, None)) == "Not yet at baseline"
     assert describe_tracking((17, 17, 17.1), (-108, -108, None)) == "Not yet metered"
     assert describe_tracking((17, 17, 5), (-108, -108, None)) == "Meters disagree"
     assert describe_tracking((17, 17, 17.1), (17.2, 17.2, None)) == "On target"
+
+
+def test_zero_target_counts_the_fallback_of_offline_homes_and_no_other_offset(page):
+    def describe_states(metered_mw, lapsed_home_count=0, **fields):
+        script = f"""async ([reports, lapsed_home_count, fields]) => {{
+            const {{ describeTracking }} = await import("/console/desk/headlines.js");
+            const {{ StopProgress }} = await import("/console/desk/stop.js");
+            const store = ({CREATE_STORE})(reports);
+            Object.assign(store.capacity, {{ lapsed_home_count }});
+            store.reports.forEach((report) => Object.assign(report, fields));
+            const [progress] = new StopProgress(store, store.reports[0]).describeProgress();
+            return [describeTracking(store)[0], progress.split(":")[0]];
+        }}"""
+        defaults = {"fallback_mw": -0.3, "metered_home_fraction": 0.97, "metered_net_export_mw": 50}
+        reports = [("console", 0, 0, metered_mw)] * 3
+        return page.evaluate(script, [reports, lapsed_home_count, defaults | fields])
+
+    stopped, moving = ["At baseline", "Stopped"], ["Not yet at baseline", "Stopping"]
+    assert describe_states(0.3) == stopped
+    assert describe_states(0) == moving
+    assert describe_states(0.3, fallback_mw=0) == moving
+    assert describe_states(0.3, metered_home_fraction=0.5, metered_net_export_mw=None) == moving
+    assert describe_states(0.3, lapsed_home_count=8100, fallback_mw=-3) == stopped
 
 
 def test_stop_is_never_shown_as_complete_beside_another_target(page):

@@ -3,9 +3,10 @@
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
-  computeMeterToleranceMw,
   computeToleranceMw,
+  estimatePlantChangeMw,
   formatMetered,
+  formatMeteredChange,
   getClientName,
   getMeteredMw,
   isAbsolute,
@@ -54,14 +55,14 @@ function findMeteredReport({ reports, serverTimeMs }) {
 /** Return whether every report from `metered` on expects the same power as the newest, `report`. */
 function isReadingCurrent({ reports, capacity }, metered, report) {
   const getPowerMw = (each) => each.expected_mw + (isAbsolute(report) ? each.baseline_mw : 0);
-  const toleranceMw = computeMeterToleranceMw(report, capacity);
+  const toleranceMw = 2 * computeToleranceMw(report, capacity); // one for each report
   return reports
     .filter(({ sequence }) => sequence >= metered.sequence)
     .every((each) => Math.abs(getPowerMw(each) - getPowerMw(report)) <= toleranceMw);
 }
 
 /** Describe the expected power and the newest metered power, in the terms of the target. */
-function describePowers(report, metered) {
+function describePowers(report, metered, capacity) {
   const [field, offsetMw] = isAbsolute(report)
     ? ["metered_net_export_mw", report.baseline_mw]
     : ["metered_mw", 0];
@@ -69,7 +70,10 @@ function describePowers(report, metered) {
   if (!metered) return `${expected}; not yet metered.`;
   if (getMeteredMw(metered) === null) return `${expected}; no meter answered.`;
   if (metered[field] === null) return `${expected}; too few meters answered.`;
-  return `${expected}; last metered ${formatMetered(metered, metered[field])}.`;
+  const reading = isAbsolute(report)
+    ? formatMetered(metered, metered[field])
+    : formatMeteredChange(metered, capacity);
+  return `${expected}; last metered ${reading}.`;
 }
 
 export function describeTracking(store) {
@@ -77,7 +81,7 @@ export function describeTracking(store) {
   if (!report) return ["No target", `The baseline is ${formatMw(store.capacity.baseline_mw)}.`];
   const toleranceMw = computeToleranceMw(report, store.capacity);
   const metered = findMeteredReport(store);
-  const detail = describePowers(report, metered);
+  const detail = describePowers(report, metered, store.capacity);
   const { shortfall_mw, overshoot_mw } = report;
   if (shortfall_mw > toleranceMw) {
     const [cause] = listCauses(report);
@@ -87,14 +91,16 @@ export function describeTracking(store) {
   if (overshoot_mw > toleranceMw) return [`${formatMw(overshoot_mw)} over`, detail, "warning"];
   const doubtMw = Math.abs(report.expected_mw - report.target_mw); // from unreachable homes
   if (doubtMw > toleranceMw) return [`${formatMw(doubtMw)} in doubt`, detail, "warning"];
-  const meteredMw = metered && getMeteredMw(metered);
-  if (meteredMw === null) return ["Not metered", detail, metered ? "warning" : ""];
+  if (!metered) return ["Not metered", detail, ""];
+  if (getMeteredMw(metered) === null) return ["Not metered", detail, "warning"];
+  const meteredMw = estimatePlantChangeMw(metered, store.capacity);
   const isCurrent = isReadingCurrent(store, metered, report);
   if (isBaseline(report)) {
-    const isZero = Math.abs(meteredMw) <= computeMeterToleranceMw(report, store.capacity);
+    const isZero = Math.abs(meteredMw) <= toleranceMw;
     return [isCurrent && isZero ? "At baseline" : "Not yet at baseline", detail];
   }
-  const meterToleranceMw = computeMeterToleranceMw(isCurrent ? report : metered, store.capacity);
+  // The estimate and the meters each have a tolerance, and unmetered homes may deliver their part.
+  const meterToleranceMw = 2 * computeToleranceMw(isCurrent ? report : metered, store.capacity);
   const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);
   if (Math.abs(meteredMw - metered.expected_mw) > meterToleranceMw + unmeteredMw) {
     return ["Meters disagree", detail, "warning"];

@@ -4,7 +4,6 @@ import { formatMw, formatPercent } from "../format.js";
 
 export const RELATIVE_TOLERANCE = 0.02;
 const TOLERANCE_PER_HOME_MW = 2e-6;
-const BASELINE_ERROR_FRACTION = 0.01; // a metered change is a difference from the baseline
 
 export const getClientName = (report) => report.client_id || "an unnamed client";
 export const isAbsolute = (report) => report.target_net_export_mw !== null;
@@ -21,10 +20,26 @@ export function computeToleranceMw(report, { home_count }) {
   );
 }
 
-export function computeMeterToleranceMw(report, capacity) {
-  return (
-    computeToleranceMw(report, capacity) + BASELINE_ERROR_FRACTION * Math.abs(report.baseline_mw)
-  );
+/**
+ * Return the fallback of offline homes, which `metered_mw` omits although it includes the homes
+ * that offset it. Lapsed homes that are online have their part of `fallback_mw` in the reading.
+ * With too few meters for a net export, no estimate stands in for a reading.
+ */
+export function estimateUnmeteredMw(report, { home_count, lapsed_home_count }) {
+  const unmeteredCount = (1 - (report.metered_home_fraction ?? 1)) * home_count;
+  if (!unmeteredCount || report.metered_net_export_mw === null) return 0;
+  return (report.fallback_mw * unmeteredCount) / (unmeteredCount + lapsed_home_count);
+}
+
+export const estimatePlantChangeMw = (report, capacity) =>
+  report.metered_mw + estimateUnmeteredMw(report, capacity);
+
+/** Return `metered_mw`, and the estimate for the other homes if it is material. */
+export function formatMeteredChange(report, capacity) {
+  const reading = formatMetered(report, report.metered_mw);
+  const unmeteredMw = estimateUnmeteredMw(report, capacity);
+  if (Math.abs(unmeteredMw) <= TOLERANCE_PER_HOME_MW * capacity.home_count) return reading;
+  return `${reading} and an estimated ${formatMw(unmeteredMw)} at the others`;
 }
 
 /** Return `powerMw` with the part of the homes whose meters answered, unless all did. */

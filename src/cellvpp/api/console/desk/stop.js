@@ -3,9 +3,9 @@
 import { formatMw, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
-  computeMeterToleranceMw,
   computeToleranceMw,
-  formatMetered,
+  estimatePlantChangeMw,
+  formatMeteredChange,
   getClientName,
   getMeteredMw,
   isBaseline,
@@ -57,7 +57,7 @@ export class StopProgress {
     }
     const metered = settled ?? this.#listMeteredReports().at(-1);
     const reading = metered
-      ? `the metered change was ${formatMetered(metered, metered.metered_mw)} after ${formatTime(metered.issued_at)}.`
+      ? `the metered change was ${formatMeteredChange(metered, store.capacity)} after ${formatTime(metered.issued_at)}.`
       : "no meter has answered.";
     if (settled) return [`Stopped: ${reading}`, "good"];
     return [`${this.isPending ? "Stopping" : "The target has ended"}: ${reading}`, "warning"];
@@ -84,19 +84,16 @@ export class StopProgress {
   }
 
   /**
-   * Return the first report whose metered change is zero, or steady within the meters' error. A
-   * reading can be older than a cap, so the report must also have no overshoot and no caps.
+   * Return the first report whose metered change is zero. A reading can be older than a cap, so
+   * the report must also have no overshoot and no caps.
    */
   #findSettledReport() {
     const { capacity } = this.store;
     const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
-    return this.#listMeteredReports().find((report, index, reports) => {
+    return this.#listMeteredReports().find((report) => {
       if (report.sequence <= capped?.sequence) return false;
-      if (report.overshoot_mw > computeMeterToleranceMw(report, capacity)) return false;
-      const isNear = (powerMw) =>
-        Math.abs(report.metered_mw - powerMw) <= computeToleranceMw(report, capacity);
-      const isSmall = Math.abs(report.metered_mw) <= computeMeterToleranceMw(report, capacity);
-      return isNear(0) || (isSmall && index > 0 && isNear(reports[index - 1].metered_mw));
+      const changeMw = Math.abs(estimatePlantChangeMw(report, capacity));
+      return Math.max(changeMw, report.overshoot_mw) <= computeToleranceMw(report, capacity);
     });
   }
 }
