@@ -70,9 +70,9 @@ def read_true_export_w(cluster, home_names):
     return sum(export_w[name] for name in home_names)
 
 
-def check_rename(cluster):
+def start_limited_cluster(cluster, scenario):
     hosts = [cluster.create_host(f"host-{node_id}") for node_id in range(3)]
-    cluster.initialise_cluster(SCENARIO, [*hosts, cluster.create_host("field", nodes=0, fleets=1)])
+    cluster.initialise_cluster(scenario, [*hosts, cluster.create_host("field", nodes=0, fleets=1)])
     cluster.start_hosts(*(host["name"] for host in hosts))
     field = get_host_directory(cluster.operator, "field").path
     options = [
@@ -90,6 +90,9 @@ def check_rename(cluster):
     assert cluster.run_command("limit", "set", *limit) == 0
     cluster.call_api(lambda client: client.derate_feeder(1, RATING_FACTOR))
 
+
+def check_rename(cluster):
+    start_limited_cluster(cluster, SCENARIO)
     assert apply_edits(cluster, "both", rename_feeder, split_feeder) == 2
     assert cluster.call_api(lambda client: client.get_model()).version == 1
     assert apply_edits(cluster, "renamed", rename_feeder) == 0

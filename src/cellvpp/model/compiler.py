@@ -17,7 +17,7 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.model.bundle import load_grid
 from cellvpp.model.directory import NameDirectory, merge_name_tables
 from cellvpp.model.index import COMPILER_VERSION, FIRST_VERSION, GatewayRange, ModelIndex, NextIds
-from cellvpp.model.matching import assign_feeders, match_ids
+from cellvpp.model.matching import assign_feeders, list_split_feeders, match_ids
 from cellvpp.model.shard_compiler import CompiledShard, ShardJob, compile_shard
 from cellvpp.model.sharding import split_into_shards
 from cellvpp.model.store import MemoryStore, ModelStore, save_record
@@ -100,13 +100,15 @@ def compile_next_version(
         earlier_defaults_kw=previous.largest_defaults_kw,
         planning=planning,
         timing=timing,
+        split_feeder_ids=(),
     )
     grids: list[Grid | Callable[[], Grid]]
     if source is None:
         grids = [partial(load_grid, store, shard.bundle_digest) for shard in previous.shards]
     else:
         grid = source.build(range(len(source.layout.cell_start) - 1))
-        ids, next_ids = match_ids(grid, load_whole_grid(previous, store), previous.next_ids)
+        previous_grid = load_whole_grid(previous, store)
+        ids, next_ids = match_ids(grid, previous_grid, previous.next_ids)
         grid = grid._replace(ids=ids)
         feeders_by_shard = assign_feeders(grid, previous)
         grids = [select_feeders(grid, feeders) for feeders in feeders_by_shard]
@@ -117,7 +119,9 @@ def compile_next_version(
             phase_count=source.phase_count,
             layout=layout,
             next_ids=next_ids,
+            split_feeder_ids=list_split_feeders(grid, previous_grid),
         )
+        del previous_grid  # the jobs need its memory
     jobs = [
         ShardJob(shard.id, shard_grid, planning, gateways, previous.is_simulated, store, shard)
         for shard, shard_grid in zip(previous.shards, grids, strict=True)

@@ -88,6 +88,8 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
     previous_digest: str = ""  # of the index that this one was compiled against
     has_unlogged_defaults: bool = False  # homes may hold defaults from 0.1.0 or 0.2.0
     earlier_defaults_kw: tuple[float, float] = (0.0, 0.0)  # the largest of all earlier versions
+    # Feeders of the previous version that started at a source, and whose lines now form feeders.
+    split_feeder_ids: tuple[int, ...] = ()
 
     @cached_property
     def digest(self) -> str:

@@ -1,11 +1,13 @@
 """Gives the elements of a changed grid the ids and shards that they had in the previous version."""
 
+from collections import Counter
+
 import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Grid
-from cellvpp.grid.substations import find_suppliers
+from cellvpp.grid.substations import find_outlets, find_suppliers
 from cellvpp.model.index import ModelIndex, NextIds
 from cellvpp.numerics.arrays import Int32Array
 
@@ -21,6 +23,7 @@ def match_ids(grid: Grid, previous: Grid, next_ids: NextIds) -> tuple[GridIds, N
     cells = _match_names(grid, previous, "cells")
     _match_renamed_trees(cells, homes, grid, previous, "cells")
     feeders = _match_names(grid, previous, "feeders")
+    _match_lines(feeders, grid, previous)
     _match_renamed_trees(feeders, cells, grid, previous, "feeders")
     id_lists, free_ids = [], []
     for axis, positions, next_id in zip(AXES, (feeders, cells, homes), next_ids, strict=True):
@@ -29,6 +32,23 @@ def match_ids(grid: Grid, previous: Grid, next_ids: NextIds) -> tuple[GridIds, N
         ids[is_new] = np.arange(next_id, free_ids[-1])
         id_lists.append(IdList.from_array(ids))
     return GridIds(*id_lists), NextIds(*free_ids)
+
+
+def list_split_feeders(grid: Grid, previous: Grid) -> tuple[int, ...]:
+    """Return the ids of the feeders that start at a source in `previous`, and lose a line.
+
+    A cell of such a feeder is now in a feeder that starts at a busbar, and did not before.
+    """
+    old_outlet_ids, outlet_ids = (
+        each.ids.feeders.select_ids(find_outlets(each)[0]) for each in (previous, grid)
+    )
+    old_ids, ids = (
+        np.asarray(each.ids.feeders).repeat(np.diff(each.mv.connection_start))
+        for each in (previous, grid)
+    )
+    is_on_new_outlet = np.isin(ids, np.setdiff1d(outlet_ids, old_outlet_ids))
+    cells = previous.ids.cells.find_positions(np.asarray(grid.ids.cells)[is_on_new_outlet])
+    return tuple(np.setdiff1d(old_ids[cells[cells != ABSENT]], old_outlet_ids).tolist())
 
 
 def assign_feeders(grid: Grid, previous: ModelIndex) -> list[Int32Array]:
@@ -86,6 +106,38 @@ def _match_names(grid: Grid, previous: Grid, axis: Axis) -> Int32Array:
     # A name that `previous` repeats identifies none of its elements, so they are all replaced.
     positions[np.bincount(previous_codes, minlength=len(distinct)) > 1] = ABSENT
     return positions[codes]
+
+
+def _match_lines(feeders: Int32Array, grid: Grid, previous: Grid) -> None:
+    """Complete `feeders` where a line becomes, or ceases to be, its substation's only one.
+
+    The import then renames its feeder, but the line keeps its name.
+    """
+    new = np.flatnonzero(feeders == ABSENT).tolist()
+    old = np.setdiff1d(np.arange(previous.feeder_count), feeders).tolist()
+    pairs = _pair_outlets(grid, new, previous, old)
+    pairs |= {pair[::-1] for pair in _pair_outlets(previous, old, grid, new)}
+    new_counts, old_counts = (Counter(pair[side] for pair in pairs) for side in (0, 1))
+    for feeder, old_feeder in pairs:
+        if new_counts[feeder] == old_counts[old_feeder] == 1:
+            feeders[feeder] = old_feeder
+
+
+def _pair_outlets(
+    grid: Grid, feeders: list[int], other: Grid, other_feeders: list[int]
+) -> set[tuple[int, int]]:
+    """Pair each of `feeders` that starts at a busbar with those that have its line further down."""
+    if not len(grid.names.mv_branches):
+        return set()
+    outlets, buses = find_outlets(grid)
+    is_listed = np.isin(outlets, feeders)
+    outlets, names = outlets[is_listed], grid.names.mv_branches[buses[is_listed]]
+    pairs: set[tuple[int, int]] = set()
+    for other_feeder in set(other_feeders) - set(find_outlets(other)[0].tolist()):
+        branches = other.names.mv_branches[slice(*other.mv.bus_start[other_feeder:][:2])]
+        matches = outlets[np.isin(names, branches) & (names != b"")]
+        pairs.update((feeder, other_feeder) for feeder in matches.tolist())
+    return pairs
 
 
 def _match_renamed_trees(

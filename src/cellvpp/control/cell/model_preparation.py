@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.limits.identity import list_replaced_feeders
 from cellvpp.control.limits.transition import LimitTransition, ShardHomes
 from cellvpp.control.model_change.next_bounds import Observation
 from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
@@ -112,6 +113,16 @@ class ModelPreparation:
             return Neighbours(departures, command.requested_defaults, command.rating_factor)
         return Neighbours(pending.arrivals or NO_MOVED_HOMES, NO_MOVED_HOMES, pending.rating_factor)
 
+    def _is_losing_derate(self, pending: PrepareModel) -> bool:
+        """A new feeder head can accept such a derate before it has learned of the change."""
+        is_derated = self._get_neighbours(pending).rating_factor < 1
+        if not is_derated.any():
+            return False
+        if (index := self._context.catalog.poll_index(pending.model)) is None:
+            return True
+        ids = np.asarray(self._model.shard.feeders)[is_derated]
+        return bool(np.isin(ids, list_replaced_feeders(self._context.topology.index, index)).any())
+
     def _poll_next_model(self, pending: PrepareModel) -> NextModel | None:
         catalog = self._context.catalog
         if (
@@ -134,7 +145,7 @@ class ModelPreparation:
                     DISPATCHER_GROUP,
                     self._model.shard.id,
                     pending.change_id,
-                    pending.arrivals is not None,
+                    pending.arrivals is not None and not self._is_losing_derate(pending),
                     assessment.departures if assessment else NO_MOVED_HOMES,
                     next_model.requested_defaults if next_model else NO_MOVED_HOMES,
                     assessment.blocking_home_count if assessment else 0,

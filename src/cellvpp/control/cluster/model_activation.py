@@ -10,16 +10,20 @@ import itertools
 from collections.abc import Callable
 from typing import Final
 
+import numpy as np
+
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder.model_ledger import derive_grant_ledger, merge_grant_ledgers
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.limits.identity import describe_lost_derate, list_replaced_feeders
 from cellvpp.control.model_change.assumed_arrivals import assume_arrivals
 from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT
 from cellvpp.errors import InputError
@@ -185,17 +189,38 @@ class ModelActivator:
             if status.ready_digest != model.digest
             and self._scheduler.now_s < received_s + _GATEWAY_TIMEOUT_S
         ]
+        derated_ids = self._review_derates(model)
+        error = describe_lost_derate(min(derated_ids)) if derated_ids else None
+        if load_error := self._catalog.find_error(model):
+            error = f"node {self._outbox.node_id} cannot load it: {load_error}"
         self._outbox.send_to_head(
             ModelLoaded(
                 DISPATCHER_GROUP,
                 self._outbox.node_id,
                 model,
                 groups if self._catalog.poll_directory(model) else [],
-                self._catalog.find_error(model),
+                error,
                 unready_gateways,
                 model_version=self.newest.version,
             )
         )
+
+    def _review_derates(self, model: ModelId) -> list[int]:
+        """Return the feeders whose derates `model` would lose, and make heads refuse new ones."""
+        active, index = self._catalog.poll_index(self.newest), self._catalog.poll_index(model)
+        if not (active and index and index.previous_digest == active.digest):
+            return []
+        replaced_ids, derated_ids = list_replaced_feeders(active, index), []
+        for group, replica in self._role_replicas.items():
+            # A follower may not have applied the newest derate.
+            state = replica.state if replica.term is not None else None
+            if isinstance(state, FeederState) and state.model.active == self.newest:
+                ids = np.asarray(active.shards[get_shard_id(group)].feeders)
+                is_replaced, is_derated = np.isin(ids, replaced_ids), state.rating_factor < 1
+                derated_ids += ids[is_replaced & is_derated].tolist()
+                if isinstance(replica.head, FeederHead):
+                    replica.head.refuse_derates(ids[is_replaced & ~is_derated].tolist())
+        return derated_ids
 
     def _review_leader(self, group: int, replica: RoleReplica, term: int) -> None:
         active = replica.state.model.active

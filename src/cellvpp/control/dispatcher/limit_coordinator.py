@@ -239,10 +239,11 @@ class LimitCoordinator:
         metered_count = sum(usage.metered_home_count for usage in usages)
         unread_count = sum(usage.unread_cell_count for usage in usages)
         is_read = limit.import_limit_mw is None or not unread_count
+        home_count = int(division.home_counts.sum())  # 0 if a change has removed all its equipment
         return LimitView(
             **asdict(limit),
-            is_met=is_inside and is_read and not unreported_counts,
-            home_count=int(division.home_counts.sum()),
+            is_met=is_inside and is_read and not unreported_counts and home_count > 0,
+            home_count=home_count,
             permitted_export_mw=None if unreported_counts else export_mw,
             permitted_import_mw=None if unreported_counts else import_mw,
             load_mw=None if unreported_counts else load_w / 1e6,

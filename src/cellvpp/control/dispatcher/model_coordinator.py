@@ -43,7 +43,7 @@ from cellvpp.protocol.model_change import (
 from cellvpp.protocol.requests import ApplyModel, DecideChange, ModelRequest, Refusal
 
 _POLL_PERIOD_S: Final = 0.25
-_UNREADY_VALIDITY_S: Final = 2.0  # of a node's word that a gateway lacks the model
+_UNREADY_VALIDITY_S: Final = 2.0  # of a node's word that a gateway lacks the model, or of an error
 DISTRIBUTION_TIMEOUT_S: Final = 120.0
 # Enough for the old leases to expire after each of two failovers, and for new defaults to settle.
 _PREPARATION_LEASE_COUNT: Final = 4
@@ -66,6 +66,7 @@ class ChangeCoordinator:
         self._loaded_groups: dict[int, list[int]] = {}  # by node
         self._progress: dict[int, ShardProgress] = {}  # by shard
         self._unready_until_s: dict[int, float] = {}  # by gateway
+        self._node_error: tuple[str | None, float] = None, -np.inf  # the newest, with its expiry
         self._poll_change()
         self._poll_lost_versions()
 
@@ -87,10 +88,12 @@ class ChangeCoordinator:
             return
         until_s = self._context.now_s + _UNREADY_VALIDITY_S
         self._unready_until_s |= dict.fromkeys(message.unready_gateways, until_s)
+        if message.error:
+            self._node_error = message.error, until_s
         if change.stage == "distributing":
-            self._loaded_groups[message.node] = message.groups
+            self._loaded_groups[message.node] = [] if message.error else message.groups
             if message.error:
-                self._abort_change(change, f"node {message.node} cannot load it: {message.error}")
+                self._abort_change(change, message.error)
 
     def handle_progress(self, progress: ShardProgress) -> None:
         context, change = self._context, self._state.change
@@ -339,6 +342,8 @@ class ChangeCoordinator:
         )
 
     def _describe_change(self, change: ModelChange) -> ChangeView:
+        node_error, until_s = self._node_error
+        is_blocked = change.stage == "prepared" and self._context.now_s < until_s
         return ChangeView(
             id=change.id,
             version=change.model.version,
@@ -348,7 +353,7 @@ class ChangeCoordinator:
             finished_shard_count=self._count_finished_shards(change),
             blocking_home_count=change.blocking_home_count,
             blocking_homes=change.blocking_homes,
-            error=change.error,
+            error=node_error if is_blocked else change.error,
             unready_gateways=self._list_unready_gateways() if change.is_open else [],
         )
 
@@ -367,9 +372,8 @@ def _renumber_index(active: ModelIndex, version: int) -> ModelIndex:
         min(next_id + len(getattr(active.ids, axis)) + _RECOVERY_ID_STEP, np.iinfo(np.int32).max)
         for axis, next_id in zip(AXES, active.next_ids, strict=True)
     )
-    return replace(
-        active, version=version, next_ids=NextIds(*next_ids), previous_digest=active.digest
-    )
+    index = replace(active, version=version, next_ids=NextIds(*next_ids))
+    return replace(index, previous_digest=active.digest, split_feeder_ids=())
 
 
 def _can_join(change: ModelChange, options: ChangeOptions) -> bool:

@@ -2,6 +2,7 @@
 
 from collections import deque
 from functools import partial
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder.inspector import FeederInspector
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.limits.identity import describe_lost_derate
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import sum_by_parent, sum_children
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -28,6 +30,8 @@ from cellvpp.protocol.messages import (
 )
 from cellvpp.protocol.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.protocol.views import FeederView
+
+_REFUSAL_VALIDITY_S: Final = 2.0  # several of the dispatcher's queries about an open change
 
 
 class FeederHead:
@@ -49,6 +53,11 @@ class FeederHead:
         self._offered_s = -np.inf  # when the cells computed their newest offers
         self._lease_age_s = self._grace_s = 0.0  # at that time
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
+        self._refused_until_s: dict[int, float] = {}  # by feeder that an open change replaces
+
+    def refuse_derates(self, feeder_ids: list[int]) -> None:
+        """Call this periodically while a change is open that would lose a derate of these."""
+        self._refused_until_s = dict.fromkeys(feeder_ids, self.context.now_s + _REFUSAL_VALIDITY_S)
 
     def handle_message(self, message: RoleMessage) -> None:
         match message:
@@ -74,6 +83,9 @@ class FeederHead:
             case GetFeeder(feeder_id):
                 describe = partial(self._describe_feeder, feeders.index(feeder_id))
                 self.context.answer_confirmed_read(respond, describe)
+            case DerateFeeder(feeder_id, factor) if factor < 1 and self._is_refused(feeder_id):
+                message = f"in the model change that is open, {describe_lost_derate(feeder_id)}"
+                self.context.confirm_leadership(lambda: respond(Refusal("conflict", message)))
             case DerateFeeder(feeder_id, factor, rating_version):
                 entry = Derate(feeders.index(feeder_id), factor, rating_version)
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
@@ -142,6 +154,9 @@ class FeederHead:
     def _describe_feeder(self, feeder: int) -> FeederView:
         health = self._cell_health.get_health(self.context.now_s)
         return self._inspector.describe_feeder(feeder, health)
+
+    def _is_refused(self, feeder_id: int) -> bool:
+        return self.context.now_s < self._refused_until_s.get(feeder_id, -np.inf)
 
     def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
         """A repeated request succeeds as long as no other derate has followed it."""
