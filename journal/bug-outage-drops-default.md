@@ -12,7 +12,12 @@ charged, and are not older than any that a previous process acknowledged. The ga
 
 **Rejected.** Serving the stored default: an old copy of the file could raise one whose lowering was acknowledged.
 
-**Cost.** Two more arrays in each `Envelopes` while a home is offline since the start. The home still spends one poll on its default.
+**Cost.** Two more arrays in each `Envelopes` while a home is offline since the start.
+
+**Open.** The home still spends that poll on its default: 1,500 W instead of 2,800 W on real processes, where it had 0 W. A lease
+for it would need the gateway to report it as online with no evidence, which
+[misstated reports before](bug-gateway-restart-invents-state.md).
+`test_first_poll_after_an_outage_of_under_two_polls_finds_a_control` is an expected failure.
 
 **Tests.** `test_outage_of_under_two_polls_keeps_the_default`, whose model of a head now answers `needs_defaults`;
 `test_defaults_of_offline_homes_are_sent_on_request` shows that real heads do.

@@ -22,6 +22,8 @@ from the previous limit.
 20 hours to come down at 13.5 W/s, and 6.6 kW of limit on a 5 kW inverter took 489 s. Charging each home its own ramp
 would put a settle time per home into the ledger. Instead the gateway raises `setGradW` by the ratio of the largest
 limit to `setMaxW`, which it stores with the registration. Until a client has sent it, half the registered panels stand in.
+A ramp then fits `settle_s` (`test_ramp_over_the_registered_power_fits_settle_s_on_a_smaller_inverter`) if no limit exceeds the
+installed power (`test_no_limit_exceeds_the_installed_power_that_a_ramp_spans`). The client itself has not been run since.
 
 ## Reading mRIDs
 

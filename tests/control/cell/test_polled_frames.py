@@ -18,6 +18,7 @@ from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, start_run
 from tests.control.cell.test_validation import alter_frames, set_values, start_cluster
+from tests.simulator.virtual.clusters import CELL_GROUP
 
 
 def test_register_has_the_polled_timing_and_the_nominal_voltages():
@@ -77,3 +78,13 @@ def test_unknown_load_is_not_shown_as_zero():
 
     assert cluster.send_request(GetHome(0), HomeView).load_w is None
     assert cluster.send_request(GetHome(1), HomeView).load_w > 0
+
+
+def test_no_limit_exceeds_the_installed_power_that_a_ramp_spans():
+    cluster, frames = start_run({0: 9, 30: -9}, 60).cluster, []
+    alter_frames(cluster, Envelopes, lambda frame: frames.append(frame) or frame)
+    cluster.run_for(60)
+
+    span_w = cluster.list_heads(CELL_GROUP)[-1].model.register.installed_w.max(axis=0)
+    largest_w = np.max([[each.export_limit_w, each.import_limit_w] for each in frames], (0, 1))
+    assert (largest_w - span_w).max() <= 0

@@ -10,6 +10,7 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, OFFLINE
 from checks.harness.csip_aus import TERMS, Gateway
+from tests.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -131,3 +132,12 @@ def test_outage_of_under_two_polls_keeps_the_default(tmp_path, gateway):
         gateway.send_lease(2, export_w=NO_LEASE, default_export_w=1500)
 
     assert gateway.get_default().DERControlBase_.opModExpLimW.value == 1500
+
+
+@mark_known_issue("a home that is offline after the outage gets no lease until it has polled")
+def test_first_poll_after_an_outage_of_under_two_polls_finds_a_control(tmp_path, gateway):
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 2.1 * TERMS.renewal_s)
+    is_online = gateway.get_telemetry().status[0] != OFFLINE
+    gateway.send_lease(2, export_w=4000 if is_online else NO_LEASE, default_export_w=1500)
+
+    assert gateway.list_controls()
