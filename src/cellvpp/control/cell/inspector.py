@@ -85,11 +85,13 @@ class CellInspector:
         """Return a function from cells to the present values of their homes, by `Column`."""
         is_in_force = self._dispatch.get_unexpired_dispatch() is not None
         setpoints_w = self._envelopes.offering.list_changes_w(is_in_force)
+        previous_setpoints_w = self._held_limits.previous_setpoints_w
         return lambda cells: sample_cells(
             self._telemetry,
             setpoints_w,
             cells,
             self._held_limits.describe_cells(cells, self._context.now_s),
+            previous_setpoints_w,
         )
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:

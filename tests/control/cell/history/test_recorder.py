@@ -32,12 +32,12 @@ CURTAILED_WH = pl.sum_horizontal("^curtailed_.*$")
 class RecordedRun:
     """A run whose only whole period lasts from 20 s to 320 s."""
 
-    def __init__(self, directory, *events, target_mw=0.0, **field):
+    def __init__(self, directory, *events, target_mw=0.0, targets=None, **field):
         scenario = Scenario(
             grid=GridSpec(homes=300, cells=3, feeders=1),
             start_time="11:59:40",
             duration_s=352,
-            desk=DeskTable(targets=(Target(0, target_mw),)),
+            desk=DeskTable(targets=targets or (Target(0, target_mw),)),
             events=list(events),
             field=FieldSettings(**field),
         )
@@ -315,3 +315,25 @@ def test_sample_that_only_its_head_has_is_not_logged_before_a_failover(tmp_path)
     lost = dropped[0].message
     cluster.wait_until(lambda: dropped[-1].message.time_s > lost.time_s, 20)
     assert dropped[-1].message.since_s == lost.since_s
+
+
+def compare_alternating_targets(directory, interval_s):
+    """Return the feeder's `dispatched_wh` and the true one."""
+    times_s = range(0, 352, interval_s)
+    targets = tuple(
+        Target(at_s, (-0.5, -0.02, -0.02)[index % 3]) for index, at_s in enumerate(times_s)
+    )
+    run = RecordedRun(directory, targets=targets)
+    _, _, feeder = run.finish_period()
+    return feeder["dispatched_wh"], sum(score.true_mw for score in run.scores) * 4e6 / 3600
+
+
+def test_reading_from_before_a_smaller_target_still_counts_as_dispatched(tmp_path):
+    dispatched_wh, true_wh = compare_alternating_targets(tmp_path, 24)
+    assert dispatched_wh == pytest.approx(true_wh, rel=0.01)
+
+
+@mark_known_issue("history samples the power every 12 s, and does not integrate it")
+def test_energy_follows_targets_that_change_between_samples(tmp_path):
+    dispatched_wh, true_wh = compare_alternating_targets(tmp_path, 4)
+    assert dispatched_wh == pytest.approx(true_wh, rel=0.01)

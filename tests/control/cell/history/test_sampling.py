@@ -41,5 +41,6 @@ def test_losses_follow_the_readings(readings, previous_limit_w, expected):
     limits = HomeLimits(
         *(np.full((2, 1), each, np.int32) for each in (2000, 5000, -1, previous_limit_w))
     )
-    values = sample_cells(telemetry, np.zeros(1, np.int32), range(1), limits)
+    setpoints_w = np.zeros(1, np.int32)
+    values = sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w)
     assert values[COLUMNS, 0].tolist() == expected

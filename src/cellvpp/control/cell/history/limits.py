@@ -47,6 +47,8 @@ class HeldLimits:
         self._fetched = HomeLimits(*np.array(self._sent))
         self._fetched_s = np.full(home_count, np.inf)
         self._has_fetched = np.zeros(home_count, np.bool_)  # from this head
+        # A reading can precede the newest setpoints, and then shows those of the previous round.
+        self.previous_setpoints_w = self._setpoints_w = envelopes.offering.setpoints_w
 
     @property
     def has_sent_round(self) -> bool:
@@ -54,6 +56,8 @@ class HeldLimits:
 
     def record_round(self, now_s: float) -> None:
         """Attribute the fetches since the previous call to the round of that call."""
+        self.previous_setpoints_w = self._setpoints_w
+        self._setpoints_w = self._envelopes.offering.setpoints_w
         if len(self._polled_homes):
             self._record_fetches(now_s)
         self.limit_names = self._envelopes.limits.limit_names | {

@@ -49,6 +49,7 @@ class _Readings(NamedTuple):
     powers: DeviceRanges
     measured_w: Int32Array
     setpoints_w: Int32Array
+    previous_setpoints_w: Int32Array  # which a reading may still show
 
 
 class _Home(NamedTuple):
@@ -59,7 +60,11 @@ class _Home(NamedTuple):
 
 
 def sample_cells(
-    telemetry: TelemetryStore, setpoints_w: Int32Array, cells: range, limits: HomeLimits
+    telemetry: TelemetryStore,
+    setpoints_w: Int32Array,
+    cells: range,
+    limits: HomeLimits,
+    previous_setpoints_w: Int32Array,
 ) -> Int32Array:
     """Return the values of the homes of `cells`, which hold `limits`, as (columns, homes)."""
     table = telemetry.table
@@ -67,8 +72,8 @@ def sample_cells(
         home_start=table.home_start[cells.start : cells.stop + 1],
         band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
     )
-    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-1]]
-    readings = _Readings._make([*arrays, setpoints_w])
+    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-2]]
+    readings = _Readings._make([*arrays, setpoints_w, previous_setpoints_w])
     readings = readings._replace(load_w=telemetry.compute_expected_load_w())
     return _sample_homes(table, readings, limits)
 
@@ -154,7 +159,8 @@ def _sample_home(
         curtailed_w -= operator_w
     column = Column.CURTAILED_LAPSE_W if is_lapsed else Column.CURTAILED_NETWORK_W
     values[column.value, index] = curtailed_w
-    if is_dispatched:
+    previous_w = _gather(readings.previous_setpoints_w, devices)
+    if is_dispatched or (not is_lapsed and (previous_w[0] | previous_w[1] | previous_w[2]) != 0):
         values[Column.DISPATCHED_W.value, index] = sum(actual_w) - sum(baseline_w)
         values[Column.CURTAILED_DISPATCH_W.value, index] = max(
             baseline_w[SOLAR] - actual_w[SOLAR], 0
