@@ -92,6 +92,7 @@ def test_offline_home_adds_nothing_to_the_limits_of_its_cell():
 def test_near_sample_counts_instead_of_a_provisional_one(provisional_times_s):
     homes = sum_period(0, create_chain(range(-5, 316, 10), provisional_times_s))["homes"]
     assert select_columns(homes, "observed_s", "net_export_wh") == 2 * [(300, 300)]
+    assert homes["estimated_s"].min() >= 5 * len(provisional_times_s)
 
 
 def test_time_of_a_missing_logged_sample_is_not_observed():

@@ -27,6 +27,13 @@ _CAUSES: Final = CAUSE_TYPE.categories.cast(CAUSE_TYPE)
 Tables = dict[Axis, pl.DataFrame]
 
 
+class _Duration(NamedTuple):
+    """The time that a sample counts for."""
+
+    total_s: int = 0
+    substituted_s: int = 0  # the part in place of a provisional sample, which is an estimate
+
+
 class _Sums(NamedTuple):
     """The last axis of each array is the element."""
 
@@ -72,12 +79,12 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
     return tables
 
 
-def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list[int]:
+def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list[_Duration]:
     """Return the time that each sample counts for, which is that since the previous one.
 
     The time of a logged sample that is missing stays unobserved, so a whole row lacks no sample.
     """
-    durations_s, previous_s, end_s = [0] * len(samples), start_s, start_s + PERIOD_S
+    durations_s, previous_s, end_s = [_Duration()] * len(samples), start_s, start_s + PERIOD_S
     for index, sample in enumerate(samples):
         since_s = previous_s if sample.since_s is None else sample.since_s
         if sample.time_s - since_s > MAX_SAMPLE_INTERVAL_S:
@@ -88,7 +95,10 @@ def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list
         source = _find_settled_index(
             samples, index - (is_new_model and since_s == previous_s), end_s
         )
-        durations_s[source] += max(min(sample.time_s, end_s) - since_s, 0)
+        duration_s, earlier = max(min(sample.time_s, end_s) - since_s, 0), durations_s[source]
+        durations_s[source] = _Duration(
+            earlier.total_s + duration_s, earlier.substituted_s + duration_s * sample.is_provisional
+        )
         previous_s = sample.time_s
     return durations_s
 
@@ -116,11 +126,12 @@ def _sum_arrivals(start_s: int, samples: Sequence[HistorySample]) -> Iterator[Ta
         duration_s = min(sample.time_s, start_s + PERIOD_S) - since_s
         if sample.model_version != previous.model_version and duration_s > 0:
             source = samples[_find_settled_index(samples, index, start_s + PERIOD_S)]
+            duration = _Duration(duration_s, duration_s * sample.is_provisional)
             yield {
                 axis: table.filter(_find_absent_rows(table, axis, previous)).with_columns(
                     arrival_offset_s=pl.lit(since_s - start_s, pl.Int32)
                 )
-                for axis, table in _sum_samples([(source, duration_s)]).items()
+                for axis, table in _sum_samples([(source, duration)]).items()
             }
 
 
@@ -128,7 +139,7 @@ def _find_absent_rows(table: pl.DataFrame, axis: Axis, sample: HistorySample) ->
     return np.asarray(getattr(sample.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT)
 
 
-def _sum_samples(pairs: list[tuple[HistorySample, int]]) -> Tables:
+def _sum_samples(pairs: list[tuple[HistorySample, _Duration]]) -> Tables:
     """Sum samples of one model version, each with its duration."""
     first = pairs[0][0]
     names = sorted({name for sample, _ in pairs for name in sample.limit_names.values()})
@@ -149,7 +160,9 @@ def _sum_samples(pairs: list[tuple[HistorySample, int]]) -> Tables:
     }
 
 
-def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: list[str]) -> _Sums:
+def _sum_homes(
+    pairs: list[tuple[HistorySample, _Duration]], part_index: int, names: list[str]
+) -> _Sums:
     parts = (decompress_values(sample.parts[part_index]) for sample, _ in pairs)
     home_count = (first_part := next(parts)).shape[1]
     min_mpu, max_mpu = (
@@ -158,8 +171,12 @@ def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: l
     )
     integrals = np.zeros((Column.VOLTAGE_MPU, home_count), np.int32)  # 300 s of 7 MW fit
     withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
-    for (sample, duration_s), values in zip(pairs, chain([first_part], parts), strict=True):
+    for (sample, (duration_s, substituted_s)), values in zip(
+        pairs, chain([first_part], parts), strict=True
+    ):
         integrals += duration_s * values[: Column.VOLTAGE_MPU]
+        is_measured = values[Column.IS_OBSERVED] - values[Column.IS_ESTIMATED]
+        integrals[Column.IS_ESTIMATED] += substituted_s * is_measured
         homes = np.flatnonzero(values[Column.WITHHELD_W])
         withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
         for number, name in sample.limit_names.items():

@@ -243,7 +243,7 @@ def test_failovers_lose_no_dispatched_energy(tmp_path):
     run = RecordedRun(tmp_path, *kills, target_mw=-0.3)
     _, _, feeder = run.finish_period()
     true_wh = sum(score.true_mw for score in run.scores) * 4e6 / 3600
-    assert (feeder["observed_s"], feeder["estimated_s"]) == (300, 0)
+    assert feeder["observed_s"] == 300 and 0 < feeder["estimated_s"] <= 2 * 12 * len(kills)
     assert feeder["dispatched_wh"] == pytest.approx(true_wh, rel=0.01)
 
 
@@ -333,7 +333,6 @@ def test_reading_from_before_a_smaller_target_still_counts_as_dispatched(tmp_pat
     assert dispatched_wh == pytest.approx(true_wh, rel=0.01)
 
 
-@mark_known_issue("history samples the power every 12 s, and does not integrate it")
 def test_energy_follows_targets_that_change_between_samples(tmp_path):
     dispatched_wh, true_wh = compare_alternating_targets(tmp_path, 4)
     assert dispatched_wh == pytest.approx(true_wh, rel=0.01)

@@ -2,16 +2,18 @@
 
     take -> date -> confirm leadership -> send to the replicas -> receipts -> log its time
 
-The head keeps no sums. A sample counts for the time since the previous logged one, whichever head
-or model version that came from, so a takeover loses nothing. The log thereby decides which samples
-a period consists of. One that was sent but not logged is replaced by the next head's first.
+The head only averages the rounds between two samples. A sample counts for the time since the
+previous logged one, whichever head or model version that came from, so a takeover loses nothing.
+The log thereby decides which samples a period consists of. One that was sent but not logged is
+replaced by the next head's first.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
+from cellvpp.control.cell.history.averaging import PowerAverages
 from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
 from cellvpp.control.cell.state import CellState
@@ -60,6 +62,7 @@ class HistoryRecorder:
         self._state, self._dispatch = state, dispatch
         self.clock = SampleClock(context)
         self._is_first_sample = True
+        self._averages, self._read_s = PowerAverages(), context.now_s
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
         self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
@@ -72,7 +75,7 @@ class HistoryRecorder:
         is_starting = (
             not self._limits.has_sent_round and context.now_s < self._first_round_deadline_s
         )
-        if is_starting or context.now_s < self._due_s:
+        if is_starting:
             return
         readings = telemetry.measured_w, telemetry.net_export_w
         is_ready = any((power_w != UNKNOWN).any() for power_w in readings)
@@ -80,21 +83,43 @@ class HistoryRecorder:
         if context.now_s >= self._due_s + _MAX_DELAY_S:
             self._due_s, self._task = math.inf, self._task or self._publish_sample()
             context.start_task(self._task, Priority.RENEWAL)
-        elif (is_ready or self._is_first_sample) and self._task is None:
-            self._task = self._publish_sample()
-            context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
+        elif self._task is None and context.now_s >= self._due_s:
+            if is_ready or self._is_first_sample:
+                self._task = self._publish_sample()
+                context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
+        elif self._task is None and is_ready and not self._is_provisional():
+            context.start_task(self._add_round(), Priority.HISTORY_AND_VIEWS)
 
     def handle_receipt(self, receipt: SampleReceipt) -> None:
         if self._sent and self._sent.entry.time_s == receipt.time_s:
             self._record_receipt(self._sent, receipt.node)
 
+    def _add_round(self) -> Task:
+        """Stop once a sample or a later round has started."""
+        duration_s, read_s = self._start_reading(), self._read_s
+        for cell, values in self._sample_slices():
+            if self._read_s != read_s:
+                return
+            self._averages.add_round(cell, values, duration_s)
+            yield
+
+    def _start_reading(self) -> float:
+        """Return the time since the previous reading, which is positive."""
+        previous_s, self._read_s = self._read_s, self._context.now_s
+        return max(self._read_s - previous_s, 1e-3)
+
+    def _sample_slices(self) -> Iterator[tuple[int, Int32Array]]:
+        """Yield the first cell and the values of each slice."""
+        sample_cells, cells = self._create_sampler(), range(self._model.grid.cell_count)
+        for cell in cells[::_CELLS_PER_SLICE]:
+            yield cell, sample_cells(cells[cell : cell + _CELLS_PER_SLICE])
+
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
-        is_provisional = self._is_first_sample or self._may_have_unknown_setpoints()
-        sample_cells, cells, parts = self._create_sampler(), range(grid.cell_count), []
+        is_provisional, duration_s, parts = self._is_provisional(), self._start_reading(), []
         limit_names: dict[int, str] = {}
-        for cell in cells[::_CELLS_PER_SLICE]:
-            values = sample_cells(cells[cell : cell + _CELLS_PER_SLICE])
+        for cell, values in self._sample_slices():
+            self._averages.average_powers(cell, values, duration_s)
             ages_ms = self._telemetry.reading_age_ms[grid.lv.connection_start[cell] :]
             is_old = ages_ms[: values.shape[1]] > 1000 * MAX_SAMPLE_INTERVAL_S
             values[Column.IS_ESTIMATED] |= values[Column.IS_OBSERVED] & (is_old | is_provisional)
@@ -143,7 +168,8 @@ class HistoryRecorder:
             self._sent = None
             self._context.commit(sent.entry, schedule_next_sample)
 
-    def _may_have_unknown_setpoints(self) -> bool:
+    def _is_provisional(self) -> bool:
         """Homes follow the previous head's setpoints until those expire or are replaced."""
         is_inherited = self._state.shares is not None and self._dispatch.active is None
-        return is_inherited and self._context.now_s < self._inherited_expiry_s
+        is_inherited &= self._context.now_s < self._inherited_expiry_s
+        return self._is_first_sample or is_inherited
