@@ -9,5 +9,6 @@
 
 **Open.** The two feeders of a moved cell switch at their own shard's first sample of the model, so for those few seconds both or neither
 count it. The shards share no activation time. Two copies that 0.4.0 itself stored still compete row by row.
+Expected failures: `test_feeders_sum_their_cells_in_the_period_of_a_move`, `test_cell_sums_its_homes_in_two_copies_without_a_sample_count`.
 
 **Cost.** Two columns that are almost always null, and older files lack.

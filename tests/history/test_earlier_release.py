@@ -14,6 +14,7 @@ from cellvpp.history.store import HistoryStore
 from cellvpp.history.summation import sum_period
 from checks.harness.processes import run_async
 from tests.history.support import HistoryCluster, create_sample, write_rows
+from tests.known_issues import mark_known_issue
 
 RELEASE_DIRECTORY = Path(__file__).with_name("release_0_3_0")
 START_S = 1_799_431_800
@@ -65,3 +66,20 @@ def test_cell_and_its_homes_come_from_the_same_summation(tmp_path, times_s, expe
     homes = pl.concat(store.read_rows("homes", home, range(300)) for home in (0, 1))
     cell = store.read_rows("cells", 0, range(300))
     assert homes["net_export_wh"].sum() == cell["net_export_wh"].item() == expected_wh
+
+
+@mark_known_issue("rows of 0.4.0 do not say which summation they are from")
+def test_cell_sums_its_homes_in_two_copies_without_a_sample_count(tmp_path):
+    store = HistoryStore(HistoryFiles(tmp_path))
+    for is_observed, end_s in ([1, 0], 100), ([0, 1], 50):
+        columns = {
+            "is_observed": is_observed,
+            "net_export_w": [3600 * each for each in is_observed],
+        }
+        samples = [create_sample(time_s, **columns) for time_s in range(10, end_s + 1, 10)]
+        for axis, table in sum_period(0, samples).items():
+            store.write_rows(axis, 0, table.drop("sample_count", "^.*_offset_s$"))
+
+    homes = pl.concat(store.read_rows("homes", home, range(300)) for home in (0, 1))
+    cell = store.read_rows("cells", 0, range(300))
+    assert homes["net_export_wh"].sum() == cell["net_export_wh"].item()

@@ -5,6 +5,7 @@ from cellvpp.history.rows import SCHEMA, add_rows, round_rows
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.history import Cause
 from tests.history.support import create_chain, create_sample
+from tests.known_issues import mark_known_issue
 
 
 def select_columns(table, *names):
@@ -112,3 +113,13 @@ def test_home_that_moves_in_a_partial_period_is_not_counted_twice(new_shard_dela
 
     moved = round_rows(add_rows(rows.filter(id=2)))
     assert select_columns(moved, "observed_s", "net_export_wh") == [(100, 100)]
+
+
+@mark_known_issue("each shard switches models at its own first sample")
+def test_feeders_sum_their_cells_in_the_period_of_a_move():
+    old_shard = [create_sample(time_s, 3) for time_s in range(10, 41, 10)]
+    old_shard += [create_sample(time_s, 2, 0, 2) for time_s in range(50, 301, 10)]
+    new_shard = [create_sample(time_s, 2, 1) for time_s in range(10, 41, 10)]
+    new_shard += [create_sample(time_s, 3, 1, 2) for time_s in (54, *range(60, 301, 10))]
+    feeders = pl.concat(sum_period(0, samples)["feeders"] for samples in (old_shard, new_shard))
+    assert feeders["net_export_wh"].sum() == 5 * 300
