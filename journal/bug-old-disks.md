@@ -30,3 +30,9 @@ keep sequences apart. A log of 0.4.0 has no round ids, so its first start is not
 `test_output_of_restore_that_is_deployed_again_on_every_node_reuses_no_sequence`, and `checks.recovery.lost_disks` on real
 processes. `test_homes_accept_leases_after_every_disk_is_lost` expected service from old copies unasked; it now requires the wait.
 `test_old_disks_with_restarted_gateways_reuse_no_sequence` is an expected failure.
+
+**The dispatcher's disks alone.** An independent test of this fix put old copies under the dispatcher's three nodes of six. Every cell
+group had an intact replica, so no gateway showed a loss, and five reports vanished from a `healthy` cluster. A re-formed dispatcher
+that another node shows a later dispatch now stops every group too. A node notes each dispatch's sequence when its shares arrive,
+because the beacon can be too late. It costs nothing on an ordinary restart
+(`test_old_copies_on_the_disks_of_the_dispatcher_alone_wait_for_recover`).

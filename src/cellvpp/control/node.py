@@ -330,6 +330,7 @@ class ControlNode:
 
     def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
         if isinstance(message, Shares):
+            self.replicas.high_water.merge_sequence(message.sequence)
             self._rebalancing.record_shares(message.sequence, now_s)
             self._prepare_for_dispatch(now_s)
         elif isinstance(message, Outcome):

@@ -294,3 +294,19 @@ def test_revoked_node_stays_drained():
         refusal = cluster.send_request(DrainNode(3, is_drained=False), Status, node_id=node_id)
         assert "node 3 is revoked" in refusal.message
     assert cluster.get_status().nodes[3].state == "drained"
+
+
+def test_old_copies_on_the_disks_of_the_dispatcher_alone_wait_for_recover():
+    cluster = start_cluster(nodes=6)
+    dispatcher_nodes = cluster.settings.placement[DISPATCHER_GROUP]
+    cursor = cluster.post_target(-0.1).sequence
+    hold_messages(cluster, GatewayFrame)  # so that only the other nodes know of the dispatch
+    for node_id in dispatcher_nodes:
+        cluster.kill_node(node_id)
+        cluster.nodes[node_id].damage_disk("stale")
+    start_all_nodes(cluster)
+
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(15)
+    assert post_and_verify_target(cluster).sequence > cursor

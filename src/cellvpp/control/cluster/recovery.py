@@ -1,6 +1,7 @@
 """Moves a dispatcher that may have lost committed entries past the sequences that they used.
 
     known loss ------------------------------------------> skip
+    re-formation --another node knows a later dispatch---> every group waits for `recover`
     re-formation --> no target --a gateway has reported--> next sequence
                          '-------a target after a timeout--> skip
 
@@ -51,12 +52,14 @@ class RecoveryGuard:
 
     def start_dispatcher_epoch(self, context: HeadContext, state: DispatcherState) -> None:
         """Log the new head's epoch, and skip sequences if entries may have been lost before it."""
-        is_loss_known = (
-            self._high_water.marks.sequence > state.last_sequence
-            or context.epoch >= state.last_epoch + RECOVERY_TERM_STEP
-        )
+        is_loss_accepted = context.epoch >= state.last_epoch + RECOVERY_TERM_STEP
+        is_loss_known = is_loss_accepted or self._high_water.marks.sequence > state.last_sequence
         is_reformed = state.last_epoch < self._replicas.replicas[context.group].reformed_term
-        if is_reformed and not is_loss_known:
+        if is_reformed and is_loss_known and not is_loss_accepted:
+            self._unverified, self._is_skip_pending = None, True
+            # A deposed head lacks its successor's dispatches, which are not lost.
+            context.confirm_leadership(lambda: self._replicas.report_lost_logs(context.epoch))
+        elif is_reformed and not is_loss_known:
             deadline_s = context.now_s + context.timing.envelope_lease_s
             self._unverified = _UnverifiedEpoch(context, state, deadline_s)
             self._is_skip_pending = False
