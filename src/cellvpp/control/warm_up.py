@@ -7,7 +7,11 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control.cell.tracking.compliance import ComplianceMonitor, DeviceReadings
+from cellvpp.control.cell.tracking.compliance import (
+    ComplianceMonitor,
+    DeviceReadings,
+    compile_transfer_kernel,
+)
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning
@@ -62,10 +66,10 @@ def compile_kernels(phase_count: int) -> None:
                 node.run_background(now_s)
     # Only the closed loop compares device readings with setpoints.
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
-    readings = DeviceReadings(empty, empty, empty, empty, np.zeros(0, np.bool_))
-    ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(
-        readings, np.zeros(KIND_COUNT, np.bool_)
-    )
+    no_homes, table = np.zeros(0, np.bool_), DeviceTable(start, start, empty)
+    readings = DeviceReadings(empty, empty, empty, empty, no_homes, no_homes)
+    ComplianceMonitor(table).record_readings(readings, np.zeros(KIND_COUNT, np.bool_))
+    compile_transfer_kernel()
 
 
 def _answer_frame(

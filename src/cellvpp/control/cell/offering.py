@@ -61,7 +61,8 @@ class CellOffering:
         )
         self.limit_steps.record_limits(limits, flexibility.baseline_w, now_s)
         self.compliance.choose_test_setpoints(flexibility, now_s)
-        self.offers, self.offered_s = self.compliance.withdraw_offers(flexibility, offers), now_s
+        self.offers, self.offered_s = offers, now_s
+        self.withdraw_unresponsive()
         self._endurance.update_offers(
             self.offers, flexibility, limits.is_offering, self.setpoints_w
         )
@@ -87,7 +88,8 @@ class CellOffering:
         return setpoints_w + self.caps.device_change_w[devices] if self.caps else setpoints_w
 
     def withdraw_unresponsive(self) -> None:
-        self.offers = self.compliance.withdraw_offers(self.flexibility, self.offers)
+        powers = self._telemetry.powers
+        self.offers = self.compliance.withdraw_offers(powers, self.flexibility, self.offers)
 
     def replace_setpoints(
         self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float, has_real_chargers: bool

@@ -25,7 +25,6 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.cell.test_validation import alter_frames
 from tests.control.estimation.test_estimates import measure_change_mw
-from tests.known_issues import mark_known_issue
 
 HELD_TARGET = (Target(0, -1.2),)  # more than batteries and chargers offer
 
@@ -269,7 +268,6 @@ def test_unresponsive_majority_is_listed_and_offers_nothing(model):
     assert compute_errors_kw(records, from_s=88).max() < 50
 
 
-@mark_known_issue("a setpoint that arrives late counts as ignored")
 def test_slow_field_links_get_no_healthy_device_listed():
     events = [FieldLink(at_s=20, duration_s=110, delay_s=10)]
     run = start_run(145, events=events, unresponsive_fraction=0.0)

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.market.devices import DeviceTable
+from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, UP, Offers
 from cellvpp.numerics.arrays import (
@@ -19,6 +19,7 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
+    Int64Array,
     UInt8Array,
 )
 from cellvpp.numerics.compiler import kernel
@@ -39,13 +40,14 @@ _MIN_DEVICE_RESPONSE: Final = 0.15
 
 
 class DeviceReadings(NamedTuple):
-    """Shapes are (devices,), except for `is_offering` (homes,)."""
+    """Shapes are (devices,), except for the masks (homes,)."""
 
     setpoints_w: Int32Array
     measured_w: Int32Array
     baseline_w: Int32Array
     preferred_w: Int32Array
     is_offering: BoolArray
+    is_timely: BoolArray  # its setpoints arrive before their predecessors expire
 
 
 class ComplianceMonitor:
@@ -91,16 +93,29 @@ class ComplianceMonitor:
         up_w, down_w = np.minimum(flexibility.device_w[:, self._tested], _TEST_SETPOINT_W[kinds])
         self._test_setpoints_w = np.where(up_w > down_w, up_w, -down_w)
 
-    def withdraw_offers(self, flexibility: Flexibility, offers: Offers) -> Offers:
-        """Clear the unresponsive devices' `flexibility`, and return `offers` without it."""
+    def withdraw_offers(
+        self, powers: DeviceRanges, flexibility: Flexibility, offers: Offers
+    ) -> Offers:
+        """Clear the unresponsive devices' `flexibility`, and return `offers` without it.
+
+        The part of its home's envelope that such a device leaves goes to the home's other devices.
+        """
         if not len(self.unresponsive):
             return offers
         available_w = offers.available_w.copy()
-        for direction in (UP, DOWN):
-            device_w = flexibility.device_w[direction]
-            band_w = np.bincount(self._bands, device_w[self.unresponsive], available_w[:, 0].size)
-            available_w[:, direction] -= band_w.astype(np.int64).reshape(-1, KIND_COUNT)
-            device_w[self.unresponsive] = 0
+        for direction, sign, bound_w in ((UP, 1, powers.maximum_w), (DOWN, -1, powers.minimum_w)):
+            test_w = np.zeros(len(bound_w), np.int32)
+            test_w[self._tested] = (sign * self._test_setpoints_w).clip(0)
+            band_w = available_w[:, direction].copy()
+            _transfer_offers(
+                self._table,
+                self._is_unresponsive,
+                sign * (bound_w - flexibility.device_baseline_w),
+                test_w,
+                flexibility.device_w[direction],
+                band_w,
+            )
+            available_w[:, direction] = band_w
         return offers._replace(available_w=available_w)
 
     def add_test_setpoints(self, setpoints_w: Int32Array) -> None:
@@ -110,6 +125,41 @@ class ComplianceMonitor:
         self._is_unresponsive, self.unresponsive = is_unresponsive, np.flatnonzero(is_unresponsive)
         self._bands = np.searchsorted(self._table.band_start, self.unresponsive, side="right") - 1
         self.counts = np.bincount(self._bands % KIND_COUNT, minlength=KIND_COUNT)  # by kind
+
+
+def compile_transfer_kernel() -> None:
+    """A head first needs it when it lists a device, which no warm-up does."""
+    start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
+    table, band_w = DeviceTable(start, start, empty), np.zeros((0, KIND_COUNT), np.int64)
+    _transfer_offers(table, np.zeros(0, np.bool_), empty, empty, empty, band_w)
+
+
+@kernel
+def _transfer_offers(
+    table: DeviceTable,
+    is_unresponsive: BoolArray,
+    range_w: Int32Array,
+    test_w: Int32Array,
+    offer_w: Int32Array,
+    band_w: Int64Array,
+) -> None:
+    """Pass each unresponsive device's `offer_w`, less its `test_w`, on in its home's merit order.
+
+    All are magnitudes in one direction, of shape (devices,). `band_w` (cells, kinds) holds the sums
+    of `offer_w`, and no offer exceeds its device's `range_w`.
+    """
+    released_w = np.zeros(table.home_start[-1], np.int32)
+    for band in range(len(table.band_start) - 1):
+        for device in get_span(table.band_start, band):
+            home = np.uint32(table.home[device])
+            if is_unresponsive[device]:
+                step_w = -offer_w[device]
+                released_w[home] += max(offer_w[device] - test_w[device], 0)
+            else:
+                step_w = min(released_w[home], max(range_w[device] - offer_w[device], 0))
+                released_w[home] -= step_w
+            offer_w[device] += step_w
+            band_w[band // KIND_COUNT, band % KIND_COUNT] += step_w
 
 
 @kernel
@@ -141,6 +191,8 @@ def _count_misses(
                 count = max(int(miss_counts[device]), _ROUND_WEIGHT) - _ROUND_WEIGHT
                 miss_counts[device] = count * is_unresponsive[device]
             elif responses[device] < _MIN_DEVICE_RESPONSE and is_due:
+                if not readings.is_timely[table.home[device]]:
+                    continue
                 is_limited = readings.baseline_w[device] != readings.preferred_w[device]
                 weight = 1 if is_limited else _ROUND_WEIGHT
                 miss_counts[device] = min(miss_counts[device] + weight, _MAX_MISS_COUNT)

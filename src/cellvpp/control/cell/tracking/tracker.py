@@ -13,6 +13,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED
 from cellvpp.control.cell.evidence.estimator import Answers
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
@@ -182,6 +183,7 @@ class Tracker:
                 offering.flexibility.device_baseline_w,
                 self._telemetry.powers.preferred_w,
                 offering.is_offering,
+                self._find_timely_homes(),
             ),
             self.observer.commands.find_steady_kinds(now_s - RESPONSE_TIMEOUT_S),
         )
@@ -289,6 +291,17 @@ class Tracker:
         estimate.bias_w[:] += bias_w + drift_w
         error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
         estimate.error_w[:] = error_w / len(weights) + drift_w
+
+    def _find_timely_homes(self) -> BoolArray:
+        """Mark the homes that have acknowledged the newest setpoints, or whose readings are recent.
+
+        A setpoint's validity counts from its home's request, which is as old as its reading. On a
+        slower link, it expires before the next one arrives, so a healthy device may not move.
+        """
+        timing = self._context.timing
+        max_age_ms = 1000 * (timing.target_validity_s - timing.dispatch_interval_s)
+        has_answered = self._offering.record.evidence.commands.state == ACKNOWLEDGED
+        return np.asarray(has_answered | (self._telemetry.reading_age_ms <= max_age_ms))
 
     def _get_fresh_reading(self) -> ShardReading | None:
         oldest_s = self._context.now_s - 2 * CORRECTION_PERIOD_S
