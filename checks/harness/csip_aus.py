@@ -123,7 +123,9 @@ class Gateway:
     def get_telemetry(self):
         return self.uplink.receive_frame(0, Poll(*self.header), self.now_s)[0]
 
-    def send_lease(self, sequence, export_w, duration_s=TERMS.lease_s, token=None, **terms_w):
+    def send_lease(
+        self, sequence, export_w, duration_s=TERMS.lease_s, token=None, keeps_caps=False, **terms_w
+    ):
         frame = Envelopes(
             *self.header,
             token or self.get_telemetry().token,
@@ -133,6 +135,7 @@ class Gateway:
             self._fill_homes(1500),
             np.float32([duration_s]),
             cap_validity_s=8.0,
+            keeps_caps=keeps_caps,
             **{name: self._fill_homes(power_w) for name, power_w in terms_w.items()},
         )
         self.uplink.receive_frame(0, frame, self.now_s)

@@ -163,6 +163,7 @@ class Envelopes(GatewayFrame, frozen=True):
     load_cap_w: OptionalPerHome = None
     cap_validity_s: float = 0.0  # from the token; a home that fetches the lease later gets no caps
     absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
+    keeps_caps: bool = False  # the previous frame's caps stay, until the end of their own validity
 
 
 class Setpoints(GatewayFrame, frozen=True):

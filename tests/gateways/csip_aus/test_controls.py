@@ -69,6 +69,19 @@ def test_caps_are_served_only_during_their_target_and_reported_once_started(gate
     assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
 
 
+@pytest.mark.parametrize(("elapsed_s", "expected_w"), [(2, 700), (4, 5000)])
+def test_kept_caps_are_served_with_the_new_limit_until_their_own_expiry(
+    gateway, elapsed_s, expected_w
+):
+    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    gateway.now_s += 5
+    gateway.send_lease(2, export_w=3000, keeps_caps=True)
+    gateway.now_s += elapsed_s
+    (control,) = gateway.list_controls()
+    assert get_export_limit_w(control) == 3000
+    assert control.DERControlBase_.opModGenLimW.value == expected_w
+
+
 def test_absent_cap_is_sent_as_the_rating(gateway):
     gateway.send_lease(1, export_w=4000)
     for control in (gateway.get_default(), gateway.list_controls()[0]):

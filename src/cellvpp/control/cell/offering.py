@@ -35,6 +35,10 @@ class CellOffering:
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
         self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing)
+        if self.caps and state.shares:
+            age_s = state.shares.estimate_age_s(context.settings.read_wall_clock())
+            expiry_s = context.now_s + context.timing.target_validity_s - age_s
+            self.caps.inherit_dispatch(state.shares, expiry_s)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.limit_steps = LimitSteps(~register.is_polled, context.timing.renewal_s)
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)

@@ -163,11 +163,12 @@ class HomeTable:
         rows["model_version"][accepted] = frame.model_version
         rows["lease_id"][accepted] = lease_id
         rows["expiry_s"][accepted] = frame.token.time_s + duration_s[is_accepted]
-        rows["cap_expiry_s"][accepted] = frame.token.time_s + frame.cap_validity_s
         rows["cap_ramp_s"][accepted] = register.settle_s
-        for column, limit_w in enumerate(
-            (frame.export_limit_w, frame.import_limit_w, frame.generation_cap_w, frame.load_cap_w)
-        ):
+        limits_w: list[Int32Array | None] = [frame.export_limit_w, frame.import_limit_w]
+        if not frame.keeps_caps:
+            limits_w += frame.generation_cap_w, frame.load_cap_w
+            rows["cap_expiry_s"][accepted] = frame.token.time_s + frame.cap_validity_s
+        for column, limit_w in enumerate(limits_w):
             rows["limits_w"][accepted, column] = (
                 UNKNOWN if limit_w is None else limit_w[is_accepted]
             )

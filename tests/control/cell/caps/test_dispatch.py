@@ -123,6 +123,22 @@ def test_new_head_continues_the_pro_rata_caps(group):
     assert true_mw[20:] == pytest.approx(-0.8, rel=0.04)
 
 
+@pytest.mark.parametrize("failover_s", [80.5, 81.5, 82.5, 83.5])
+def test_homes_that_poll_during_a_failover_keep_their_caps(failover_s):
+    run = start_run({0: -9}, 100)
+    run.cluster.run_for(failover_s)
+    homes = run.cluster.fleet.machine.simulations[0].homes
+
+    def count_capped_homes():
+        return np.count_nonzero(homes.leases.state.setpoint_w[SOLAR, homes.polled.is_polled])
+
+    capped_count = count_capped_homes()
+    run.cluster.kill_node(run.cluster.find_head_node(CELL_GROUP))
+    run.cluster.run_for(14)
+    assert count_capped_homes() == capped_count > 100
+    finish_run(run)
+
+
 def test_reports_follow_a_cloud_before_the_capped_homes_report_it():
     cloud = CloudEdge(at_s=49, solar_systems=480, ramp_s=0, irradiance=0.3)
     true_mw, reports = finish_run(start_run({0: -9}, 68, cloud))

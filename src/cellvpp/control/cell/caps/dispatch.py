@@ -40,7 +40,10 @@ _MAX_UNOBSERVED_POLL_COUNTS: Final = (6, 12)
 
 
 class CapDispatch:
-    """A new head sends no caps until its first dispatch, as it cannot date the logged one."""
+    """A new head cannot date the logged dispatch, but gateways know when its caps expire.
+
+    So its frames tell them to keep those caps, until it has chosen its own.
+    """
 
     def __init__(
         self,
@@ -65,6 +68,7 @@ class CapDispatch:
         self._max_unobserved_s = terms.renewal_s * poll_counts
         self._shares: AcceptedShares | None = None
         self._expiry_s = 0.0
+        self._inherited_fraction, self._inherited_expiry_s = 0.0, -np.inf
         # As of the newest offers:
         self._powers: PolledPowers | None = None  # within the limits that were sent
         self._is_offering = np.zeros((2, len(homes)), np.bool_)
@@ -75,11 +79,18 @@ class CapDispatch:
         self._lapsed_w = 0.0
         # As of the newest round:
         self._lease_id, self._sent_fraction = LeaseId(0, 0), 0.0
+        self._keeps_caps = False
         self._sent_caps_w = np.full((2, len(homes)), UNKNOWN, np.int32)
+
+    def inherit_dispatch(self, shares: AcceptedShares, expiry_s: float) -> None:
+        """Keep a previous head's caps. `expiry_s` is an estimate, which only forecasts use."""
+        self._inherited_fraction, self._inherited_expiry_s = shares.terms.cap_fraction, expiry_s
 
     def record_dispatch(self, shares: AcceptedShares, expiry_s: float) -> None:
         """Send caps for the committed `shares` with each round until `expiry_s`."""
         self._shares, self._expiry_s = shares, expiry_s
+        if shares.terms.cap_fraction * self._inherited_fraction <= 0:
+            self._inherited_fraction = 0.0
 
     def set_direct_gains(self, gains: Float64Array) -> None:
         """Set the closed loop's gain of each kind, which omits the known unresponsive devices."""
@@ -93,7 +104,7 @@ class CapDispatch:
             self._lease_id = frame.lease_id
             self._choose_caps(self._shares if now_s < self._expiry_s else None)
         if not self._sent_fraction:
-            return frame
+            return replace(frame, keeps_caps=self._keeps_caps)
         caps_w = np.full_like(self._telemetry.caps_w, UNKNOWN)
         caps_w[:, self._devices.homes] = self._sent_caps_w
         return replace(
@@ -124,7 +135,10 @@ class CapDispatch:
         sent = self._powers = powers._replace(envelope_w=envelope_w)
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
         estimator.record_telemetry(reported, gains[CAPPED_KINDS])
-        sent_w = sent.compute_changes_w(self._sent_caps_w)
+        next_caps_w = self._sent_caps_w
+        if (self._inherited_fraction or self._keeps_caps) and now_s < self._inherited_expiry_s:
+            next_caps_w = estimator.held_caps_w  # gateways still serve the previous head's caps
+        sent_w = sent.compute_changes_w(next_caps_w)
         estimator.update_estimate(reported, powers, sent_w, now_s)
 
         is_leased = limits.is_offering[devices.homes]
@@ -182,6 +196,11 @@ class CapDispatch:
     def _choose_caps(self, shares: AcceptedShares | None) -> None:
         self._sent_caps_w = np.full_like(self._sent_caps_w, UNKNOWN)
         self._sent_fraction = fraction = shares.terms.cap_fraction if shares else 0.0
+        if self._shares and self._powers:
+            self._inherited_fraction = 0.0
+        self._keeps_caps = bool(self._inherited_fraction)
+        if self._keeps_caps:
+            self._sent_fraction = 0.0
         if not (shares and fraction and self._powers):
             return
         direction = UP if fraction > 0 else DOWN
