@@ -1,6 +1,6 @@
 # A listed battery kept its home's other devices from offering
 
-**Found by** tracing seed 8707983, in which a battery that volt-watt response had stopped left the plant off target.
+**Found by** reading the offers while tracing seeds that end off target with unresponsive batteries.
 
 **Cause.** A home's devices share the room inside its envelope in merit order. An unresponsive battery took all of that room before its offer was
 withdrawn, so the home's charger and solar offered nothing, although they could deliver it.

@@ -8,7 +8,9 @@ from cellvpp.audit.network.live_box import LiveBoxChecker
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.cell.caps.dispatch import CapDispatch
+from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.errors import SafetyError
+from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.protocol.timing import Timing
@@ -17,6 +19,7 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.checkers.device_bounds import measure_unreported_w
 from cellvpp.simulator.virtual.checkers.headroom import HeadroomChecker
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -217,3 +220,48 @@ def test_polled_homes_that_get_no_cap_have_not_recovered(monkeypatch, has_caps):
         uncappable_w=monitor.uncappable_w,
     )
     assert any("intervals is on target" in each for each in failures) != has_caps
+
+
+def is_recovered_on_target(run, monitor):
+    records = run.play_to_end()
+    failures = find_recovery_failures(
+        records,
+        audit_run(records).scores,
+        run.cluster.get_status(),
+        uncappable_w=monitor.uncappable_w,
+        unreported_w=monitor.unreported_w,
+    )
+    return not any("intervals is on target" in each for each in failures)
+
+
+@pytest.mark.parametrize("has_setpoints", [True, False])
+def test_recovery_requires_the_power_of_every_responsive_device(monkeypatch, has_setpoints):
+    field, desk = FieldSettings(unresponsive_fraction=0.3), DeskTable(targets=(Target(0, -9),))
+    cluster = VirtualCluster(Scenario(grid=GRID, field=field, desk=desk, duration_s=100))
+    run, monitor = VirtualRun(cluster), PendingLeaseMonitor(cluster)
+    run.desk.observers.append(monitor.record_post)
+    if not has_setpoints:
+        monkeypatch.setattr(
+            ComplianceMonitor, "add_test_setpoints", lambda _, row: row[::4].fill(0)
+        )
+    assert is_recovered_on_target(run, monitor) == has_setpoints
+
+
+def test_load_step_of_a_capped_home_is_excused_only_until_it_is_reported():
+    field = FieldSettings(polled_fraction=1.0, poll_interval_s=16)
+    desk = DeskTable(targets=(Target(0, -9),))
+    grid = replace(GRID, batteries=0, ev_chargers=0)
+    cluster = VirtualCluster(Scenario(grid=grid, field=field, desk=desk, duration_s=48))
+    VirtualRun(cluster)
+    cluster.run_for(40)
+    homes = cluster.fleet.machine.simulations[0].homes
+    powers, now_s = homes.equipment.powers, cluster.loop.now_s
+    home = powers.preferred_w[SOLAR].argmax()
+    homes.leases.state.applied_w[EXPORT, home], powers.load_w[home] = 0, 200
+    reported_w = powers.load_w.copy()
+    assert measure_unreported_w(homes, reported_w, now_s) == 0
+
+    powers.load_w[home] += 700
+
+    assert measure_unreported_w(homes, reported_w, now_s) == -700
+    assert measure_unreported_w(homes, powers.load_w, now_s) == 0

@@ -39,9 +39,14 @@ def test_import_limit_reserves_the_last_load_of_an_unreachable_home():
     assert run_seed(9837, is_basic=True).failures == []
 
 
-@mark_known_issue("the plant misses its target after the last fault", is_strict=False)
-@pytest.mark.parametrize("seed", [8702126, 8702281, 8707983, 9320183])
+@pytest.mark.parametrize("seed", [8702126, 8702281, 8707983, 11200194, 14000006])
 def test_plant_meets_its_target_after_every_fault_has_ended(seed):
+    assert run_seed(seed).failures == []
+
+
+@mark_known_issue("limits and caps need longer than the recovery time", is_strict=False)
+@pytest.mark.parametrize("seed", [8708514, 9320183, 13300092])
+def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change(seed):
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 
 

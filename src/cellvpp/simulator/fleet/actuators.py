@@ -8,6 +8,7 @@ from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     EV_CHARGER,
     SOLAR,
+    BoolArray,
     Float32Array,
     Int32Array,
 )
@@ -74,6 +75,13 @@ class Actuators:
             homes = response.devices.home
             slowest_s[homes] = np.maximum(slowest_s[homes], response.get_response_times_s())
         return slowest_s
+
+    def find_unresponsive_devices(self) -> BoolArray:
+        """Mark the devices that ignore their commands, in shape (KIND_COUNT, homes)."""
+        is_unresponsive = np.zeros((len(self._responses), len(self._charger_step_w)), np.bool_)
+        for row, response in zip(is_unresponsive, self._responses, strict=True):
+            row[response.devices.home] = ~response.devices.is_responsive
+        return is_unresponsive
 
     def reset_homes(self, homes: Int32Array) -> None:
         for response in self._responses:

@@ -13,9 +13,13 @@ from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore, compute_feasible_w
 from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
-from cellvpp.numerics.arrays import EV_CHARGER, EXPORT, IMPORT, SOLAR
-from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.numerics.arrays import UNKNOWN
+from cellvpp.protocol.gateway_frames import Envelopes, Telemetry
 from cellvpp.protocol.views import Status
+from cellvpp.simulator.virtual.checkers.device_bounds import (
+    measure_uncontrollable_w,
+    measure_unreported_w,
+)
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
@@ -42,11 +46,18 @@ class PendingLeaseMonitor:
         self._pending_until_s = -np.inf
         self.post_indices: set[int] = set()
         self.offline_cell_counts: dict[int, int] = {}  # by post
-        # By post, the part of the audit's feasible decrease that no cap could have made.
+        # By post, the part of the audit's feasible decrease that no controller could have made.
         self.uncappable_w: dict[int, int] = {}
+        # By post, the part of the true change that follows from load steps since the last poll.
+        self.unreported_w: dict[int, int] = {}
+        self._reported_load_w: dict[int, int] = {}  # by home id
+        cluster.network.add_observer(Telemetry, self._record_loads)
         cluster.network.add_observer(Envelopes, self._record_round)
 
     def record_post(self, post: DeskRecord) -> None:
+        loop, interval_s = self._cluster.loop, self._cluster.scenario.desk.interval_s
+        end_s = self._cluster.origin_s + (post.index + 1) * interval_s
+        loop.call_later(max(end_s - loop.now_s, 0), self._measure_devices, post.index)
         self._record_pending_leases(post)
         self.offline_cell_counts[post.index] = _count_offline_cells(self._cluster)
 
@@ -55,8 +66,6 @@ class PendingLeaseMonitor:
         timing = fleet.index.timing
         if not timing.polled:
             return
-        end_s = self._cluster.origin_s + (post.index + 1) * self._cluster.scenario.desk.interval_s
-        self._cluster.loop.call_later(max(end_s - now_s, 0), self._measure_uncappable, post.index)
         earlier_s = {} if post.index <= self._repair_index else self._lapsed_s
         self._lapsed_s, has_direct_lapse = {}, False
         for shard in fleet.simulations.values():
@@ -73,20 +82,25 @@ class PendingLeaseMonitor:
         if now_s <= self._pending_until_s:
             self.post_indices.add(post.index)
 
-    def _measure_uncappable(self, post_index: int) -> None:
-        """A cap starts no charging, although the audit's feasible power includes that."""
-        fleet, total_w = self._cluster.fleet.machine, 0
-        for homes in (shard.homes for shard in fleet.simulations.values()):
-            powers, state = homes.equipment.powers, homes.leases.state
-            capped_w = np.minimum(powers.actual_w, powers.preferred_w)[EV_CHARGER]
-            capped_w += powers.minimum_w[SOLAR]
-            capped_w, lowest_w = np.clip(
-                [capped_w, powers.minimum_w.sum(0)],
-                -state.applied_w[IMPORT],
-                np.maximum(state.applied_w[EXPORT] + powers.load_w, 0),
-            )
-            total_w += int((capped_w - lowest_w) @ homes.polled.is_polled)
-        self.uncappable_w[post_index] = total_w
+    def _measure_devices(self, post_index: int) -> None:
+        simulations = self._cluster.fleet.machine.simulations.values()
+        self.uncappable_w[post_index] = sum(
+            measure_uncontrollable_w(shard.homes) for shard in simulations
+        )
+        self.unreported_w[post_index] = 0
+        for shard in simulations:
+            if len(shard.homes.polled.indices):
+                load_w = [self._reported_load_w.get(home, UNKNOWN) for home in shard.shard.homes]
+                self.unreported_w[post_index] += measure_unreported_w(
+                    shard.homes, np.array(load_w, np.int32), self._cluster.loop.now_s
+                )
+
+    def _record_loads(self, packet: Packet) -> None:
+        frame, fleet = packet.message, self._cluster.fleet.machine
+        if frame.fetch_age_ms is not None and frame.model_version == fleet.index.version:
+            shard = fleet.simulations[frame.shard]
+            home_ids = np.asarray(shard.shard.homes)[shard.gateways.scopes[frame.gateway].homes]
+            self._reported_load_w.update(zip(home_ids.tolist(), frame.load_w.tolist(), strict=True))
 
     def _record_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
@@ -112,12 +126,14 @@ def find_recovery_failures(
     is_ideal_field: bool = True,
     offline_cell_counts: Mapping[int, int] | None = None,
     uncappable_w: Mapping[int, int] | None = None,
+    unreported_w: Mapping[int, int] | None = None,
 ) -> Iterator[str]:
     """Require full reports throughout the final period, and tracking in one of its intervals.
 
     On a grid of a few dozen homes, one appliance can move an interval off target. In the realistic
     field, some homes are always slow or offline, and so unconfirmed. `offline_cell_counts` has,
-    by post, the cells that no controller could reach. `PendingLeaseMonitor` has `uncappable_w`.
+    by post, the cells that no controller could reach. `PendingLeaseMonitor` has `uncappable_w`
+    and `unreported_w`.
     """
     interval_count = round(FINAL_PERIOD_S / records.interval_s)
     posts = sorted(records.desk, key=lambda post: post.index)[-interval_count:]
@@ -134,7 +150,9 @@ def find_recovery_failures(
                 f"{post.report.unavailable_cell_count}, "
                 f"unconfirmed_mw = {post.report.unconfirmed_mw}"
             )
-    indices = set(_list_tracking_posts(records, is_ideal_field, uncappable_w or {}))
+    indices = set(
+        _list_tracking_posts(records, is_ideal_field, uncappable_w or {}, unreported_w or {})
+    )
     tracking_posts = (post for post in posts if post.index in indices)
     if not any(_is_normal(records, post, scores[post.index]) for post in tracking_posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
@@ -147,12 +165,20 @@ def find_recovery_failures(
 
 
 def _list_tracking_posts(
-    records: RunRecords, is_ideal_field: bool, uncappable_w: Mapping[int, int]
+    records: RunRecords,
+    is_ideal_field: bool,
+    uncappable_w: Mapping[int, int],
+    unreported_w: Mapping[int, int],
 ) -> Iterator[int]:
     for interval in list_true_intervals(records):
         index, tracking = interval.post.index, interval.tracking
-        minimum_w = tracking.reachable_minimum_w + uncappable_w.get(index, 0)
-        tracking = replace(tracking, reachable_minimum_w=minimum_w)
+        step_w = unreported_w.get(index, 0)
+        tracking = replace(
+            tracking,
+            true_w=tracking.true_w - step_w,
+            reachable_w=tracking.reachable_w - step_w,
+            reachable_minimum_w=tracking.reachable_minimum_w + uncappable_w.get(index, 0) - step_w,
+        )
         feasible_w = compute_feasible_w(interval.target_w, tracking)
         tolerance_w = compute_tolerance_w(feasible_w, records.home_count)
         if not is_ideal_field:

@@ -99,6 +99,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
             cluster.scenario.field.model == "ideal",
             pending_leases.offline_cell_counts,
             pending_leases.uncappable_w,
+            pending_leases.unreported_w,
         ),
         *find_unfinished_changes(run),
     ]
