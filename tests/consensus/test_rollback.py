@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cellvpp.consensus.pauses import MAX_PAUSE_S
 from cellvpp.consensus.rollback import RollbackError
 from checks.harness.consensus import start_cluster
+from tests.known_issues import mark_known_issue
 
 
 def copy_machine(cluster, node):
@@ -120,3 +121,17 @@ def test_group_survives_a_failure_after_a_long_pause(paused_indices):
     cluster.kill_node(*cluster.list_servers(), closes_connections=True)
     cluster.run_until(cluster.is_served, timeout_s=1.0)
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+@mark_known_issue("a paused replica may be a resumed snapshot, which only every node can rule out")
+def test_group_resumes_after_a_long_pause_of_two_replicas_beside_a_dead_one():
+    cluster = start_cluster(node_count=5, replica_count=5)
+    _, first, second, _, dead = cluster.placement[0]
+    cluster.commit_command()
+    cluster.kill_node(dead, closes_connections=True)
+    cluster.run_for(15.0)
+    for node in (first, second):
+        cluster.pause_node(node, MAX_PAUSE_S + 2.0)
+    cluster.run_for(MAX_PAUSE_S + 30.0)
+
+    assert cluster.is_served()

@@ -148,8 +148,8 @@ MUTANTS = {
     ),
     "rule-8-envelope-takes-the-expiry-of-a-later-grant": Mutant(
         "control.cell.leasing.issuer",
-        "expiry_s.copy()",
-        "expiry_s",
+        "grants.expiry_s.copy()",
+        "grants.expiry_s",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-outlives-its-grant": Mutant(
