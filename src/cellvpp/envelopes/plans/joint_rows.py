@@ -127,8 +127,12 @@ class JointRows:
         )
 
     def _bound_step_pu(self, step_w: float) -> Float32Array:
-        """Return what `step_w` at one home, or else the end of its load, adds to each voltage."""
-        cells, load_w = self.cells, self.cells.state.load_w
+        """Return what `step_w` at one home, or else the end of its load, adds to each voltage.
+
+        At most `load_step_kw` of that load ends.
+        """
+        cells, change = self.cells, self.cells.tiers.planning.direct_change
+        load_w = np.minimum(cells.state.load_w, np.float32(1000 * change.load_step_kw))
         started_pu, feeder_pu = bound_single_load_pu(cells.tiers, np.full_like(load_w, step_w))
         ended_pu = bound_load_effect(cells.trees, load_w, True)[VOLTAGE, ..., ::-1]
         return np.concatenate([np.maximum(started_pu, ended_pu), feeder_pu])
