@@ -239,7 +239,7 @@ class LimitTable(Entry, frozen=True, tag=30):
 
 
 class OfflineLoads(Entry, frozen=True, tag=32):
-    """Replaces the last load readings of the offline homes that an import limit covers."""
+    """Replaces the last load readings of the homes that now have none."""
 
     ids: Int32Array
     load_w: Int32Array

@@ -100,6 +100,7 @@ class EnvelopeLoop:
         self.offering = CellOffering(context, state, model, telemetry)
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
+        self._sampler.inherit_loads(self.limits.loads.last_load_w)
         self.preparation = ModelPreparation(context, state, model)
         self._replanning = CoalescingTask(context, self._plan_cells, Priority.REPLANNING)
         self.refresh = CoalescingTask(context, self._run_refresh)

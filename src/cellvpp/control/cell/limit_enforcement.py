@@ -72,7 +72,7 @@ class LimitEnforcer:
         self._usages: dict[int, LimitUsage] = {}
         self._other_load_w: dict[int, int] = {}
         self._other_load_expiry_s = self._measured_s = context.now_s
-        self._loads = LoadMemory(context, state, model, telemetry)
+        self.loads = LoadMemory(context, state, model, telemetry)
         self._no_caps_w = np.broadcast_to(np.int32(NO_CEILING), issuer.ledger.limits.shape)
         # (2, homes) of the newest round, where a limit withholds power.
         self.caps_w: Int32Array = self._no_caps_w
@@ -111,7 +111,7 @@ class LimitEnforcer:
         need_w[EXPORT] -= telemetry.load_w
         reserves_w = {version: part.import_reserve_w for version, part in self._parts.items()}
         charges_w = ledger.compute_charges(self._context.now_s)
-        default_w, estimate_load_w = ledger.default_charges, self._loads.estimate_load_w
+        default_w, estimate_load_w = ledger.default_charges, self.loads.estimate_load_w
         return ShardHomes(need_w, charges_w, default_w, is_reachable, reserves_w, estimate_load_w)
 
     def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
@@ -122,9 +122,7 @@ class LimitEnforcer:
             if version not in self._parts:
                 yield
             parts[version] = self._parts.get(version) or self._locate_limit(limit)
-        self._loads.record_readings(
-            part.homes for part in parts.values() if part.limit.import_limit_mw is not None
-        )
+        self.loads.record_readings()
         caps, numbers = target, self._no_caps_w
         # The narrowest go first, so that a wider limit gives what they withhold to other homes.
         for version, part in sorted(parts.items(), key=lambda item: len(item[1].homes)):
@@ -170,7 +168,7 @@ class LimitEnforcer:
             shard_homes.is_reachable[homes],
         )
         bound_w = float(self._context.settings.planning.compute_load_bound_w(part.total_home_count))
-        load_w = self._loads.estimate_load_w(homes)
+        load_w = self.loads.estimate_load_w(homes)
         # A negative export limit permits no net export, but does not guarantee any import.
         need_w, charges_w = shard_homes.need_w[:, homes], shard_homes.charges_w[:, homes].clip(0)
         part.import_reserve_w = self._compute_import_reserve_w(version, part, load_w, charges_w)
@@ -205,7 +203,7 @@ class LimitEnforcer:
             [self._describe_home(home) for home in pending_homes[:MAX_NAMED_HOME_COUNT].tolist()],
             int(readings_w.sum()),
             len(readings_w),
-            self._loads.count_unread_cells(homes),
+            self.loads.count_unread_cells(homes),
         )
 
     def _compute_import_reserve_w(

@@ -1,6 +1,4 @@
-"""The uncontrolled load that an import limit reserves, also for homes that have no reading."""
-
-from collections.abc import Iterable
+"""The last loads of homes that have no reading, and the load that an import limit reserves."""
 
 import numpy as np
 
@@ -9,7 +7,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.grid.ids import ABSENT
-from cellvpp.numerics.arrays import BoolArray, Int64Array
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int64Array
 from cellvpp.protocol.entries import OfflineLoads
 from cellvpp.protocol.gateway_frames import OFFLINE
 
@@ -21,20 +19,16 @@ class LoadMemory:
         self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
-        self._last_load_w = np.zeros(len(telemetry.status), np.int32)
+        self.last_load_w = np.full(len(telemetry.status), UNKNOWN, np.int32)
         self._logged = state.offline_loads or OfflineLoads(*np.zeros((2, 0), np.int32))
         homes = model.shard.homes.find_positions(self._logged.ids)
-        self._last_load_w[homes[homes != ABSENT]] = self._logged.load_w[homes != ABSENT]
+        self.last_load_w[homes[homes != ABSENT]] = self._logged.load_w[homes != ABSENT]
 
-    def record_readings(self, limited_homes: Iterable[Int64Array]) -> None:
-        """`limited_homes` has the positions of the homes under each import limit."""
+    def record_readings(self) -> None:
         is_metered = self._mark_metered_homes()
-        np.copyto(self._last_load_w, self._telemetry.load_w, where=is_metered)
-        is_limited = np.zeros_like(is_metered)
-        for homes in limited_homes:
-            is_limited[homes] = True
-        homes = np.flatnonzero(is_limited & ~is_metered & (self._last_load_w > 0))
-        ids, load_w = self._model.shard.homes.select_ids(homes), self._last_load_w[homes]
+        np.copyto(self.last_load_w, self._telemetry.load_w, where=is_metered)
+        homes = np.flatnonzero(~is_metered & (self.last_load_w != UNKNOWN))
+        ids, load_w = self._model.shard.homes.select_ids(homes), self.last_load_w[homes]
         if not np.array_equal((ids, load_w), (self._logged.ids, self._logged.load_w)):
             self._logged = OfflineLoads(ids, load_w)
             self._context.commit(self._logged, lambda: None)
@@ -46,7 +40,8 @@ class LoadMemory:
         bound_w = self._context.settings.planning.compute_load_bound_w(len(unread))
         bound_w += self._model.tiers.reserved_load_w[unread].sum()
         mean_w = metered_w.sum() / max(len(metered_w), 1)
-        unread_w = max(float(bound_w), mean_w * len(unread), self._last_load_w[unread].sum())
+        last_w = self.last_load_w[unread].clip(0).sum()
+        unread_w = max(float(bound_w), mean_w * len(unread), last_w)
         return int(metered_w.sum() + unread_w)
 
     def count_unread_cells(self, homes: Int64Array) -> int:

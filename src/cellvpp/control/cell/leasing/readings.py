@@ -49,16 +49,21 @@ class ReadingSampler:
         self._tiers, self._telemetry, self._timing = tiers, telemetry, timing
         self._register, self._is_polled = register, register.is_polled
         self._load_w = np.full(len(telemetry.status), np.nan, np.float32)
-        self._was_read = np.zeros(len(telemetry.status), np.bool_)  # its load, in this epoch
+        self._was_read = np.zeros(len(telemetry.status), np.bool_)  # its load, by any head
         self.has_reactive_control = np.zeros(len(telemetry.status), np.bool_)  # when last online
+
+    def inherit_loads(self, load_w: Int32Array) -> None:
+        """Continue from the previous head's last loads, where `load_w` is not `UNKNOWN`."""
+        self._was_read = (load_w != UNKNOWN) & self._tiers.planning.measured_state
+        np.copyto(self._load_w, load_w, where=self._was_read)
 
     def sample_readings(
         self, preferred_w: Float32Array, limits_w: Int32Array, charges_w: Int32Array
     ) -> Readings:
         """`preferred_w` is each home's device power with no envelope and no dispatch.
 
-        An offline home's load may be absent, so it only takes room. One that this head has never
-        read is unknown.
+        An offline home's load may be absent, so it only takes room. One that was neither read
+        nor inherited is unknown.
         """
         telemetry, planning = self._telemetry, self._tiers.planning
         is_online = telemetry.status != OFFLINE
