@@ -212,7 +212,8 @@ def test_import_limit_leaves_room_for_the_absorption_that_export_provokes():
     state = estimate_load_state(tiers, load_w)
     rows = CellRows(tiers, state, np.full((2, 1), RATING_W, np.float32), Gains(tiers))
     export_w = plan_device_power_w(tiers, state)[EXPORT]
-    reserved_state = create_import_rows(rows, np.float32([RATING_W])).state
+    need_w = np.zeros((2, 1), np.int32)
+    reserved_state = create_import_rows(rows, np.float32([RATING_W]), need_w).state
     import_w = plan_device_power_w(tiers, reserved_state)[IMPORT]
     assert import_w > 1000
     absorbed_var = 0.0

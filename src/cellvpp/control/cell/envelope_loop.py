@@ -198,7 +198,9 @@ class EnvelopeLoop:
         requests = self.planner.create_requests(demand, charges_w, self._state_estimator.is_outlier)
         rows.derate_cables(self._rating_factor, requests.defaults_w)
         has_volt_var = self._telemetry.capabilities & VOLT_VAR_DISABLED == 0
-        import_rows = create_import_rows(rows, self.demand.installed_w[EXPORT] * has_volt_var)
+        import_rows = create_import_rows(
+            rows, self.demand.running_va * has_volt_var, requests.need_w
+        )
         return Sample(readings, rows, requests, is_offline, import_rows)
 
     def _plan_cells(self) -> Task:

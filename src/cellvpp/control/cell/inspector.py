@@ -174,15 +174,17 @@ class CellInspector:
             return ["request"] * (homes.stop - homes.start)
         request_w, cap_w = envelopes.demand.demand.request_w, self._model.register.cap_w
         request_w = np.where(request_w > cap_w, request_w, sample.requests.request_w)
+        ceilings_w = {
+            "the reserve for volt-var response": envelopes.issuer.volt_var_caps_w,
+            "an operator's limit": envelopes.limits.caps_w,
+            "the connection's contractual cap": self._model.register.cap_w,
+        }
         constraints = describe_binding_constraints(
             sample.rows,
             envelopes.planner.cells.compute_binding_prices(),
             cell,
             (request_w, self._envelopes.issuer.ledger.limits),
-            {
-                "an operator's limit": envelopes.limits.caps_w,
-                "the connection's contractual cap": self._model.register.cap_w,
-            },
+            {cause: caps_w for cause, caps_w in ceilings_w.items() if caps_w is not None},
         )
         first_home = int(self._telemetry.table.home_start[cell])
         return constraints[homes.start - first_home : homes.stop - first_home]

@@ -12,28 +12,55 @@ from typing import Final
 import numpy as np
 
 from cellvpp.envelopes.safety.estimation import State
+from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.rows import CellRows
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, bound_effect
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 
 # Region Australia A of AS/NZS 4777.2:2020: voltages, and absorption as a fraction of the rating.
 _CURVE_PU: Final = (240 / 230, 258 / 230)
 _CURVE_FRACTIONS: Final = (0.0, 0.6)
+# The reserve leaves other cells this fraction of a cell's tolerance, so that it stops no feeder.
+_LEAST_TOLERANCE_FRACTION: Final = 0.25
 
 
-def create_import_rows(rows: CellRows, rating_va: Float32Array) -> CellRows | None:
+class _ImportRows(CellRows):
+    """The rows of `unreserved` with no export, in a `state` that includes the absorption."""
+
+    def __init__(self, unreserved: CellRows, state: State, need_w: Int32Array) -> None:
+        capacity_w = unreserved.reach.capacity_w.copy()
+        capacity_w[EXPORT] = 0
+        super().__init__(unreserved.tiers, state, capacity_w, unreserved.gains)
+        self._unreserved, self._need_w = unreserved, need_w
+
+    def compute_tolerance_pu(
+        self, usage_pu: Float32Array, margin_pu: Float32Array | float = 0.0
+    ) -> Float32Array:
+        least_pu = _LEAST_TOLERANCE_FRACTION * self._unreserved.compute_tolerance_pu(usage_pu)
+        return np.asarray(np.maximum(super().compute_tolerance_pu(usage_pu, margin_pu), least_pu))
+
+    def reduce_limits(
+        self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
+    ) -> Int32Array:
+        """Take import that no charger needs first."""
+        needed_w = np.maximum(floors_w[0], self._need_w)
+        return super().reduce_limits(grant, [needed_w, *floors_w], limits_w)
+
+
+def create_import_rows(
+    rows: CellRows, rating_va: Float32Array, need_w: Int32Array
+) -> CellRows | None:
     """Return rows that import limits must fit besides `rows`, or None if no home has a response.
 
-    `rating_va`, of shape (homes,), is zero where the response is disabled.
+    `rating_va`, of shape (homes,), counts only running inverters with a response. `need_w` is as
+    in `Requests`.
     """
     if not rating_va.any():
         return None
-    capacity_w = rows.reach.capacity_w.copy()
-    state = _reserve_absorption(rows.tiers, rows.state, rating_va, capacity_w[EXPORT])
-    capacity_w[EXPORT] = 0
-    return CellRows(rows.tiers, state, capacity_w, rows.gains)
+    state = _reserve_absorption(rows.tiers, rows.state, rating_va, rows.reach.capacity_w[EXPORT])
+    return _ImportRows(rows, state, need_w)
 
 
 def _reserve_absorption(

@@ -7,6 +7,8 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.protocol.requests import GetHome
+from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
 from tests.control.cell.leasing.plant import Plant
@@ -85,9 +87,11 @@ def test_only_import_is_reserved_until_a_gateway_reports_the_response_as_disable
     has_volt_var[:] = True
     plant.run_for(20)
     reserved_w = plant.get_limits_w().sum(axis=1)
+    home = plant.cluster.send_request(GetHome(0), HomeView)
     has_volt_var[:] = False
     plant.run_for(20)
 
+    assert home.binding_constraint.endswith("import: the reserve for volt-var response")
     assert 0 < reserved_w[IMPORT] < 0.9 * initial_w[IMPORT]
     assert reserved_w[EXPORT] > 0.95 * initial_w[EXPORT]
     assert plant.get_limits_w()[IMPORT].sum() > reserved_w[IMPORT] / 0.9

@@ -91,6 +91,8 @@ class EnvelopeIssuer:
         # For the following rounds; replace the array to change it.
         self.target_defaults_w = model.cells.signed_defaults_w
         self.peak_sunlight = state.peak_sunlight  # which each round logs
+        # (2, homes) of the newest round, where the reserve for volt-var response withholds power:
+        self.volt_var_caps_w: Int32Array | None = None
         # As of the newest committed round:
         self._held_ids = self.grants.holders.lease_id.copy()
         self.is_leased: BoolArray | None = None  # (homes,)
@@ -297,10 +299,13 @@ class EnvelopeIssuer:
             yield
             return rows.limit_growth(grant, charges_w, previous_w, limits_w)
 
+        limits_w, caps_w = (yield from fit_limits(rows, limits_w)), None
         if import_rows:
             import_w = (yield from fit_limits(import_rows, limits_w))[IMPORT]
-            limits_w = np.stack([limits_w[EXPORT], import_w])
-        return proposal._replace(limits=(yield from fit_limits(rows, limits_w)))
+            reserved_w = np.stack([limits_w[EXPORT], import_w])
+            limits_w, caps_w = reserved_w, np.where(reserved_w < limits_w, reserved_w, NO_CEILING)
+        self.volt_var_caps_w = caps_w
+        return proposal._replace(limits=limits_w)
 
     def _find_outdated_homes(self) -> BoolArray:
         """Mark the direct homes that may have lapsed since their status and load were read."""

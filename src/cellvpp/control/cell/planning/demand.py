@@ -51,7 +51,7 @@ class _Homes(NamedTuple):
 
 
 class DemandTracker:
-    """Its public arrays have shape (2, homes), and are replaced by each update."""
+    """Each update replaces its public arrays, which have shape (2, homes) unless noted."""
 
     def __init__(self, model: ShardModel, now_s: float, peak_sunlight: float) -> None:
         # The brightest roof's recent peak, as a fraction of its rating. A new head inherits it,
@@ -69,6 +69,7 @@ class DemandTracker:
         self.solar_margin = 0.0  # the fraction of the solar peak that requests add
         self.demand = Demand(*np.zeros((2, *register.cap_w.shape), np.int32))
         self.capacity_w = self.installed_w = register.installed_w.astype(np.float32)
+        self.running_va = self.installed_w[EXPORT]  # (homes,) the rating of running inverters
 
     def update_demand(self, telemetry: TelemetryStore, now_s: float) -> Float32Array:
         """Return each home's preferred device power. An offline one has its cell's sunlight."""
@@ -85,17 +86,19 @@ class DemandTracker:
             self._peak_w,
             preferred_w,
         )
-        _sum_devices(
+        available_w = _sum_devices(
             telemetry.table, telemetry.powers, homes, np.float32(1 + self.solar_margin), self.demand
         )
 
         rating_w, self.capacity_w = register.solar_w.astype(np.float32), self.installed_w
         brightest = float((self._peak_w / np.maximum(rating_w, 1)).max())
         brightest = self.peak_sunlight = max(brightest, decay * self.peak_sunlight)
+        self.running_va = self.installed_w[EXPORT]
         if brightest < _LEAST_TRANSMITTANCE and rating_w[status != OFFLINE].any():
             clear_sky = brightest / _LEAST_TRANSMITTANCE + _DAWN_RISE * register.is_polled
             self.capacity_w = self.installed_w.copy()
             self.capacity_w[EXPORT] -= rating_w * np.maximum(1 - clear_sky, 0)
+            self.running_va = self.running_va - rating_w * (available_w == 0)
         return preferred_w
 
     def limit_requests(self, is_absorbing: BoolArray) -> Demand:
@@ -108,8 +111,11 @@ class DemandTracker:
 @kernel
 def _sum_devices(
     table: DeviceTable, powers: DeviceRanges, homes: _Homes, peak_factor: np.float32, demand: Demand
-) -> None:
-    """Raise `homes.peak_w`, and fill `homes.preferred_w` and `demand`, which must be zero."""
+) -> int:
+    """Raise `homes.peak_w`, and fill `homes.preferred_w` and `demand`, which must be zero.
+
+    Return the available solar power of all online homes.
+    """
     (need_w, request_w), solar_w = demand, np.zeros(len(homes.status), np.int32)
     for band in range(len(table.band_start) - 1):
         kind = band % KIND_COUNT
@@ -142,3 +148,4 @@ def _sum_devices(
                 sunlight = available_w / rated_w if rated_w else shard_sunlight
                 own_w = homes.solar_rating_w[index] * sunlight
                 homes.preferred_w[index] = max(own_w - homes.battery_rating_w[index], 0)
+    return int(solar_w.sum())
