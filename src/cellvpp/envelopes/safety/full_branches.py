@@ -14,15 +14,18 @@ from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
 
 # Of its rating, what a study may add to a branch that the assumed load may overload.
 _LEAST_LOADING_ROOM: Final = 3e-4
+# Likewise for leases, at measured load. A row without any room would stop its feeder's growth.
+_OVERLOADED_ROOM: Final = 1e-3
 
 
 def compute_lease_room_pu(
     tier: TierState, rating_va: Float32Array, planning: Planning
 ) -> Float32Array:
-    """Return how far each voltage may fall. A branch that is surely overloaded sets no bound."""
+    """Return how far each voltage may fall. Only a surely overloaded branch has a least room."""
     needed_pu = _compute_needed_pu(tier, rating_va)
     highest_pu = planning.voltage_max_pu - tier.voltage_room_pu[..., EXPORT]
-    return _compute_room_pu(tier, needed_pu * (needed_pu <= highest_pu), 0.0, planning)
+    least_loading = np.float32(_OVERLOADED_ROOM) * (needed_pu > highest_pu)
+    return _compute_room_pu(tier, needed_pu, least_loading, planning)
 
 
 def compute_study_room_pu(
@@ -40,11 +43,16 @@ def _compute_needed_pu(tier: TierState, rating_va: Float32Array) -> Float32Array
 
 
 def _compute_room_pu(
-    tier: TierState, needed_pu: Float32Array, least_loading: float, planning: Planning
+    tier: TierState,
+    needed_pu: Float32Array,
+    least_loading: Float32Array | float,
+    planning: Planning,
 ) -> Float32Array:
     room_pu = np.full_like(tier.voltage_room_pu, np.inf)
     is_full = needed_pu > planning.voltage_min_pu
     voltage_pu = (planning.voltage_min_pu + tier.voltage_room_pu[is_full, IMPORT]).clip(0)
-    least_pu = least_loading * voltage_pu**2 / needed_pu[is_full]
+    least_pu = (
+        (least_loading * np.ones_like(needed_pu))[is_full] * voltage_pu**2 / needed_pu[is_full]
+    )
     room_pu[is_full, IMPORT] = np.maximum(voltage_pu - needed_pu[is_full], least_pu)
     return room_pu

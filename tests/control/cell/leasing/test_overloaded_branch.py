@@ -9,7 +9,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
-from tests.known_issues import mark_known_issue
 
 TABLES = {
     "buses": "name,voltage_kv,source_voltage_pu\nsubstation,11,1.0\ntee,11,\na,0.415,\nb,0.415,\n",
@@ -18,10 +17,9 @@ TABLES = {
     "homes": "name,bus,battery_kw,battery_kwh\n"
     + "".join(f"a{index},a,,\nb{index},b,15,30\n" for index in range(12)),
 }
-KNOWN_ISSUE = mark_known_issue("no row limits the current that a lower voltage adds")
 
 
-@pytest.mark.parametrize("target_mw", [0, pytest.param(-1, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("target_mw", [0, -1])
 def test_import_in_another_cell_adds_no_current_to_an_overloaded_branch(tmp_path, target_mw):
     for name, content in TABLES.items():
         (tmp_path / f"{name}.csv").write_text(content)
