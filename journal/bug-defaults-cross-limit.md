@@ -14,7 +14,8 @@ withheld as before. The compiler version is 4, so stored bundles are compiled ag
 
 **Cost.** A home without a lease on such a feeder cannot import. With single-phase homes on three phases it cannot export either, and a
 voltage violation forbids its generation. On the example network with a service cable of 0.3 ohm, the other cell's default import falls
-from 1.2 kW a home to 0. `hpk11` and `smr8` had no defaults before, and generated grids have no violation.
+from 1.2 kW a home to 0. With 6 ohm, its import limit in a study also falls, from 1 W to 0.
+`hpk11` and `smr8` had no defaults before, and generated grids have no violation.
 
 **Tests.** `test_defaults_take_no_bus_across_the_lower_limit`,
 `test_defaults_worsen_no_bus_that_a_load_within_the_bound_puts_at_its_limit`.

@@ -62,9 +62,9 @@ def test_bus_just_inside_its_limit_above_a_violated_bus_keeps_slack():
     assert cell_arrays.network.branches["relaxation"][..., IMPORT].all()
 
 
-@pytest.mark.parametrize(("resistance_ohm", "min_import_kw"), [(1.5, 1), (6, 0)])
+@pytest.mark.parametrize(("resistance_ohm", "has_import"), [(1.5, True), (6, False)])
 def test_weak_cell_withholds_limits_in_its_own_cell_and_defaults_on_its_feeder(
-    tmp_path, resistance_ohm, min_import_kw
+    tmp_path, resistance_ohm, has_import
 ):
     network = copy_example(
         tmp_path,
@@ -80,7 +80,8 @@ def test_weak_cell_withholds_limits_in_its_own_cell_and_defaults_on_its_feeder(
     assert islander.default_import_kw > 0
     for envelope in feeder:
         if envelope.bus.startswith("mill"):
-            assert envelope.import_limit_kw >= min_import_kw and envelope.default_import_kw == 0
+            assert envelope.import_limit_kw >= 1 if has_import else envelope.import_limit_kw == 0
+            assert envelope.default_import_kw == 0
             assert "import: withheld" not in envelope.binding_constraint
         else:
             assert envelope.import_limit_kw == envelope.default_import_kw == 0

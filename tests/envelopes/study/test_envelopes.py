@@ -115,7 +115,9 @@ def test_smaller_stated_bound_never_gives_less_capacity(tmp_path):
         for load_kw in (1.7, 1.6)
     ]
 
-    assert all(any(note.startswith("withheld") for note in study.notes) for study in studies)
+    for *_, withheld_note, last_note in (study.notes for study in studies):
+        assert withheld_note.startswith("withheld")
+        assert last_note.startswith("warning: a limit is zero")
     assert get_limits_w(studies[1]).sum() >= get_limits_w(studies[0]).sum()
     with pytest.raises(InputError, match=r"undervoltage at bus: hut \(0\.\d+ pu\)"):
         study_network(network, reduce_load_bound=False)
