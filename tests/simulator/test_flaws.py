@@ -93,6 +93,13 @@ def test_example_reaches_1_12_pu_only_with_its_flaw(name, flaw):
     assert audit_run(sound).findings == []
 
 
+@pytest.mark.parametrize("name", ["failover-feeder", "failover-city"])
+def test_failover_with_the_default_planning_has_no_finding(name):
+    scenario = load_scenario(Path(__file__).with_name("scenarios") / f"{name}.toml")
+    assert scenario.planning == Planning()
+    assert audit_run(run_virtual(scenario, None, lambda _: None)).findings == []
+
+
 def count_summaries_under_a_cloud(roles):
     scenario = Scenario(
         grid=GridSpec(homes=200, cells=4, feeders=1),
