@@ -157,6 +157,8 @@ class Deployment:
                     samples.append(TrueSample(*header, int(power_w[0]), None))
                 elif fields["type"] == "Violation":
                     record.field_violations.append(f"at {time_s:.2f} s, {fields['detail']}")
+                    if fields["kind"] == "expired_lease":
+                        record.expiry_violations.append(record.field_violations[-1])
         samples.sort(key=lambda sample: sample.time_s)
 
     def _load_shard_grids(self, digest: str) -> list[Grid]:

@@ -33,7 +33,13 @@ def check_lease_terms(record: Record) -> Results:
 
 
 def check_homes_obey_expiry(record: Record) -> Results:
-    """P1: a home neither reports a lease nor follows a setpoint after its lease has expired."""
+    """P1: a home neither reports a lease nor follows a setpoint after its lease has expired.
+
+    A new answer with an unchanged value looks like a repeat in the frames. So the fleets' audit
+    compares every answer with the home's deadline, at the time of the answer.
+    """
+    for violation in record.expiry_violations:
+        yield False, violation
     setpoints, polls = map(record.group_frames_by_link, ("Setpoints", "Poll"))
     acknowledgements = record.group_frames("Acknowledgement")
     clock_offsets_s = _estimate_clock_offsets_s(record)

@@ -114,6 +114,7 @@ class Record(msgspec.Struct):
     streamed_reports: list[dict[str, Any]] = []
     operations: list[dict[str, Any]] = []
     field_violations: list[str] = []
+    expiry_violations: list[str] = []  # the `field_violations` of the kind `expired_lease`
     failed_steps: list[str] = []
     crashed_processes: list[str] = []
 

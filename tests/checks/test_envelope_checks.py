@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from checks.promises import envelope_checks
+from checks.promises import deployment, envelope_checks
 from checks.promises.proxy import decode_fields
 from checks.promises.record import UNKNOWN, Frame, Record, RunSettings
 
@@ -69,3 +69,16 @@ def test_home_that_accepts_setpoints_after_its_expiry_fails(answers, expected):
 
 def test_no_answer_is_a_repeat_in_the_ideal_field():
     assert check_answers([(1, 1, 500), (3, 1, 500)], "ideal") == [True, False]
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("expired_lease", [False]), ("voltage", [])])
+def test_answer_that_a_fleet_dates_after_the_expiry_fails(monkeypatch, tmp_path, kind, expected):
+    violation = {"type": "Violation", "shard": 0, "kind": kind, "detail": "1 home"}
+    reader = SimpleNamespace(read_new=lambda: [(3.0, violation)])
+    monkeypatch.setattr(deployment, "RecordReader", lambda *_: reader)
+    monkeypatch.setattr(deployment, "GATEWAYS", [0])
+    monkeypatch.setattr(envelope_checks, "iterate_shards", lambda _: [])
+    record = Record(RunSettings("town", "realistic", 0, True), {}, 0.0)
+    deployment.Deployment.read_field_records(SimpleNamespace(_host_directory=tmp_path), record)
+    results = envelope_checks.check_homes_obey_expiry(record)
+    assert [has_passed for has_passed, _ in results] == expected

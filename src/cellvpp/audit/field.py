@@ -82,6 +82,13 @@ class FieldAudit:
         detail = f"{count} homes applied sequence {frame.lease_id.sequence} after a higher one"
         self._record_violation("dispatch_order", count, detail)
 
+    def check_confirmations(
+        self, confirmed_w: Int32Array, is_delivered: BoolArray, now_s: float
+    ) -> None:
+        count = self.leases.count_expired_confirmations(confirmed_w, is_delivered, now_s)
+        detail = f"{count} homes confirm setpoints after their lease expired"
+        self._record_violation("expired_lease", count, detail)
+
     def start_step(self, injections: Injections, load_var: Float32Array, now_s: float) -> None:
         """`load_var` is the part of `injections.reactive_var` that no device exports."""
         self.network.observe_curves(now_s)

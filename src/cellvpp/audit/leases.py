@@ -99,6 +99,15 @@ class LeaseChecker:
             deadline_s,
         )
 
+    def count_expired_confirmations(
+        self, confirmed_w: Int32Array, is_delivered: BoolArray, now_s: float
+    ) -> int:
+        """Count the homes in `is_delivered` that confirm a change after their lease's deadline."""
+        if now_s <= self._envelopes_live_until_s:
+            return 0
+        is_expired = self._permissions.deadline_s < now_s
+        return int(np.count_nonzero(confirmed_w[is_expired & is_delivered]))
+
     def find_dispatched_homes(self, sequence: int) -> BoolArray:
         return np.asarray(self._sequences >= sequence)
 

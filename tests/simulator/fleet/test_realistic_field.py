@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.audit.records import CellSummary, Lapses, Violation
 from cellvpp.envelopes.planning import Planning
@@ -361,3 +362,23 @@ def test_stalled_fleet_counts_the_physics_steps_that_it_skips():
     head.run_for(5)
 
     assert [record.skipped_step_count for record in head.list_records(CellSummary)] == [3]
+
+
+@pytest.mark.parametrize("ignores_expiry", [False, True])
+def test_audit_finds_an_unchanged_answer_after_the_expiry(monkeypatch, ignores_expiry):
+    head = create_head()
+    grant_leases(head, duration_s=10)
+    setpoints = head.create_setpoints((0, 0, -1000), duration_s=1000)
+    head.send_frame(setpoints, wait_s=2)
+    has_confirmed = head.list_frames(Acknowledgement)[-1].confirmed_w == -1000
+    assert has_confirmed.sum() > 100 and not list_lease_faults(head)
+    if ignores_expiry:
+        monkeypatch.setattr(head.homes.leases, "expire_leases", lambda _: None)
+    head.run_for(10)
+
+    head.send_frame(replace(setpoints, revision=1), wait_s=2)
+
+    confirmed_w = head.list_frames(Acknowledgement)[-1].confirmed_w[has_confirmed]
+    assert np.median(confirmed_w) == -1000 * ignores_expiry
+    faults = list_lease_faults(head)
+    assert any("confirm setpoints" in each for each in faults) if ignores_expiry else not faults

@@ -109,6 +109,7 @@ class SimulatedHomes:
         if not (is_newest and self.leases.will_accept_setpoints(frame, now_s)):
             self._run_deferred()
             confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
+        self.audit.check_confirmations(confirmed_w, is_delivered, now_s)
         return confirmed_w
 
     def deliver_unconfirmed_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> None:
