@@ -22,6 +22,5 @@ Of seeds 9,810,000 to 9,810,299, none failed before these changes and those to [
 
 Load alone takes one transformer to 118.8% of its rating. Batteries in another cell import, the feeder's voltage falls, and the same
 load draws 121.2% for over 30 s. A cell's flow rows bound only the power through its own branches, so no row sees that. A fix would lower
-the cell's tolerance for a voltage drop to zero, which stops import on its whole feeder. It was not tried.
-
-**Expected failure:** `test_import_in_another_cell_adds_no_current_to_an_overloaded_branch`.
+the cell's tolerance for a voltage drop to zero, which stops import on its whole feeder. It is
+[fixed for LV branches](bug-import-beside-overloaded-branch.md).

@@ -11,6 +11,9 @@ stay starts, as documented, and that assumption is printed.
 **The same mistake elsewhere.** `18:00-18:30` was read as a UTC offset, and is now refused. A column of units was ignored unless titled `unit`, and
 so were `Quality Code` and the unit in `UsageKWh`; each halved or zeroed a load.
 
+**Caused by the fix,** and found by an independent test: any column that started with a unit, such as `Capacity UOM`, set the readings' unit, and one
+meter that started at 24:00 shifted all others. Only listed titles now name a unit or a quality, and the series vote on the layout.
+
 **Cost.** None.
 
-**Tests.** `tests/grid/series/test_interval_ends.py`, and the last three in `test_titles.py`.
+**Tests.** `tests/grid/series/test_interval_ends.py`, and the last five in `test_titles.py`.

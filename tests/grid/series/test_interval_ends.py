@@ -55,3 +55,13 @@ def test_ranges_of_times_are_refused(tmp_path):
 
     with pytest.raises(InputError, match="ranges such as"):
         read_rows(tmp_path, rows)
+
+
+@pytest.mark.parametrize("omitted", [slice(23), slice(10, 47)], ids=["late start", "gap"])
+def test_meter_that_resumes_at_a_final_midnight_shifts_no_other(tmp_path, omitted):
+    rows = list_rows("b", [*range(1, 24), 0])
+    del rows[omitted]
+
+    file = read_rows(tmp_path, [*list_rows("a", [*range(1, 24), 0]), *rows])
+
+    assert [get_power_kw(file, "a", time_h) for time_h in (0, 17, 23)] == [1, 18, 0]

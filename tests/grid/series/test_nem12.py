@@ -114,3 +114,12 @@ def test_listed_channel_without_readings_makes_the_others_a_lower_bound(tmp_path
     assert profiles.net_columns == (0,)
     assert any(f"lists {absent}, which has no readings" in note for note in profiles.notes)
     assert read_records(tmp_path, build_day("E1Q1K1", "E1", 1, 1)).net_columns == ()
+
+
+def test_record_of_another_meter_does_not_turn_a_gap_into_zero(tmp_path):
+    main = (("E1B1", suffix, day, 1) for suffix in ("E1", "B1") for day in (1, 3))
+    days = *main, *(("E2", "E2", day, 1) for day in (1, 2, 3))
+
+    profiles = read_records(tmp_path, *(build_day(*day) for day in days))
+
+    assert np.isnan(profiles.power_w[48:96]).all()

@@ -143,8 +143,8 @@ def test_unit_that_is_joined_to_a_title_is_read(tmp_path, title):
     assert read_table(tmp_path, f"time,{title}", 1, 2).power_w.tolist() == [[4000], [8000]]
 
 
-@pytest.mark.parametrize("title", ["Unit of Measure", "UnitOfMeasure", "Consumption Unit", "x"])
-def test_column_of_units_is_read_under_any_title(tmp_path, title):
+@pytest.mark.parametrize("title", ["Unit of Measure", "UnitOfMeasure", "Consumption Unit"])
+def test_column_of_units_is_read_under_a_longer_title(tmp_path, title):
     profiles = read_table(tmp_path, f"time,value,{title}", "1,kWh", "2,kWh")
 
     assert profiles.power_w.tolist() == [[4000], [8000]]
@@ -155,3 +155,24 @@ def test_missing_reading_is_a_gap_under_a_longer_quality_title(tmp_path, title):
     first_w, second_w = read_table(tmp_path, f"time,kW,{title}", "1,A", "0,N").power_w[:, 0]
 
     assert first_w == 1000 and math.isnan(second_w)
+
+
+@pytest.mark.parametrize(
+    ("title", "text"),
+    [
+        *(("Capacity UOM", "kW"), ("Price unit", "$/kWh"), ("Reactive UOM", "kvarh")),
+        *(("RatePerkWh", "0.3"), ("ApprovedKW", "5"), ("StatusCode", "0")),
+    ],
+)
+def test_other_column_of_a_long_table_changes_no_reading(tmp_path, title, text):
+    rows = (f"home,{text},{value},kWh" for value in (1, 2))
+
+    profiles = read_table(tmp_path, f"time,nmi,{title},value,unit", *rows)
+
+    assert profiles.power_w.tolist() == [[4000], [8000]]
+
+
+def test_price_per_energy_sets_no_unit(tmp_path):
+    profiles = read_table(tmp_path, "time,nmi,value,Price unit", "home,1,$/kWh", "home,2,$/kWh")
+
+    assert profiles.power_w.tolist() == [[1000], [2000]]

@@ -31,7 +31,8 @@ _NAMES_BY_ROLE: Final = {
     Role.METER: "connectionpoint home homeid nmi mpan icp name site siteid customer customerid "
     "meter meterid meternumber id",
     Role.CHANNEL: "nmisuffix suffix channel register direction",
-    Role.UNIT: "unit units uom unitofmeasure unitofmeasurement",
+    Role.UNIT: "unit units uom unitofmeasure unitofmeasurement valueunit readingunit "
+    "consumptionunit usageunit valueuom readinguom consumptionuom usageuom",
     Role.LABEL: "period interval tradinginterval settlementperiod index row step year month day "
     "weekday hour hours minute minutes total sum average mean temperature unnamed0",
 }
@@ -41,7 +42,7 @@ _ROLE_BY_NAME: Final = {
     for rank, name in enumerate(names.split())
 }
 _QUALITY: Final = re.compile(
-    r"(.*?)_?(?:data_?)?(?:quality|status|(?<![a-z])flag)(?:_?(?:flag|method|code|indicator))?"
+    r"(.*?)_?(?:data_?)?(?:quality(?:_?code|_?indicator)?|status|(?<![a-z])flag)(?:_?flag|_?method)?"
 )
 _UNITS: Final = r"[km]?wh?|[km]?varh?|[km]vah?"
 KNOWN_UNIT: Final = re.compile(rf"{_UNITS}|k?v|k?a|hz|pu|pf|%")
@@ -58,7 +59,10 @@ _SPACED_HOUR: Final = re.compile(  # as in kW h, kW-hr or watt hours
     r"(?:h|hrs?|hours?)(?![a-z\d])"
 )
 _SPACED_PREFIX: Final = re.compile(r"(?i)(?<![a-z\d])([km])[ _](?=wh?\b)")  # as in k Wh
-_JOINED_UNIT: Final = re.compile(r"(?<=[a-z]{3})([Kk][Ww][Hh]?|MWh?|Wh)$")  # as in UsageKWh
+_JOINED_UNIT: Final = re.compile(  # as in UsageKWh
+    r"^((?i:usage|consumption|import|export|energy|power|load|demand|generation|solar))"
+    r"([Kk][Ww][Hh]?|MWh?|Wh)$"
+)
 _LITERAL_TEXT: Final = re.compile(  # an hourly average of power, or initials as in W H Smith
     r"((?i:(?<![a-z\d])[km]?w[ _](?:hr|hour)[ _](?:avg|average|mean))"
     r"|(?<![^\W_])(?:[A-Z][ ._]+){2,}(?!(?i:hours?|hrs)(?![a-z]))[A-Z][A-Za-z']{2,})"
@@ -110,7 +114,7 @@ def _split_zone(title: str) -> tuple[str, str]:
 
 def interpret_title(position: int, title: str) -> Column:
     title = normalise_units(title.translate(_ASCII_BRACKETS))
-    title = _JOINED_UNIT.sub(r" \1", title)
+    title = _JOINED_UNIT.sub(r"\1 \2", title)
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
         return Column(position, title, Role.ELAPSED, name)
     key, zone = _split_zone(title)

@@ -7,7 +7,6 @@ has a column for each time of day, and is read as the long table of its cells.
 import re
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -63,7 +62,6 @@ class _Axis(NamedTuple):
 
 def read_series_table(cells: Cells) -> SeriesFile:
     findings, default_unit = Findings(), "kw"
-    cells = replace(cells, columns=[_mark_unit_column(cells, each) for each in cells.columns])
     if clocks := [column for column in cells.columns if CLOCK.fullmatch(column.title)]:
         cells, default_unit = _stack_daily_table(cells, clocks), ""
     (time_column,) = filter(None, [find_column(cells.columns, *TIME_ROLES)])
@@ -106,15 +104,6 @@ def read_series_table(cells: Cells) -> SeriesFile:
             series.append(_convert_to_power(cells, readings, unit, axis.is_interval_end))
     is_sampled = axis.has_dates or bool(meter_column)
     return SeriesFile(series, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
-
-
-def _mark_unit_column(cells: Cells, column: Column) -> Column:
-    """A column that starts with a unit has the rows' units, whatever its title."""
-    if column.role not in (Role.VALUE, Role.LABEL) or not len(cells.codes):
-        return column
-    first_text = normalise_name(normalise_units(cells.texts[cells.codes[0, column.position]]))
-    is_unit = len(first_text) > 1 and KNOWN_UNIT.fullmatch(first_text)  # A may be a quality flag
-    return column._replace(role=Role.UNIT) if is_unit else column
 
 
 def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:

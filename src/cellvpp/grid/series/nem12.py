@@ -32,8 +32,7 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
     findings = Findings()
     channels: dict[tuple[str, str], dict[float, tuple[datetime, Series]]] = defaultdict(dict)
     configured_days: dict[tuple[str, str], set[float]] = defaultdict(set)
-    meter_days: dict[str, set[float]] = defaultdict(set)
-    cross_listed: set[tuple[str, str]] = set()  # named in the configuration of another channel
+    listing_channels: dict[tuple[str, str], set[str]] = defaultdict(set)  # others that name it
     for line_number, rows in _iterate_days(path, text, delimiter):
         try:
             updated, day = _parse_day(rows, line_number)
@@ -44,9 +43,8 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         # NMIConfiguration joins the suffixes of all channels that the site has on that day.
         for suffix in _ACTIVE_SUFFIX.findall(rows[0][2].lower()):
             configured_days[day.name, suffix].add(day.times_s[0])
-            meter_days[day.name].add(day.times_s[0])
             if suffix != day.channel:
-                cross_listed.add((day.name, suffix))
+                listing_channels[day.name, suffix].add(day.channel)
         days = channels[day.name, day.channel]
         previous_update, previous = days.setdefault(day.times_s[0], (updated, day))
         if updated > previous_update:
@@ -58,9 +56,13 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
             )
     if not channels:
         raise InputError(f"{path} has no NEM12 interval readings of active energy (record 300)")
-    # Some downloads list only each record's own channel, which says nothing of the others.
-    for key in cross_listed & channels.keys():
-        _add_uninstalled_days(channels[key], meter_days[key[0]] - configured_days[key])
+    # Some records list only their own meter's channels, which says nothing of the others.
+    read_days = {key: set(days) for key, days in channels.items()}
+    for key in listing_channels.keys() & channels.keys():
+        listed_days = set[float]().union(
+            *(read_days[key[0], each] for each in listing_channels[key])
+        )
+        _add_uninstalled_days(channels[key], listed_days - configured_days[key])
     origin_s, series = min(map(min, channels.values())), []
     for (name, channel), days in channels.items():
         parts = (days[start_s][1][3:] for start_s in sorted(days))
@@ -77,7 +79,7 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         "IntervalDate",
         has_clock_times=True,
         incomplete_meters=incomplete_meters,
-        absent_channels=tuple(sorted(cross_listed - channels.keys())),
+        absent_channels=tuple(sorted(listing_channels.keys() - channels.keys())),
     )
 
 

@@ -91,23 +91,20 @@ def _is_west(offset: tzinfo | None) -> bool:
 def move_final_midnights(times_s: Float64Array, groups: list[Int64Array]) -> Float64Array | None:
     """If the days run from, say, 00:30 to 00:00 under one date, make that midnight 24:00.
 
-    Each of `groups` has the rows of one series. Return None if the days do not run like that.
+    Each of `groups` has the rows of one series. Return None unless most days run like that.
     """
-    has_final = False
+    vote_count = 0
     for rows in groups:
         series_s = times_s[rows]
         if np.sign(np.diff(series_s)).sum() < 0:
             series_s = series_s[::-1]
         is_midnight = series_s % DAY_S == 0
-        if is_midnight.all():
-            continue
         firsts = np.flatnonzero(is_midnight[1:] & ~is_midnight[:-1]) + 1
         since_midnight_s = series_s[firsts - 1] - series_s[firsts]
         is_final = (since_midnight_s > _MIN_LAST_START_S) & (since_midnight_s < DAY_S)
-        if is_midnight[0] or (since_midnight_s < 0).any():
-            return None
-        has_final |= bool(is_final.any())
-    return times_s + DAY_S * (times_s % DAY_S == 0) if has_final else None
+        # A gap can put a row of the previous date before a final midnight too.
+        vote_count += int(is_final.sum() - (since_midnight_s < 0).sum())
+    return times_s + DAY_S * (times_s % DAY_S == 0) if vote_count > 0 else None
 
 
 @lru_cache(maxsize=4096)
