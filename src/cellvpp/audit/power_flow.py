@@ -36,7 +36,7 @@ from cellvpp.grid.model import (
     Forest,
     Grid,
 )
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.arrays import PHASORS, BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
 
@@ -65,6 +65,8 @@ class Solution(NamedTuple):
     extremes_pu: Float32Array  # (2, cells) over each cell's buses; 1 for cells not solved
     has_diverged: BoolArray  # (feeders,) where true, the other fields hold the last sweep
     is_tap_pending: BoolArray  # (cells,) a regulator above it is out of its band, with taps left
+    mv_gain: Float64Array  # as `TappedGrid.gain`; `mv` is referred to each feeder's source
+    mv_negative_pu: ComplexArray  # (MV buses,) the negative sequence, which `mv` omits
 
 
 class ConvergenceError(ArithmeticError):
@@ -139,6 +141,8 @@ class PowerFlow:
             np.ones((2, grid.cell_count), np.float32),
             np.zeros(grid.feeder_count, np.bool_),
             np.zeros(grid.cell_count, np.bool_),
+            self.tapped.gain,
+            self._negative_sequence.voltage_pu,
         )
         terminal_va = injections.terminal_va
         if terminal_va is None:
@@ -176,6 +180,17 @@ class PowerFlow:
         self._mv_voltage_pu.reshape(-1, phase_count)[mv_buses] = self._phasors
         self._lv_voltage_pu.reshape(-1, phase_count)[lv_buses] = self._phasors
         self._diverged_feeders.remove(feeder)
+
+
+def compute_mv_voltages_pu(grid: Grid, solution: Solution, feeders: range) -> Float32Array:
+    """Return magnitudes of shape (buses, P) for the MV buses of `feeders`, on their own base."""
+    bus_count = len(grid.mv.parent)
+    buses = slice(*grid.mv.bus_start[[feeders.start, feeders.stop]])
+    voltage_pu = solution.mv.voltage_pu.reshape(bus_count, -1)[buses]
+    gain = np.broadcast_to(solution.mv_gain, bus_count)[buses, None]
+    with np.errstate(all="ignore"):  # the voltages of a feeder that diverged can overflow
+        negative_pu = solution.mv_negative_pu[buses, None] * PHASORS[: voltage_pu.shape[1]].conj()
+        return np.asarray(gain * abs(voltage_pu + negative_pu), np.float32)
 
 
 def split_into_slices(grid: Grid, bus_count: int | None = None) -> list[range]:

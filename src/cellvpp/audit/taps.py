@@ -111,8 +111,10 @@ class TappedGrid:
         return np.asarray(np.sign(change.round(6)))
 
     def find_pending_cells(self) -> BoolArray:
-        is_settled = self._multiply_along_paths(1 - abs(self.find_tap_directions()).max(axis=0))
-        return np.asarray(is_settled[self._cell_zone] == 0)
+        return np.asarray(self._find_pending_zones()[self._cell_zone])
+
+    def find_pending_buses(self) -> BoolArray:
+        return np.asarray(self._find_pending_zones()[self._zone])
 
     def try_approach_target(self, band_position: float, feeders: range) -> bool:
         """Move to the fractional taps for `band_position`, from -1 to 1. Return whether any did."""
@@ -124,6 +126,10 @@ class TappedGrid:
         is_moved &= self._mark_regulators(feeders)
         self.set_taps(np.where(is_moved, taps, self.taps))
         return bool(is_moved.any())
+
+    def _find_pending_zones(self) -> BoolArray:
+        is_settled = self._multiply_along_paths(1 - abs(self.find_tap_directions()).max(axis=0))
+        return np.asarray(is_settled == 0)
 
     def _mark_regulators(self, feeders: range) -> BoolArray:
         return np.asarray((feeders.start <= self._feeders) & (self._feeders < feeders.stop))

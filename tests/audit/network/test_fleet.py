@@ -24,17 +24,20 @@ def play_source_steps(step_pu, periods_s, *other_events, **settings):
 
 
 @pytest.mark.parametrize(
-    ("step_pu", "start_time_s", "cell_count"), [(0.06, NOON_S, 6), (-0.15, EVENING_S, 1)]
+    ("step_pu", "start_time_s", "cell_count", "feeder_count"),
+    [(0.06, NOON_S, 6, 0), (-0.15, EVENING_S, 1, 1)],
 )
 def test_relievable_excursion_is_one_violation_per_cell_after_30_s(
-    step_pu, start_time_s, cell_count
+    step_pu, start_time_s, cell_count, feeder_count
 ):
     surge = EvSurge(at_s=0, ev_chargers=120 if step_pu < 0 else 1)
 
     longest_s, violations = play_source_steps(step_pu, [(1, 41)], surge, start_time_s=start_time_s)
 
     assert longest_s == pytest.approx(40, abs=0.5)
-    assert sum(violation.count for violation in violations) == cell_count
+    mv_count = sum(item.count for item in violations if item.detail.startswith("MV bus"))
+    assert sum(violation.count for violation in violations) - mv_count == cell_count
+    assert mv_count == feeder_count
     assert all(item.kind == "voltage" and 31 < item.time_s <= 32 for item in violations)
 
 

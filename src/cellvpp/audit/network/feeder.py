@@ -1,7 +1,8 @@
 """Solves one feeder precisely, and compares each of its constraints with load alone.
 
-A *constraint* is an upper bound on one value: the voltage of a bus and phase, its negative, or the
-loading of a branch. A solution's values are one vector, so that each rule is written once.
+A *constraint* is an upper bound on one value: the voltage of an LV or MV bus and phase, its
+negative, or the loading of a branch. A solution's values are one vector, so that each rule is
+written once. The feeder's own buses and branches count with its first cell.
 """
 
 from collections.abc import Iterable, Iterator
@@ -10,7 +11,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.audit import ratings
-from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_pu
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.voltage import TOLERANCE_PU, Band
 from cellvpp.grid.model import Grid
@@ -35,8 +36,8 @@ class Failure(NamedTuple):
 
 class Measurement(NamedTuple):
     values: Float32Array  # (constraints,)
-    extremes_pu: Float32Array  # (2, cells)
-    is_tap_pending: BoolArray  # (cells,)
+    extremes_pu: Float32Array  # (2, cells) of the LV buses
+    is_tap_pending: BoolArray  # (constraints,)
     has_diverged: bool
     injections: Injections
 
@@ -60,8 +61,9 @@ class Feeder:
         )
         lv, mv, phase_count = grid.lv, grid.mv, grid.lv.resistance_pu.shape[1]
         bus_cells = np.arange(grid.cell_count, dtype=np.int32).repeat(np.diff(lv.bus_start))
-        cells_by_kind = [bus_cells.repeat(phase_count)] * 2
-        if has_ratings:  # the feeder's own branches count with its first cell
+        voltage_cells = np.append(bus_cells, np.zeros_like(mv.parent)).repeat(phase_count)
+        cells_by_kind = [voltage_cells] * 2
+        if has_ratings:
             cells_by_kind += [
                 np.tile(cells, 2 if phase_count > 1 and forest.neutral_rating_va.size else 1)
                 for forest, cells in ((lv, bus_cells), (mv, np.zeros_like(mv.parent)))
@@ -70,6 +72,14 @@ class Feeder:
         sizes = [len(cells) for cells in cells_by_kind]
         self.constraint_kinds = np.arange(len(sizes), dtype=np.uint8).repeat(sizes)
         self.is_voltage = self.constraint_kinds <= LOWER_VOLTAGE
+        # For each voltage constraint of an MV bus, that bus. Otherwise -1.
+        mv_buses = np.append(np.full(len(lv.parent), -1), np.arange(len(mv.parent)))
+        self._mv_buses = np.full(len(self.is_voltage), -1)
+        self._mv_buses[self.is_voltage] = np.tile(mv_buses.repeat(phase_count), 2)
+        self.is_mv_voltage: BoolArray = self._mv_buses >= 0
+        self._limit_factors = np.ones(len(self.is_voltage))
+        factors = grid.voltage_margins.compute_limits_pu(len(mv.parent), 1, 1)
+        self._limit_factors[self.is_mv_voltage] = factors.T.repeat(phase_count)
 
     def select_injections(self, shard: Injections) -> Injections:
         return shard._replace(
@@ -84,19 +94,23 @@ class Feeder:
         solution = flow.try_solve_feeders(injections, range(1))
         if solution.has_diverged[0]:  # it started from another case's solution, and now restarts
             solution = flow.try_solve_feeders(injections, range(1))
-        voltage_pu = np.abs(solution.lv.voltage_pu)
+        mv_pu = compute_mv_voltages_pu(self.grid, solution, range(1))
+        voltage_pu = np.append(np.abs(solution.lv.voltage_pu), mv_pu)
         parts = [voltage_pu, -voltage_pu]
         if self._has_ratings:
             parts += ratings.compute_loadings(self.grid, solution, range(1))
         values = np.concatenate(parts, axis=None)
         if has_diverged := bool(solution.has_diverged[0]):
             values[:] = _DIVERGED_VALUE
-        return Measurement(
-            values, solution.extremes_pu, solution.is_tap_pending, has_diverged, injections
-        )
+        is_pending = solution.is_tap_pending[self.constraint_cells]
+        if injections.taps is not None and injections.taps.size:
+            buses = self._mv_buses[self.is_mv_voltage]
+            is_pending[self.is_mv_voltage] = flow.tapped.find_pending_buses()[buses]
+        return Measurement(values, solution.extremes_pu, is_pending, has_diverged, injections)
 
     def get_voltage_limits_pu(self, band: Band) -> Float64Array:
-        return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
+        limits_pu = np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
+        return np.asarray(limits_pu * self._limit_factors)
 
     def find_violated(self, case: Measurement, load_alone: Measurement, band: Band) -> BoolArray:
         """Mark the constraints where `case` is beyond both its limit and `load_alone`."""
@@ -104,7 +118,7 @@ class Feeder:
         allowance_pu = band.allowance_pu * (band.allows_crossing | (load_alone.values > limit_pu))
         allowed_pu = np.maximum(limit_pu, load_alone.values + allowance_pu) + TOLERANCE_PU
         has_model_error = case.is_tap_pending | bool(self._records_flow)
-        allowed_pu += band.model_error_allowance_pu * has_model_error[self.constraint_cells]
+        allowed_pu += band.model_error_allowance_pu * has_model_error
         allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
         return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
 
@@ -143,6 +157,8 @@ class Feeder:
         if case.has_diverged:
             return f"the power flow of {feeder} does not converge"
         owner = feeder if kind == FEEDER_RATING else grid.describe_element("cells", cell)
+        if self.is_mv_voltage[index]:
+            owner = f"MV bus {grid.get_mv_bus_name(0, int(self._mv_buses[index]))} of {feeder}"
         if self.is_voltage[index]:
             return f"{owner} is at {value:.4f} pu (load alone: {load_alone_value:.4f})"
         forest = grid.mv if kind == FEEDER_RATING else grid.lv

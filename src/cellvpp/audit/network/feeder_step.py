@@ -29,7 +29,8 @@ class FeederStep:
         band = network.limits.normal
         self.is_violated = feeder.find_violated(self.actual, self.load_alone, band)
         self._voltage_excess_pu = self.actual.values - feeder.get_voltage_limits_pu(band)
-        self.is_outside_band: BoolArray = feeder.is_voltage & (self._voltage_excess_pu > 0)
+        is_lv_voltage = feeder.is_voltage & ~feeder.is_mv_voltage
+        self.is_outside_band: BoolArray = is_lv_voltage & (self._voltage_excess_pu > 0)
         self.excess_pu = band.compute_excess_pu(self.actual.extremes_pu)  # by cell
 
     def find_persistent(self, is_checked: BoolArray, duration_s: float) -> BoolArray:

@@ -29,6 +29,7 @@ from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Float64Arra
 
 MAX_RELIEVABLE_S: Final = 30.0
 _PROBE_PERIOD_S: Final = 2.0  # a probe for relief costs a power flow for each corner
+_EMERGENCY_CONTEXT: Final = "and beyond the emergency band, within the change bound"
 
 
 class StepChecker:
@@ -42,6 +43,7 @@ class StepChecker:
         self._interval_range_pu = (np.inf, -np.inf)
         self._mean_voltages, self._window = VoltageRange(grid.cell_count), means.MeanWindow(grid)
         self.excursions, self._overloads = ExcursionTracker(), ExcursionTracker()
+        self._mv_excursions = ExcursionTracker()
         self._exits = ExitCounter(grid, network.limits.change)
         self._relief_pu = np.zeros((2, grid.cell_count))  # by all homes, and by direct homes
         self._next_probe_s = np.zeros(grid.cell_count)
@@ -68,6 +70,7 @@ class StepChecker:
         self.step_count += time_s > 0
         record_excursions(self._recorder, self.excursions.advance_to(time_s))
         self._overloads.advance_to(time_s)
+        self._mv_excursions.advance_to(time_s)
 
     def check_feeders(
         self, solution: Solution, injections: Injections, feeders: range
@@ -83,6 +86,7 @@ class StepChecker:
             step = FeederStep(network, feeder, injections)
             if not step.load_alone.has_diverged:
                 yield from self._check_voltages(step)
+                yield from self._check_mv_voltages(step)
                 yield from self._check_ratings(step)
 
     def pop_interval_range_pu(self) -> tuple[float, float]:
@@ -127,7 +131,7 @@ class StepChecker:
             for mask, duration_s in ((is_direct, HISTORY_S), (is_polled, max(HISTORY_S, polled_s))):
                 yield step.find_persistent(mask, duration_s), _describe_history(duration_s)
             mask = step.find_emergencies(select_unreported(lambda _: True))
-            yield mask, "and beyond the emergency band, within the change bound"
+            yield mask, _EMERGENCY_CONTEXT
             mask = select_unreported(lambda item: item.directly_relievable_s > MAX_RELIEVABLE_S)
             yield mask, f"and devices could have relieved it for over {MAX_RELIEVABLE_S:g} s"
             mask = select_unreported(lambda item: item.relievable_s > polled_s)
@@ -136,6 +140,26 @@ class StepChecker:
         for is_violated, context in iterate_rules():
             yield from _report_violations(step, excursions, is_violated, context)
         self.excused_count += sum(not item.is_violation for item in excursions.values())
+
+    def _check_mv_voltages(self, step: FeederStep) -> Iterator[Failure]:
+        """MV buses are timed apart from their first cell, so neither hides the other's excess."""
+        feeder, network = step.feeder, self._network
+        is_violated = step.is_violated & feeder.is_mv_voltage
+        if not is_violated.any():
+            return
+        excursion = self._mv_excursions.observe_cell(feeder, 0, Observation(is_beyond=True))
+        polled_s = network.polled_response_s * bool(network.is_polled[feeder.homes].any())
+        history_s, max_duration_s = max(HISTORY_S, polled_s), max(MAX_RELIEVABLE_S, polled_s)
+
+        def iterate_rules() -> Iterator[tuple[BoolArray, str]]:
+            yield step.find_persistent(is_violated, history_s), _describe_history(history_s)
+            yield step.find_emergencies(is_violated), _EMERGENCY_CONTEXT
+            is_late = excursion.duration_s > max_duration_s
+            yield is_violated & is_late, f"for over {max_duration_s:g} s"
+
+        rules = iterate_rules()
+        while not excursion.is_violation and (rule := next(rules, None)):
+            yield from _report_violations(step, {0: excursion}, *rule)
 
     def _check_ratings(self, step: FeederStep) -> Iterator[Failure]:
         feeder, world = step.feeder, self._network.world
