@@ -15,8 +15,8 @@ from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
 from cellvpp.envelopes.safety.residuals import (
     CorrectionFilter,
+    OutlierFilter,
     find_disputed,
-    find_outliers,
     gather_voltages,
     spread_residuals,
     spread_uniformly,
@@ -131,6 +131,7 @@ class StateEstimator:
         self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
         self._least_correction_pu = -tiers.cell_prior_pu[..., ::-1]
         self._confirmation = CorrectionFilter(tiers.cell_prior_pu)
+        self._outliers = OutlierFilter(tiers.cells.trees)
         # Of the newest sample:
         self._read_s = np.full(home_count, -np.inf)
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
@@ -308,8 +309,8 @@ class StateEstimator:
             sums_pu = np.add.reduceat(np.where(is_used, stale_pu, 0), first_homes)
             mean_pu = sums_pu / np.maximum(np.add.reduceat(is_used, first_homes), 1)
             np.copyto(residual_pu, trees.expand_to_connections(mean_pu), where=is_used)
-        self.is_outlier = find_outliers(trees, residual_pu)
-        residual_pu[self.is_outlier] = np.nan
+        self._outliers.limit_outliers(residual_pu, is_new)
+        self.is_outlier = self._outliers.is_outlier
         self.residual_pu = residual_pu
         return residual_pu
 
