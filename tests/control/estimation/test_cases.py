@@ -5,6 +5,7 @@ set `net_export_mw`, which replaces the desk's targets, and `from_s`, the first 
 """
 
 import tomllib
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,7 @@ from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.targets import Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.known_issues import mark_known_issue
 
 CASES = sorted(Path(__file__).with_name("cases").iterdir())
 
@@ -26,6 +28,12 @@ def play_scenario(scenario, net_export_mw):
         targets = (Target(0, net_export_mw=net_export_mw),)
         scenario = replace(scenario, desk=replace(scenario.desk, targets=targets))
     return VirtualRun(VirtualCluster(scenario, physics_step_s=4)).play_to_end()
+
+
+@cache
+def play_case(name, net_export_mw):
+    path = Path(__file__).with_name("cases") / name / "scenario.toml"
+    return play_scenario(load_scenario(str(path)), net_export_mw)
 
 
 def compute_measures(records, net_export_mw=None, from_s=0):
@@ -71,10 +79,26 @@ def compute_measures(records, net_export_mw=None, from_s=0):
 def test_case_gives_its_expected_values(directory):
     expected = tomllib.loads((directory / "expected.toml").read_text())
     options = expected.pop("run", {})
-    records = play_scenario(
-        load_scenario(str(directory / "scenario.toml")), options.get("net_export_mw")
-    )
+    records = play_case(directory.name, options.get("net_export_mw"))
     measures = compute_measures(records, **options)
     for name, (minimum, maximum) in expected.items():
         assert minimum <= measures[name]() <= maximum, name
     assert list(find_false_reports(records)) == []
+
+
+@mark_known_issue("lapses that may have ended count as shortfall")
+def test_shortfall_is_small_after_an_infeasible_target_over_slow_links():
+    measures = compute_measures(play_case("after-infeasible", None), from_s=16)
+    assert measures["max_shortfall_mw"]() <= 1.5
+
+
+@mark_known_issue("the fallback of offline homes is overestimated by up to 1.6%")
+@pytest.mark.parametrize("from_s", [44, 48])
+def test_plant_stays_within_1_percent_while_offline_homes_lapse_through_failovers(from_s):
+    measures = compute_measures(play_case("offline-failover", None), from_s=from_s)
+    assert measures["max_relative_error"]() <= 0.01
+
+
+@mark_known_issue("the fallback of offline homes is overestimated by up to 1.6%")
+def test_plant_does_not_pass_a_target_that_a_certain_lapse_opposes():
+    assert compute_measures(play_case("offline-up", None))["median_true_mw"]() <= 6

@@ -144,16 +144,34 @@ def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
 
 
-@pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
-def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(event):
+def post_targets_after_a_cut(event, first_mw, target_mw):
+    """Return three reports. Homes lose contact under `first_mw`, which expires before the last."""
     cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0), event])
     cluster.run_for(8)
-    cluster.post_target(-8)
+    cluster.post_target(first_mw)
+    reports = []
     for _ in range(3):
         cluster.run_for(4)
-        report = cluster.post_target(-0.5)
-        check_range(report, measure_change_mw(cluster))
+        reports.append(cluster.post_target(target_mw))
+        check_range(reports[-1], measure_change_mw(cluster))
+    return reports
+
+
+@pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
+def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(event):
+    """A reboot to the defaults can remove 2 MW, so the bound is the range without setpoints."""
+    report, reference = (post_targets_after_a_cut(event, mw, -0.5)[-1] for mw in (-8, 0))
+
     assert report.expected_mw > -0.5 - LOAD_NOISE_MW
+    assert report.expected_range_mw[0] >= reference.expected_range_mw[0]
+
+
+@pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
+def test_range_ends_at_the_target_once_upward_setpoints_have_expired(event):
+    """No lapse raises export at noon, so only setpoints move the upper end."""
+    *earlier, last = (item.expected_range_mw[1] for item in post_targets_after_a_cut(event, 8, 0.5))
+
+    assert last < 0.5 + LOAD_NOISE_MW < min(earlier)
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=0, cells=3), FieldLink(at_s=0, offline=0.3)])
