@@ -165,9 +165,9 @@ class StateEstimator:
         correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
         possible_pu: list[Float32Array] = []
         cell_start, trees = tiers.grid.mv.connection_start, tiers.cells.trees
-        if (
-            is_disputed := find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
-        ).any():
+        is_disputed = find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
+        is_disputed |= self.is_outlier & ~np.isnan(residual_pu)
+        if is_disputed.any():
             correction_pu, feeder_correction_pu, possible_pu = self._separate_disputed(
                 readings, residual_pu, is_disputed, correction_pu
             )
