@@ -92,13 +92,13 @@ def test_shortfall_is_small_after_an_infeasible_target_over_slow_links():
     assert measures["max_shortfall_mw"]() <= 1.5
 
 
-@mark_known_issue("the fallback of offline homes is overestimated by up to 1.6%")
+@mark_known_issue("leases in doubt, and then the changing loads of offline homes, bias the plan")
 @pytest.mark.parametrize("from_s", [44, 48])
 def test_plant_stays_within_1_percent_while_offline_homes_lapse_through_failovers(from_s):
     measures = compute_measures(play_case("offline-failover", None), from_s=from_s)
     assert measures["max_relative_error"]() <= 0.01
 
 
-@mark_known_issue("the fallback of offline homes is overestimated by up to 1.6%")
+@mark_known_issue("the changing loads of offline homes bias their fallback")
 def test_plant_does_not_pass_a_target_that_a_certain_lapse_opposes():
     assert compute_measures(play_case("offline-up", None))["median_true_mw"]() <= 6
