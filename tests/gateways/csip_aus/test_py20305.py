@@ -1,7 +1,6 @@
 """An unmodified py20305 client, the gateway and a cluster, each as processes."""
 
 import contextlib
-import json
 import os
 import re
 import signal
@@ -66,11 +65,8 @@ def test_client_follows_its_lease_and_a_target_and_lapses_with_the_gateway(tmp_p
         url, home_path = cluster.urls[0], "homes/" + re.search(r"\(id (\d+)\)", output)[1]
         gateway_command = create_command("gateway", "csip-aus", *options)
         gateway = stack.enter_context(start_process(gateway_command, gateway_log))
-        block_until(lambda: '"event":"started"' in gateway_log.read_text(), timeout_s=TIMEOUT_S)
-        lines = gateway_log.read_text().partition('"event":"started"')[0].splitlines()[:-1]
-        records = [json.loads(line) for line in lines]  # it waits for the heads
-        assert all((each["event"], each["level"]) == ("connected", "info") for each in records)
-        assert len({each["peer"] for each in records}) == len(records) <= 3
+        block_until(lambda: "\n" in gateway_log.read_text(), timeout_s=TIMEOUT_S)
+        assert "started" in gateway_log.read_text().splitlines()[0]
         stack.enter_context(start_process(client_command, log))
 
         # The first reading can arrive before the response that the control has started.

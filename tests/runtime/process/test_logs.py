@@ -1,7 +1,12 @@
 import json
 import logging
 
-from cellvpp.runtime.process.logs import MAX_LINES_PER_EVENT_PER_S, JsonFormatter, RateLimitFilter
+from cellvpp.runtime.process.logs import (
+    MAX_LINES_PER_EVENT_PER_S,
+    JsonFormatter,
+    RateLimitFilter,
+    defer_info_records,
+)
 
 
 def create_record(event, created=0.0, **fields):
@@ -26,3 +31,18 @@ def test_rate_limit_applies_per_event_and_second():
     assert passed_count == MAX_LINES_PER_EVENT_PER_S
     assert rate_limit.filter(create_record("connected"))
     assert rate_limit.filter(create_record("failed", created=1.0))
+
+
+def test_deferred_records_keep_their_order_and_delay_no_warning(caplog):
+    caplog.set_level(logging.INFO)
+    logger = logging.getLogger("deferred")
+
+    with defer_info_records(logger):
+        logger.info("first")
+        assert caplog.messages == []
+        logger.warning("second")
+        logger.info("third")
+        assert caplog.messages == ["first", "second"]
+    logger.info("fourth")
+
+    assert caplog.messages == ["first", "second", "third", "fourth"]

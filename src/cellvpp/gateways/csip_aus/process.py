@@ -22,6 +22,7 @@ from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.uplink import Uplink
 from cellvpp.protocol.gateway_frames import HeadFrame, HomeRegister
 from cellvpp.runtime.clock import Clock, read_monotonic_s
+from cellvpp.runtime.process.logs import defer_info_records
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
@@ -100,9 +101,11 @@ async def serve_gateway(
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(connections.run())
                 tasks.create_task(_reload_client_table(client_table, registry))
-                await wait_for_leases(homes, states)
-                await server.start_serving()
-                _logger.info("started", extra={"address": address, "port": port})
+                # As in a node's log, `started` is the first line unless something is wrong.
+                with defer_info_records(logging.getLogger(Transport.__module__)):
+                    await wait_for_leases(homes, states)
+                    await server.start_serving()
+                    _logger.info("started", extra={"address": address, "port": port})
 
 
 async def wait_for_leases(

@@ -2,6 +2,8 @@
 
 import logging
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from typing import Final
 
@@ -54,3 +56,26 @@ def configure_logging(process_name: str) -> None:
     handler.addFilter(RateLimitFilter())
     logging.basicConfig(level=logging.WARNING, handlers=[handler])
     logging.getLogger("cellvpp").setLevel(logging.INFO)
+
+
+@contextmanager
+def defer_info_records(logger: logging.Logger) -> Iterator[None]:
+    """Log the informational records of `logger` on exit, or before its next warning."""
+    deferred: list[logging.LogRecord] = []
+
+    def filter_record(record: logging.LogRecord) -> bool:
+        deferred.append(record)
+        if record.levelno > logging.INFO:
+            flush_records()
+        return False
+
+    def flush_records() -> None:
+        while deferred:
+            logger.callHandlers(deferred.pop(0))
+
+    logger.addFilter(filter_record)
+    try:
+        yield
+    finally:
+        logger.removeFilter(filter_record)
+        flush_records()
