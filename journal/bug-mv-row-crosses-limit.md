@@ -13,7 +13,6 @@ wide, and `ieee-34` delivers all of its solar power.
 **Cost.** An MV bus whose estimate still spans a limit stops all leased power that would worsen it. The other four American test feeders
 pass their tests.
 
-**Open.** The audit still checks only LV voltages. Its power flow refers MV voltages to the source and averages a regulator's phases, and its
-excursion rules are by cell. Here, a test compares the estimate with that power flow.
+**The audit** [now checks MV voltages](bug-audit-skips-mv-buses.md) too.
 
 **Tests.** `test_devices_do_not_lower_an_mv_bus_that_may_be_at_its_limit`, `test_estimate_of_unread_mv_phases_encloses_their_ac_voltages`.

@@ -100,4 +100,18 @@ ones, which its successor's leases still used. A release now needs a commit.
 | `feeder` | 850,018 |
 | `feeder-narrow-defaults` | 10,422 |
 
-The full search of the configurations with changing defaults and lease classes was not completed under these rules.
+## Changing defaults and classes, under those rules
+
+| commit | what it loosened | what stands now |
+| --- | --- | --- |
+| cb27b93 | It changed the rules, and these six searches were not repeated | The results below, with unchanged configurations, on e575fa3 |
+
+| configuration | rounds in flight | states, all safe | time on a shared core |
+| --- | --- | --- | --- |
+| `cell-classes` | 3 | 5,919,160 | 987 s |
+| `cell-defaults-and-classes` | 2 | 11,479,764 | 1,579 s |
+| `feeder-defaults` | 2 | 196,102 | 12 s |
+| `feeder-classes` | 2 | 253,161 | 17 s |
+| `feeder-defaults-and-classes` | 1 | 23,603 | 6 s |
+
+The search of `cell-defaults`, with 3 rounds, found no counterexample in its first 12 million states, and is not complete.

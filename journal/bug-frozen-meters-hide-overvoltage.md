@@ -1,0 +1,17 @@
+# Frozen meters hid an overvoltage that one meter showed
+
+**Found by** [restoring a test](bug-relief-tests-loosened.md) of 0.3.0. With all but one of a cell's voltage readings frozen, a true 1.12 to 1.22 pu
+lasted for the whole minute of the test, with the cell's export limits unchanged at 100 kW.
+
+**Cause.** A reading 0.02 pu from all others was dropped. The others count as frozen only once the model of their voltage moves, and nothing moved it.
+
+**Fix.** As in 0.3.0, only readings that have changed since an outlier appeared contradict it, and two are needed. Until then it counts up to 0.02 pu
+from the others in its second sample, and five times further in each later one. The relief moves every working meter, or shows the others to be frozen.
+
+**Cost.** A false reading in a cell whose meters all stay constant for three rounds can stop its feeder's export for one round, and limit it for one
+more. Counting it only in its own cell's rows did not prevent that, because the feeder relieves that cell. Beside working meters, a false reading still
+passes `test_one_false_reading_costs_its_cell_little_export`.
+
+**Open.** A cell whose meters all freeze, with no outlier, shows nothing until its power moves.
+
+**Tests.** `test_overvoltage_that_only_one_working_meter_shows_is_relieved`, `test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell`.
