@@ -65,6 +65,14 @@ def build_report(
     deviation = compute_deviation(
         target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
     )
+    common_w = estimate.common_w
+    if request.net_export_mw is not None:
+        # Weather that no home observes moves the net export either way, even without a lapse.
+        unobserved_w = offers.unobserved_range_w.sum(axis=0)
+        unlapsed_w = split_by_side(offers.unreachable_lapse_change_w.sum())[0]
+        common_w = np.maximum(common_w, unobserved_w + unlapsed_w * unobserved_w.any())
+        shortfall_w = max(deviation.shortfall_w, int(unobserved_w.max()))
+        deviation = deviation._replace(shortfall_w=shortfall_w)
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
 
     missing_count = offers.unavailable_cell_count + execution.delivery.failed_cell_count
@@ -76,7 +84,7 @@ def build_report(
     # Corrections use the offers that appear within the interval, as far as the target needs them.
     added_w = _estimate_new_offers_w(market, offers, unavailable_count > 0)
     added_w = np.minimum(split_by_side(target_w - expected_w)[0], added_w)
-    doubt_w = np.maximum(estimate.common_w, added_w) + other_w + estimate.bias_w + saturation_w
+    doubt_w = np.maximum(common_w, added_w) + other_w + estimate.bias_w + saturation_w
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     assumed_w = plan.offset_w + int(execution.share_w @ ~execution.has_answered)
     return Report(

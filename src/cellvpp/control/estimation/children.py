@@ -158,6 +158,8 @@ class OfferTable:
         estimate = create_offers(count)._replace(
             lost_w=last.lost_w + last.available_w.sum(axis=2),
             lapse_range_w=last.lapse_range_w * is_known[:, None],
+            sun_range_w=last.sun_range_w,
+            unobserved_range_w=last.sun_range_w,
             baseline_w=(last.baseline_w + expired_w) * is_known,
             fallback_w=fallback_w,
             lapse_change_w=lapse_change_w,
@@ -218,7 +220,7 @@ class OfferTable:
     ) -> None:
         """Continue a previous head's estimates. The outage before this head has any length."""
         if baselines_w is not None:
-            # Versions before 0.4.0 logged fewer fields.
+            # Earlier versions logged fewer fields.
             for values, logged in zip(
                 _list_logged_fields(self._offers), baselines_w.T, strict=False
             ):
@@ -333,4 +335,4 @@ def _replace_lapse(holders: Holders, change_w: Float64Array, setpoint_w: Float64
 def _list_logged_fields(offers: Offers) -> list[Int64Array]:
     """Return views of `offers`. Their order is a stored format, so new ones go last."""
     lapses_w = offers.lapse_change_w, offers.fallback_w, offers.polled_lapse_change_w
-    return [offers.baseline_w, *lapses_w, *offers.lapse_range_w.T]
+    return [offers.baseline_w, *lapses_w, *offers.lapse_range_w.T, *offers.sun_range_w.T]

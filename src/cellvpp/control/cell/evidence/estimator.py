@@ -11,7 +11,8 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
-from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
+from cellvpp.market.offers import DOWN, UP, Offers, sum_by_parent, sum_spans
+from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
 from cellvpp.numerics.vectorisation import get_span
@@ -90,6 +91,8 @@ class HomeEstimator:
             offers.lapse_range_w[:, side] = sum_spans(
                 range_w * is_recent, telemetry.table.home_start
             )
+        offers.sun_range_w[:] = weather.compute_sun_range_w(self._record.evidence.readings)
+        offers.unobserved_range_w[:] = offers.sun_range_w * (self._count_online() == 0)[:, None]
         return forecast, create_digest(offers, unreachable_counts, holders, now_s)
 
     def sum_answers(self, is_addressed: BoolArray) -> Answers:
@@ -124,7 +127,32 @@ class HomeEstimator:
         settled_s = end_s - holders.expected_expiry_s - self._timing.margins.settle_s
         is_independent = (settled_s > 0) & (settled_s < record.compute_status_delay_s())
         holders.is_common[is_independent & holders.may_have_rebooted] = False
-        return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
+        estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
+        self._pool_weather(estimate, holders, end_s)
+        return estimate
+
+    def _pool_weather(self, estimate: Estimate, holders: Holders, end_s: float) -> None:
+        """Count the weather of unobserved cells on observed feeders as mostly independent.
+
+        By the rule of succession, 1 / (1 + n) of it is common if n cells of the feeder are
+        observed. What cancels stays in the range as bias, but is no shortfall.
+        """
+        cell_start, is_observed = self._record.cell_start, self._count_online() > 0
+        counts = sum_by_parent(is_observed.astype(np.int64), cell_start).repeat(np.diff(cell_start))
+        if not (is_pooled := ~is_observed & (counts > 0)).any():
+            return
+        holders = holders._replace(common_weather=np.zeros_like(holders.common_weather))
+        timing_w = estimate_holders(holders, len(counts), self._timing, end_s).common_w
+        span_w = (estimate.common_w - timing_w) * (is_pooled * counts / (1 + counts))[:, None]
+        total_w = span_w.sum(axis=0)
+        combined_w = combine_spans_w((span_w**2).sum(axis=0), total_w)
+        cancelled_w = span_w * (1 - combined_w / total_w.clip(1))
+        estimate.common_w[:] -= cancelled_w
+        estimate.bias_w[:] += cancelled_w
+
+    def _count_online(self) -> Int64Array:
+        is_online = self._record.evidence.readings.status != OFFLINE
+        return self._telemetry.count_homes(is_online).astype(np.int64)
 
     def _find_recent(self, now_s: float) -> BoolArray:
         """Mark the homes whose baseline may still differ from their default."""
@@ -143,7 +171,7 @@ class HomeEstimator:
         homes = np.flatnonzero(is_listed & self._find_recent(now_s))
         cells, status = telemetry.find_cells(homes), readings.status[homes]
         is_offering, weights = record.is_offering[homes], 1.0 - is_reachable[homes]
-        online_counts = telemetry.home_counts - telemetry.count_homes(readings.status == OFFLINE)
+        online_counts = self._count_online()
         # An online home can accept a lease at any time, even if it has refused the last one.
         return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
         if len(polled := np.flatnonzero(self._is_polled[homes])):

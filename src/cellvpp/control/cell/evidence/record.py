@@ -50,6 +50,7 @@ class EvidenceRecord:
         self._context, self._register, self._telemetry = context, model.register, telemetry
         extension_s = context.topology.index.get_lease_extensions_s(model.shard)
         self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
+        self.cell_start = model.grid.mv.connection_start  # (feeders + 1,)
         self.evidence = arrays.create_evidence(model.cells.default_limits_w)
         self.weather = Weather(model.register, telemetry.table.home_start)
         self.is_offering, self.has_shown_lease = np.zeros((2, len(telemetry.status)), np.bool_)

@@ -58,6 +58,10 @@ class Weather:
         """Return the net export of `homes`, in `cells`, leased and on defaults: (2, homes)."""
         return _estimate_powers_w(evidence, self._ratings_w, self.values, homes, cells)
 
+    def compute_sun_range_w(self, readings: Readings) -> Int64Array:
+        """Return the most that the sun can add to and remove from each cell's default export."""
+        return _sum_sun_range_w(self._home_start, self._ratings_w[0], self.values, readings)
+
     def _reduce_deviations(self, irradiance: Float64Array, is_observed: BoolArray) -> None:
         """As the observed cells become more uniform, the others approach their mean too."""
         mean, spread = self.surroundings[[IRRADIANCE, SPREAD]]
@@ -88,6 +92,30 @@ def _sum_readings(
         sums[IRRADIANCE, 0, cell], sums[IRRADIANCE, 1, cell] = solar_w, rated_w
         sums[CHARGING, 0, cell], sums[CHARGING, 1, cell] = active_count, charger_count
     return sums
+
+
+@kernel
+def _sum_sun_range_w(
+    home_start: Int32Array, rating_w: Int32Array, weather: Float64Array, readings: Readings
+) -> Int64Array:
+    """By day, solar power is between 0 and its rating. The result has shape (cells, 2)."""
+    range_w, preferred_w = np.zeros((len(home_start) - 1, 2), np.int64), readings.preferred_w
+    for cell in range(len(range_w)):
+        up_w = down_w = 0
+        for home in get_span(home_start, cell):
+            solar_w = int(preferred_w[SOLAR, home])
+            rise = weather[IRRADIANCE, cell] - readings.weather[IRRADIANCE, home]
+            if readings.status[home] == OFFLINE and np.isfinite(rise):
+                solar_w = max(solar_w + int(rating_w[home] * rise), 0)
+            other_w = preferred_w[BATTERY, home] + preferred_w[EV_CHARGER, home]
+            default_w = readings.default_w[EXPORT, home], readings.default_w[IMPORT, home]
+            envelope = (readings.load_w[home], *default_w)
+            power_w = clip_to_envelope(other_w + solar_w, *envelope)
+            highest_w = max(solar_w, rating_w[home] * (solar_w > 0))
+            up_w += clip_to_envelope(other_w + highest_w, *envelope) - power_w
+            down_w += power_w - clip_to_envelope(other_w, *envelope)
+        range_w[cell, UP], range_w[cell, DOWN] = up_w, down_w
+    return range_w
 
 
 @kernel
