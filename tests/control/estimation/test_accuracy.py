@@ -31,12 +31,12 @@ def compute_true_baselines_mw(scores):
     return np.array([score.true_net_export_mw - score.true_mw for score in scores])
 
 
-@mark_known_issue("expected_mw is too near zero while the cloud deepens", is_strict=False)
 def test_expected_power_is_accurate_in_deep_curtailment_under_a_cloud():
     scores, reports = play_target(-5, 60, CloudEdge(at_s=16, duration_s=30, solar_systems=1400))
     true_mw = np.array([score.true_mw for score in scores])
     errors = abs(true_mw / [report.expected_mw for report in reports] - 1)
     assert np.median(errors[4:]) <= 0.1
+    assert (np.array([report.delivered_mw for report in reports]) / true_mw).min() >= 0.45
 
 
 @mark_known_issue("a cut cell's weather is taken from the other cells")

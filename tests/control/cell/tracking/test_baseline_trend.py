@@ -18,6 +18,7 @@ def predict_baselines_w(compute_baseline_w, times_s):
         reading = SimpleNamespace(
             time_s=time_s, net_export_w=net_export_w, change_w=0, home_count=1
         )
+        reading.kind_power_w = reading.kind_change_w = np.full((1, 3), np.nan)
         trend.record_reading(reading, np.array([True]), DELAYS_S.mean())
         predictions_w.append(trend.compute_drift_w(np.zeros(1), time_s + 2))
     return np.array(predictions_w)

@@ -228,6 +228,7 @@ def test_new_cell_head_divides_past_commands_like_its_predecessor():
 
 def test_falling_sunlight_takes_no_more_than_the_curtailment(monkeypatch):
     monkeypatch.setattr(BaselineTrend, "predict_step_w", lambda *_: -20e6)
+    monkeypatch.setattr(BaselineTrend, "predict_solar_step_w", lambda *_: -20e6)
     run = start_run(32, (Target(0, -50),))
     assert max(post.report.expected_mw for post in run.play_to_end().desk) < 0
 

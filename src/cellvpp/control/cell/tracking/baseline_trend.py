@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.ramp import Ramp
-from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int64Array
 
 # A slope is limited to the larger of these; `journal/dispatcher-reports.md` compares other values.
 _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread
@@ -26,6 +26,7 @@ class BaselineTrend:
         self._raw_slopes_w_per_s = deque([0.0], _SLOPE_HISTORY_LENGTH)  # newest first
         self._slopes_w_per_s = deque([0.0] * 4, 4)  # limited; oldest first
         self._ramp = Ramp()  # as of `_measured_s`
+        self._solar_mean_w, self._solar_slope_w_per_s = self._mean_w, 0.0
 
     def record_reading(
         self, reading: ShardReading, is_usable: BoolArray, age_s: float, steps_w: float = 0.0
@@ -33,6 +34,8 @@ class BaselineTrend:
         """`steps_w` is the sum of the limit steps in `reading`, which are not extrapolated."""
         mean_w = (reading.net_export_w - reading.change_w) / np.maximum(reading.home_count, 1)
         mean_w[~is_usable] = np.nan
+        solar_w = (reading.kind_power_w - reading.kind_change_w)[:, SOLAR]
+        solar_mean_w = np.where(is_usable, solar_w / np.maximum(reading.home_count, 1), np.nan)
         mean_step_w = (steps_w - self._steps_w) / max(self._home_counts.sum(), 1)
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
             raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w - mean_step_w) / elapsed_s
@@ -40,6 +43,11 @@ class BaselineTrend:
             self._slopes_w_per_s.append(slope_w_per_s)
             self._ramp = Ramp(slope_w_per_s, self._compute_acceleration_w_per_s2())
             self._raw_slopes_w_per_s.appendleft(raw_slope_w_per_s)
+            # A gateway may omit the kinds' sums. The whole baseline then stands for its solar.
+            solar_step_w = solar_mean_w - self._solar_mean_w
+            solar_step_w = np.where(np.isnan(solar_step_w), mean_w - self._mean_w, solar_step_w)
+            self._solar_slope_w_per_s = self._sum_homes(solar_step_w) / elapsed_s
+        self._solar_mean_w = solar_mean_w
         self._measured_s, self._mean_w, self._steps_w = reading.time_s - age_s, mean_w, steps_w
 
     def compute_drift_w(
@@ -53,6 +61,11 @@ class BaselineTrend:
         """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""
         lead_s = time_s - self._measured_s
         return self._ramp.predict_step_w(lead_s) if lead_s < 2 * _SLOPE_HISTORY_LENGTH else 0.0
+
+    def predict_solar_step_w(self, time_s: float) -> float:
+        """Return `predict_step_w` of the solar baseline alone, from its newest slope."""
+        lead_s = time_s - self._measured_s
+        return self._solar_slope_w_per_s * lead_s if lead_s < 2 * _SLOPE_HISTORY_LENGTH else 0.0
 
     def predict_ramp(self, time_s: float) -> Ramp:
         return self._ramp.advance_time(min(time_s - self._measured_s, 2 * _SLOPE_HISTORY_LENGTH))

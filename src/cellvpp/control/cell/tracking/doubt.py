@@ -1,5 +1,6 @@
 """The doubt about reachable homes that does not come from the learnt response. Rows are cells."""
 
+import math
 from typing import Final
 
 import numpy as np
@@ -32,6 +33,15 @@ def compute_stopped_fraction(band_w: Float64Array, available_w: Int64Array) -> f
     """
     usage = -float(band_w[:, SOLAR].sum()) / max(int(available_w[:, DOWN, SOLAR].sum()), 1)
     return min(max(2 * usage - 1, 0), 1)
+
+
+def compute_solar_loss_w(curtailed_w: float, fall_w: float) -> float:
+    """Return the part of `curtailed_w` that ends if the stopped inverters' sun falls by `fall_w`.
+
+    A cloud scales the power, so `fall_w`, which extrapolates a slope, is the initial rate of an
+    exponential decay: loss = curtailed * (1 - exp(-fall / curtailed)).
+    """
+    return -curtailed_w * math.expm1(-max(fall_w, 0) / curtailed_w) if curtailed_w > 0 else 0.0
 
 
 def add_unreported_homes(

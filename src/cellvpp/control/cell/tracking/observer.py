@@ -114,6 +114,12 @@ class PlantObserver:
         kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
         return kind_w
 
+    def predict_reading_w(self) -> Float64Array:
+        """Return each kind's change that the response predicts for the newest usable reading."""
+        regressors_w = self._samples[-1].regressors_w if self._samples else 0.0
+        kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
+        return kind_w
+
     def compute_bias_w(
         self, time_s: float, offering_count: int, plant_home_count: int
     ) -> Float64Array:

@@ -270,22 +270,33 @@ class Tracker:
         stopped = doubt.compute_stopped_fraction(
             present_w / observer.model.gains, offers.available_w
         )
-        loss_w = -stopped * (step_w := self._trend.predict_step_w(end_s))
+        residual_w = observer.compute_residual_w(self._context.now_s)
+        read_w = observer.predict_reading_w()[SOLAR]
+        curtailed_w = -(read_w + residual_w)
+        fall_w = -stopped * self._trend.predict_solar_step_w(end_s)
+        loss_w = doubt.compute_solar_loss_w(curtailed_w, fall_w)
+        # Commands follow the falling offers, which releases curtailment that the cloud has already
+        # ended (the residual) or will end (the loss). That power must not be subtracted twice.
+        release_w = max(observer.predict_kinds_w(end_s)[SOLAR] - read_w, 0)
+        overlap_w = min(release_w, loss_w + stopped * max(residual_w, 0))
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
-        loss_w = min(loss_w, max(-observer.predict_kinds_w(end_s)[SOLAR], 0))
-        delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
+        delivered_w += weights * (residual_w + loss_w - overlap_w)
         plant_home_count = int(self._context.topology.layout.home_start[-1])
         bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
-        bias_w = np.outer(weights, bias_w + abs(loss_w))
+        bias_w = np.outer(weights, bias_w + max(loss_w, -fall_w))
         bias_w += split_by_side(self._unexplained_w * fractions)
         if not self._link_delays_s and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
             late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
             bias_w += split_by_side(late_w - delivered_w)
         # A ramp may also end halfway, and the corrections that follow it then do too.
+        step_w = self._trend.predict_step_w(end_s)
         drift_w = self._trend.compute_error_w(end_s) + split_by_side(step_w / 2)
         drift_w = drift_w.clip(max=offers.available_w.sum())  # no correction exceeds the offers
-        drift_w = np.outer(weights * max(stopped, follows_baseline), drift_w)
+        if not follows_baseline:  # a cloud can end no more curtailment than remains
+            drift_w *= stopped
+            drift_w[0, UP] = doubt.compute_solar_loss_w(curtailed_w - loss_w, drift_w[0, UP])
+        drift_w = np.outer(weights, drift_w)
         home_w = doubt.MAX_FREQUENT_BIAS_W / plant_home_count
         estimate.delivered_w[:] = delivered_w
         estimate.bias_w[:] += bias_w + drift_w
