@@ -43,7 +43,7 @@ def test_cloud_over_the_cut_cells_alone_changes_the_truth_but_not_the_report(mon
 
 @pytest.mark.parametrize("link", ["devices", "feeder"])
 def test_absolute_target_allows_for_a_cloud_after_a_long_cut(monkeypatch, link):
-    """After 300 s the lapses are part of the baseline, and their range no longer hides the cloud."""
+    """After 300 s the lapses are part of the baseline, so their range covers no cloud."""
     cut = CutCells(at_s=4, cells=4, link=link)
     confine_clouds(monkeypatch, cut)
     cloud = CloudEdge(at_s=340, solar_systems=1, ramp_s=4, irradiance=0)
