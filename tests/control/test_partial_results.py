@@ -15,6 +15,7 @@ from cellvpp.protocol.messages import Outcome, Reply, Shares, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import (
     hold_messages,
@@ -23,6 +24,7 @@ from tests.control.support import (
     restart_every_node,
     start_cluster,
 )
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S, record_messages
 
 
@@ -146,18 +148,54 @@ def test_new_cell_head_without_telemetry_expects_no_lapse_of_inherited_leases():
     assert report.expected_mw == pytest.approx(-2.0, abs=0.02)
 
 
-@pytest.mark.parametrize("previous_mw", [0, -0.5])
-@pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
-def test_later_reports_cover_setpoints_without_an_acknowledgement(lost_type, previous_mw):
+def post_unacknowledged_target(lost_type, previous_mw, connected_s):
+    """Post -2 MW while frames of `lost_type` are lost. Cut all gateways `connected_s` later."""
     cluster = start_cluster()
     cluster.post_target(previous_mw)
     hold_messages(cluster, lost_type)
     cluster.post_target(-2.0)
+    cluster.run_for(connected_s)
     hold_messages(cluster, GatewayFrame)
+    return cluster
+
+
+@pytest.mark.parametrize("previous_mw", [0, -0.5])
+@pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
+def test_later_reports_cover_setpoints_without_an_acknowledgement(
+    lost_type, previous_mw, monkeypatch
+):
+    """No telemetry has `setpoints_id`, so nothing shows what has arrived."""
+    monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
+    cluster = post_unacknowledged_target(lost_type, previous_mw, connected_s=0)
     for _ in range(3):
         report = cluster.post_target(0)
         assert report.expected_range_mw[0] <= -1.99 < 0 <= report.expected_range_mw[1]
         assert report.expected_mw == pytest.approx(previous_mw, abs=0.01)
+        cluster.run_for(1)
+
+
+@pytest.mark.parametrize("previous_mw", [0, -0.5])
+@pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
+def test_telemetry_shows_whether_unacknowledged_setpoints_arrived(lost_type, previous_mw):
+    report = post_unacknowledged_target(lost_type, previous_mw, connected_s=4).post_target(0)
+
+    expected_mw = -2.0 if lost_type is Acknowledgement else previous_mw
+    assert report.overshoot_mw == -report.expected_mw == pytest.approx(-expected_mw, abs=0.01)
+    assert report.expected_range_mw[0] <= -1.99 < 0 <= report.expected_range_mw[1]
+
+
+@mark_known_issue("setpoints that no frame confirms are expected not to have arrived")
+def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeypatch):
+    """No telemetry has `setpoints_id`, so nothing shows what has arrived."""
+    monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
+    cluster = start_cluster()
+    hold_messages(cluster, Acknowledgement)
+    cluster.post_target(-2.0)
+    hold_messages(cluster, GatewayFrame)
+    for _ in range(5):
+        report = cluster.post_target(0)
+        assert report.expected_range_mw[0] <= -1.99
+        assert report.overshoot_mw == -report.expected_mw == pytest.approx(0.8, abs=0.01)
         cluster.run_for(1)
 
 

@@ -297,6 +297,7 @@ class DispatchLoop:
     def _send_commands(self, active: ActiveDispatch, band_w: Int32Array) -> None:
         context, tracker, expiry_s = self._context, self._tracker, active.deadlines.expiry_s
         self._offering.replace_setpoints(band_w, active.addressed, expiry_s, tracker.is_learning)
+        self._offering.record.record_setpoints_id(active.lease_id, active.addressed)
         active.sent_s, requests = context.now_s, self._telemetry.list_requests()
         active.is_final = {gateway.id: None for gateway, _ in requests if gateway.is_responsive}
         self._send_frames(active, active.addressed, active.revision)

@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.leases.terms import LeaseRequest
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.numerics.arrays import (
@@ -40,6 +40,7 @@ class Gateway(GatewayScope):
     request: LeaseRequest | None = None  # None while its telemetry is missing or out of date
     is_responsive: bool = True  # see `GatewayMonitor`
     needs_defaults: bool = False  # as in its newest telemetry
+    setpoints_id: LeaseId = NO_LEASE_ID  # likewise
     stored_wh: Int32Array | int = 0  # its part of its cells' totals
     storable_wh: Int32Array | int = 0
 
@@ -114,7 +115,7 @@ class TelemetryStore:
         if previous and previous.boot_id == frame.token.boot_id and previous > frame.token:
             return
         gateway.request = LeaseRequest(frame.token, now_s)
-        gateway.needs_defaults = frame.needs_defaults
+        gateway.needs_defaults, gateway.setpoints_id = frame.needs_defaults, frame.setpoints_id
         homes, settled_id = gateway.homes, frame.pack_settled_ids()
         self.status[homes] = frame.status
         self.settled_id[homes] = settled_id

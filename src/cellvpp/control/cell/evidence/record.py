@@ -11,6 +11,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.terms import LeaseId
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -60,6 +61,7 @@ class EvidenceRecord:
         self._usual_churn = _USUAL_CHURN * len(telemetry.status)
         self._started_s, self.round_s = context.now_s, -np.inf
         self._inherited_digest = state.digest
+        self._sent_ids = np.full(len(telemetry.home_counts), -1)  # of each cell's setpoints, packed
         if state.shares:
             self._inherit_setpoints(state.shares)
 
@@ -73,6 +75,7 @@ class EvidenceRecord:
         status, received_s = telemetry.status.copy(), np.full(len(self.is_offering), -np.inf)
         for gateway, request in telemetry.list_requests():
             received_s[gateway.homes] = request.received_s
+            self._record_arrivals(gateway)
             if not gateway.is_responsive:
                 status[gateway.homes] = OFFLINE
         delay_s = self.compute_status_delay_s()
@@ -119,6 +122,9 @@ class EvidenceRecord:
             table, setpoints_w, is_addressed, self.is_offering, times_s, self.evidence.commands
         )
 
+    def record_setpoints_id(self, lease_id: LeaseId, is_addressed: BoolArray) -> None:
+        self._sent_ids[is_addressed] = lease_id.pack()
+
     def record_answers(
         self, gateway: Gateway, confirmed_w: Int32Array, may_answer: BoolArray, expiry_s: float
     ) -> None:
@@ -127,6 +133,18 @@ class EvidenceRecord:
         arrays.store_answers(
             gateway.home_indices, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
         )
+
+    def _record_arrivals(self, gateway: Gateway) -> None:
+        """Online homes hold the setpoints that their gateway has, even if it did not acknowledge.
+
+        The id does not name the revision, so their range stays as it is.
+        """
+        telemetry, commands = self._telemetry, self.evidence.commands
+        homes = gateway.home_indices[commands.state[gateway.homes] == arrays.UNREACHABLE]
+        has_arrived = self._sent_ids[telemetry.find_cells(homes)] == gateway.setpoints_id.pack()
+        homes = homes[has_arrived & (telemetry.status[homes] == LEASED) & self.is_offering[homes]]
+        commands.held_w[homes] = commands.sent_w[homes]
+        commands.held_expiry_s[homes] = commands.sent_expiry_s[homes]
 
     def _find_offering(
         self, leases: SentLeases, status: UInt8Array, received_s: Float64Array, timeout_s: float
