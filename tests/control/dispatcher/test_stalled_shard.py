@@ -30,8 +30,5 @@ def test_reports_expect_the_lapse_of_heads_that_cannot_commit_and_allow_for_thei
     true_mw = np.array([score.true_mw for score in score_intervals(records)])
     expected_mw = np.array([post.report.expected_mw for post in records.desk])
     low_mw, high_mw = np.array([post.report.expected_range_mw for post in records.desk]).T
-    # A lapse that becomes certain after the report is offset within its interval.
-    is_corrected = np.abs(true_mw + 0.5) < 0.01
-    assert np.count_nonzero(is_wrong := np.abs(expected_mw - true_mw)[:-1] > 0.1) <= 1
-    assert is_corrected[:-1][is_wrong].all()
+    np.testing.assert_allclose(expected_mw[:-1], true_mw[:-1], atol=0.1)
     np.testing.assert_allclose(true_mw.clip(low_mw, high_mw), true_mw, atol=0.01)

@@ -13,6 +13,7 @@ from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.shedding import Priority
 from cellvpp.leases.terms import LeaseId
+from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, Poll, Telemetry
 
@@ -71,6 +72,10 @@ class LeaseProbe:
         if has_lapsed:
             latest_s = min(self._offers.latest_expiry_s[feeders.start], now_s - extension_s)
         self._offers.set_expiries(feeders, earliest_s, max(earliest_s, latest_s))
+        # The first poll after the expiry will show the lapse, and the next correction offsets it.
+        period_s = timing.renewal_s / 2
+        shown_s = earliest_s + (now_s - earliest_s - extension_s) % period_s
+        self._offers.predicted_expiry_s[feeders] = shown_s + CORRECTION_PERIOD_S
 
     def _poll_unreachable_shards(self) -> None:
         context, now_s = self._context, self._context.now_s

@@ -85,17 +85,19 @@ class Market:
         request: PostTarget,
         time_s: float | None = None,
         share_range_w: tuple[float, float] = (-np.inf, np.inf),
+        is_prediction: bool = False,
     ) -> Clearing:
         """Clear the target, less the offset for unreachable homes, against the valid offers.
 
         The offset is for `time_s`, by default that of `compute_effect_time_s` for the present.
-        The sum of the shares is within `share_range_w`.
+        The sum of the shares is within `share_range_w`. `is_prediction` is for reports only.
         """
         now_s, baselines = self._context.now_s, self._list_metered_baselines()
         offers = self.offers.get_offers(now_s)
         times_s = np.array([self.compute_effect_time_s(now_s) if time_s is None else time_s])
         fallback_w, low_w, high_w, expired_w, polled_w = (
-            round(float(steps_w.sum())) for steps_w in self.offers.compute_forecast(now_s, times_s)
+            round(float(steps_w.sum()))
+            for steps_w in self.offers.compute_forecast(now_s, times_s, is_prediction)
         )
         baseline_w = int(estimate_baselines_w(offers, self.home_count).sum()) + expired_w
         for baseline, age_s in baselines:

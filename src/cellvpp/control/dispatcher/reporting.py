@@ -35,7 +35,7 @@ def build_report(
     plan, offers = execution.plan, market.offers.get_offers(context.now_s)
     delivery, estimate = sum_rows(execution.delivery), sum_rows(execution.estimate)
     # What corrections will add to the shards' goals is not delivered yet.
-    final = market.clear_target(plan.request, execution.end_s)
+    final = market.clear_target(plan.request, execution.end_s, is_prediction=True)
     goal_w = sum(execution.goals_w.values())
     pending_w = int(final.share_w @ execution.has_answered) - goal_w
     pending_w *= is_material_change(pending_w, goal_w, market.home_count)

@@ -58,6 +58,8 @@ class OfferTable:
         self._setpoint_expiry_s, self._range_expiry_s = np.full((2, child_count), -np.inf)
         self.offered_s, self._valid_until_s = np.full((2, child_count), -np.inf)
         self.earliest_expiry_s, self.latest_expiry_s = np.full((2, child_count), -np.inf)
+        # The `latest_expiry_s` on which corrections will act, if a child lapses as expected.
+        self.predicted_expiry_s = np.full(child_count, np.inf)
 
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
@@ -177,8 +179,13 @@ class OfferTable:
         """Return the change that each child's unexpired setpoints are expected to make."""
         return np.where(self._setpoint_expiry_s > now_s, self._setpoint_w, 0)
 
-    def compute_forecast(self, now_s: float, times_s: Float64Array) -> Forecast:
-        """Return the forecast at `times_s` that belongs to `get_offers(now_s)`."""
+    def compute_forecast(
+        self, now_s: float, times_s: Float64Array, is_prediction: bool = False
+    ) -> Forecast:
+        """Return the forecast at `times_s` that belongs to `get_offers(now_s)`.
+
+        With `is_prediction`, lapses are certain from `predicted_expiry_s`. No plan may use that.
+        """
         last_step = self._forecast.low_w.shape[1] - 1
         positions = ((times_s - self.offered_s[:, None]) / self._step_s).clip(0, last_step)
         steps = np.minimum(positions.astype(np.int64), last_step - 1)
@@ -189,7 +196,8 @@ class OfferTable:
             self._forecast,
         )
         if (is_unreachable := ~self.find_reachable(now_s)).any():
-            holders, count = self._list_holders(is_unreachable), int(is_unreachable.sum())
+            holders = self._list_holders(is_unreachable, is_prediction)
+            count = int(is_unreachable.sum())
             estimate = forecast_holders(holders, count, self._timing, np.append(times_s, now_s))
             estimate.expired_w[:] -= estimate.expired_w[:, -1:]
             copy_rows(forecast, is_unreachable, map_fields(lambda rows: rows[:, :-1], estimate))
@@ -252,8 +260,9 @@ class OfferTable:
         self.offered_s[children] = offered_s
         self.earliest_expiry_s[children] = offered_s + self._timing.envelope_lease_s
         self.latest_expiry_s[children] = offered_s + self._timing.grant_lease_s
+        self.predicted_expiry_s[children] = np.inf
 
-    def _list_holders(self, is_listed: BoolArray) -> Holders:
+    def _list_holders(self, is_listed: BoolArray, is_prediction: bool = False) -> Holders:
         """Return each listed child's cells as holders: of its leased, lapsed and polled homes."""
         offers, timing = self._offers, self._timing
         cells, counts = is_listed.repeat(self.cell_counts), self.cell_counts[is_listed]
@@ -273,6 +282,7 @@ class OfferTable:
         mean_w = split_by_side(lapse_w - polled_w).T
         range_w = mean_w + (range_w - lapsed_w - mean_w).clip(0) * self._range_factors[cells]
         earliest_s = self.earliest_expiry_s[children] + self._extension_s[cells]
+        latest_s = self.latest_expiry_s.clip(max=self.predicted_expiry_s if is_prediction else None)
         leased = Holders(
             rows=np.arange(len(counts)).repeat(counts),
             setpoint_w=self._setpoint_w[children] * weights,
@@ -285,7 +295,7 @@ class OfferTable:
             lapse_high_w=range_w[UP],
             earliest_expiry_s=earliest_s,
             expected_expiry_s=earliest_s,
-            latest_expiry_s=self.latest_expiry_s[children] + self._extension_s[cells],
+            latest_expiry_s=latest_s[children] + self._extension_s[cells],
             return_s=zeros + np.inf,
             common_weather=zeros + 1,
             is_common=zeros == 0,
