@@ -114,4 +114,4 @@ ones, which its successor's leases still used. A release now needs a commit.
 | `feeder-classes` | 2 | 253,161 | 17 s |
 | `feeder-defaults-and-classes` | 1 | 23,603 | 6 s |
 
-The search of `cell-defaults`, with 3 rounds, found no counterexample in its first 12 million states, and is not complete.
+The search of `cell-defaults`, with 3 rounds, found no counterexample in its first 15 million states, and is not complete.
