@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | A new head's first rounds removed the polled homes' caps | 14000006, 14000329 | product | [Fixed](bug-failover-drops-caps.md) |
 | A listed battery kept its home's room from solar | found by reading | product | [Fixed](bug-listed-battery-blocks-solar.md) |
-| A home confirmed a decrease, and dropped it when volt-watt limited its battery | 8707983 | simulator | Fixed: solar takes it over, as step 3 of the gateway protocol requires |
+| A home confirmed a decrease, and dropped it when volt-watt limited its battery | 8707983 | simulator | **Open.** Letting solar take it over was undone: a second reader showed that it also moved slow and unresponsive inverters at once |
 | The feasible power included devices that ignore every command | 8702126, 11200194, 14000045 | checker | Fixed: they count at their true power |
 | A capped home's load stepped just after its poll, so its baseline moved unseen for the whole final period | 8702281 | checker | Fixed: it counts with the load in its gateway's newest telemetry |
 | After a cut, a polled home needs one poll to ask for a lease and one to fetch it. With polls every 16 s, that exceeds the 24 s of recovery | 8708514 | not settled | **Open** |
@@ -23,5 +23,6 @@ That seed has 11 without it.
 
 **Not tried.** A new dispatcher head does not correct the reported plan, because it cannot date it. That lasts until the next target.
 
-**Tests:** `test_plant_meets_its_target_after_every_fault_has_ended`, `test_solar_takes_over_blocked_charging_only_under_a_setpoint`.
-**Expected failure:** `test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change`.
+**Tests:** `test_plant_meets_its_target_after_every_fault_has_ended`.
+**Expected failures:** `test_plant_meets_its_target_while_volt_watt_blocks_charging`,
+`test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change`.

@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
@@ -76,7 +76,7 @@ class VoltageResponse:
 
     def limit_powers(self, powers: HomePowers, state: ControllerState, has_ev_steps: bool) -> None:
         """Reduce `powers.actual_w`, and set the inverters' `solar_limit_w` and `reactive_var`."""
-        _limit_powers(self.state, powers, state, has_ev_steps)
+        _limit_powers(self.state, powers, state.applied_w, has_ev_steps)
 
 
 @kernel
@@ -102,12 +102,9 @@ def _compute_limit_w(rating_va: int, reactive_share: float, reduction: float) ->
 
 @kernel
 def _limit_powers(
-    inverters: InverterState, powers: HomePowers, state: ControllerState, has_ev_steps: bool
+    inverters: InverterState, powers: HomePowers, limits_w: Int32Array, has_ev_steps: bool
 ) -> None:
-    """|P| <= S min(sqrt(1 - (Q / S)^2), 1 - reduction). Other devices keep to the envelope.
-
-    In a home that was asked to decrease its power, solar takes over the charging that is blocked.
-    """
+    """|P| <= S min(sqrt(1 - (Q / S)^2), 1 - reduction). Other devices keep to the envelope."""
     effects = inverters.effects
     for home in range(len(powers.load_w)):
         share = effects[SUPPLY_VAR, home] - effects[ABSORB_VAR, home]
@@ -121,9 +118,7 @@ def _limit_powers(
         battery_w, ev_w, solar_w = get_devices(powers.actual_w, home)
         if solar_w <= output_w and -charge_w <= battery_w <= discharge_w:
             continue
-        _, minimum_w, maximum_w, envelope = compute_baseline(powers, state.applied_w, home)
-        if battery_w < -charge_w and sum_devices(state.setpoint_w, home) < 0:
-            solar_w = max(solar_w + battery_w + charge_w, 0)
+        _, minimum_w, maximum_w, envelope = compute_baseline(powers, limits_w, home)
         battery_w = min(max(battery_w, -charge_w), discharge_w)
         limited = Baseline(
             narrow_devices((battery_w, ev_w, min(solar_w, output_w))),
