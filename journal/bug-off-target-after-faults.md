@@ -9,8 +9,9 @@
 | A home confirmed a decrease, and dropped it when volt-watt limited its battery | 8707983 | simulator | **Open.** Letting solar take it over was undone: a second reader showed that it also moved slow and unresponsive inverters at once |
 | The feasible power included devices that ignore every command | 8702126, 11200194, 14000045 | checker | Fixed: they count at their true power |
 | A capped home's load stepped just after its poll, so its baseline moved unseen for the whole final period | 8702281 | checker | Fixed: it counts with the load in its gateway's newest telemetry |
-| After a cut, a polled home needs one poll to ask for a lease and one to fetch it. With polls every 16 s, that exceeds the 24 s of recovery | 8708514 | not settled | **Open** |
+| After a cut, a polled home needs one poll to ask for a lease and one to fetch it. With polls every 16 s, that exceeds the 24 s of recovery | 8708514, 8820053 | not settled | **Open** |
 | As such homes return, the limits dip by a quarter for 12 s. Homes that had just polled without a cap get one a poll later | 13300092 | not settled | **Open:** on target 8 s after the run's end |
+| With only polled homes, a model becomes active 15 s before the end. The plant ends 44 W from a feasible 1.5 kW | 8820051 | not settled | **Open** |
 | A model becomes active in the last 8 s. Limits restart low, and an infeasible target takes new capacity only with its next report | 9320183, 14000413 | not settled | **Open** |
 
 The tolerances and the recovery time are unchanged. `test_recovery_requires_the_power_of_every_responsive_device` shows that the check

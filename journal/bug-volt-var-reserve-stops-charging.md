@@ -14,6 +14,9 @@ cells keep a quarter of the voltage drop that the cell tolerates without the res
 | CSIRO network J | 0.0 kW | 23.7 kW | 23.7 kW |
 | the example network with a weak farm | 14.8 kW | 36.7 kW | 36.7 kW |
 
+**Remaining cost.** By day, network J's three cars miss 75% of their energy at 12:00 and 87% at 17:00 with fixed responses, against 48 and
+70% with none (60 s in virtual time). The network with the farm loses nothing.
+
 **Not tried.** The peak voltage still rests on the devices' capacity, cut off at the upper limit, and not on the live export limits.
 Those can grow while an import limit is live, and an idle battery already asks for its whole rating.
 

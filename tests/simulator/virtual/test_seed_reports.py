@@ -50,7 +50,7 @@ def test_plant_meets_its_target_while_volt_watt_blocks_charging():
 
 
 @mark_known_issue("limits and caps need longer than the recovery time", is_strict=False)
-@pytest.mark.parametrize("seed", [8708514, 9320183, 13300092])
+@pytest.mark.parametrize("seed", [8708514, 8820051, 8820053, 9320183, 13300092])
 def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change(seed):
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 
