@@ -63,6 +63,8 @@ class Readings(NamedTuple):
     unread_load_w: Float32Array  # (2, homes) by side, that any one offline or polled home may add
     unread_step_w: Float32Array  # further load of any one home, which neighbours' voltages show
     stale_step_w: Float32Array  # of any one home with an old reading, or in an offline cell
+    # If inverters absorb exactly as commanded, this moves from `device_va` to `uncontrolled_va`.
+    ambiguous_var: Float32Array
 
     @classmethod
     def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
@@ -82,6 +84,7 @@ class Readings(NamedTuple):
             zeros > 0,
             np.zeros(len(load_w)),
             error_w,
+            zeros,
             zeros,
             zeros,
         )
@@ -157,6 +160,16 @@ class StateEstimator:
             # Absorption on a high phase does not end when it lowers another.
             model_pu[..., IMPORT] += lowered_pu * (absorbing.voltage_pu < 1)
             yield
+        feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS
+        if readings.ambiguous_var.any():  # each row takes the worse division of the metered var
+            commanded_va = injected_va + np.complex64(1j) * readings.ambiguous_var
+            commanded = self._solve_tiers(commanded_va, idle.tap_pu)
+            for signed_pu, change_pu in (
+                (model_pu, commanded.voltage_pu - absorbing.voltage_pu),
+                (feeder_pu, commanded.feeder_voltage_pu - absorbing.feeder_voltage_pu),
+            ):
+                signed_pu += (change_pu[..., None] * SIDE_SIGNS).clip(0)
+            yield
         if residual_pu is None:
             if readings.device_va.any():
                 measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
@@ -172,7 +185,7 @@ class StateEstimator:
                 readings, residual_pu, is_disputed, correction_pu
             )
         yield
-        feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
+        feeder_pu = feeder_pu + feeder_correction_pu
         hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
         read_s = readings.read_s[~readings.is_stale]
         confirmed_pu = self._confirmation.add_sample(correction_pu, hidden_pu, read_s, now_s)

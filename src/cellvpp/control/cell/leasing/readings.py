@@ -8,10 +8,11 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.assumed_errors import READING_ERROR_VAR
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
-from cellvpp.protocol.gateway_frames import OFFLINE, REACTIVE_CONTROL
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE, REACTIVE_CONTROL
 from cellvpp.protocol.timing import Timing
 
 # In each sample, an offline home's load moves this far toward the shard's mean, and a polled home's
@@ -105,6 +106,7 @@ class ReadingSampler:
             unread_load_w=np.tile((largest_w - expected_w).clip(0), (2, 1)),
             unread_step_w=np.zeros_like(load_w),
             stale_step_w=np.float32(1000 * planning.direct_change.load_step_kw) * is_unobserved,
+            ambiguous_var=np.zeros_like(load_w),
         )
         meters = _Meters(
             is_online,
@@ -117,6 +119,7 @@ class ReadingSampler:
         )
         devices = _Devices(preferred_w, self._register.installed_w, limits_w, charges_w)
         _divide_power(meters, devices, np.float32(-planning.reactive_ratio), readings)
+        self._bound_ambiguous_var(is_online, charges_w, readings)
         readings.error_w[EXPORT] += readings.unread_load_w[EXPORT]
         self._bound_offline_loads(~is_online & has_online_home, preferred_w, readings)
         # `unknown_w` already reserves the planned share of a load that was never read. Its current
@@ -124,6 +127,23 @@ class ReadingSampler:
         counted_w = planning.emergency_band_pu[0] * self._tiers.planned_load_w
         readings.unread_load_w[:] -= counted_w * (is_unknown & ~is_online)
         return readings
+
+    def _bound_ambiguous_var(
+        self, is_online: BoolArray, charges_w: Int32Array, readings: Readings
+    ) -> None:
+        """Set `ambiguous_var` to the commanded absorption, less that which `device_va` has.
+
+        A meter reads the sum of the load's and the inverter's var. `device_va` assumes the planned
+        power factor for the load, so a capacitive load looks like an inverter that absorbs less.
+        """
+        telemetry, attributed_var = self._telemetry, -readings.device_va.imag
+        is_commanded = telemetry.expand_to_homes(self._tiers.is_absorbing) & ~self._is_polled
+        is_commanded &= self.has_reactive_control & is_online & (telemetry.status == LEASED)
+        is_commanded &= telemetry.net_export_var != UNKNOWN
+        homes = np.flatnonzero(is_commanded | (attributed_var > READING_ERROR_VAR))
+        export_w = np.minimum(telemetry.net_export_w[homes], charges_w[EXPORT, homes]).clip(0)
+        commanded_var = ABSORBED_VAR_PER_W * export_w * is_commanded[homes]
+        readings.ambiguous_var[homes] = commanded_var - attributed_var[homes]
 
     def _bound_offline_loads(
         self, is_offline: BoolArray, preferred_w: Float32Array, readings: Readings
