@@ -83,3 +83,20 @@ def test_cell_sums_its_homes_in_two_copies_without_a_sample_count(tmp_path):
     homes = pl.concat(store.read_rows("homes", home, range(300)) for home in (0, 1))
     cell = store.read_rows("cells", 0, range(300))
     assert homes["net_export_wh"].sum() == cell["net_export_wh"].item()
+
+
+@pytest.mark.parametrize("written_axes", [["feeders"], ["feeders", "cells"]])
+def test_summation_that_the_earlier_release_did_not_finish_is_repeated(tmp_path, written_axes):
+    files = HistoryFiles(tmp_path)
+    store, spool = HistoryStore(files), SampleSpool(files)
+    samples = [create_sample(time_s) for time_s in range(10, 301, 10)]
+    for axis in written_axes:
+        table = sum_period(0, samples)[axis]
+        store.write_rows(axis, 0, table.drop("sample_count", "^.*_offset_s$"))
+    for sample in samples:
+        spool.store_sample(sample)
+    for now_s in 0, IDLE_TIMEOUT_S + 1:
+        spool.finish_periods("samples/0", now_s)
+
+    for axis in "cells", "homes":
+        assert store.read_rows(axis, 0, range(300))["observed_s"].to_list() == [300]

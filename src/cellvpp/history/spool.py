@@ -175,7 +175,7 @@ class SampleSpool:
         if not samples:
             return
         manifest, tables = _Manifest(list(samples), []), sum_period(start_s, list(samples.values()))
-        if not self._store.covers_feeder_rows(start_s, tables["feeders"]):
+        if not all(self._store.covers_rows(axis, start_s, table) for axis, table in tables.items()):
             for axis, table in tables.items():
                 manifest.row_paths += self._store.write_rows(axis, start_s, table)
         content = msgspec.json.encode(manifest)

@@ -54,20 +54,23 @@ class HistoryStore:
             self._verify_files(directory, starts_s)
             return self._scan_rows(directory, element_id, starts_s)
 
-    def covers_feeder_rows(self, start_s: int, table: pl.DataFrame) -> bool:
-        """Return whether 0.4.0 has summed as much of the period as `table`, a shard's feeders.
+    def covers_rows(self, axis: Axis, start_s: int, table: pl.DataFrame) -> bool:
+        """Return whether 0.4.0 has summed as much of the period as `table`, in each of its blocks.
 
         Its rows have no `sample_count`, so each would compete on its own with a new copy, and a
         cell could come from another summation than its homes.
         """
-        directories = {get_directory("feeders", feeder_id) for feeder_id in table["id"]}
+        blocks = table.group_by(pl.col("id") // BLOCK_SIZE, maintain_order=True)
+        return all(self._covers_block(axis, start_s, block) for _, block in blocks)
+
+    def _covers_block(self, axis: Axis, start_s: int, table: pl.DataFrame) -> bool:
         scans = [
             _scan_file(content).filter(
                 pl.col("sample_count").is_null(),
                 pl.col("start").dt.epoch("s") == start_s,
                 pl.col("shard") == table["shard"][0],
             )
-            for file in self._files.list_files(*directories)
+            for file in self._files.list_files(get_directory(axis, table["id"][0]))
             if file.start_s <= start_s < file.end_s and (content := self._files.read_file(file))
         ]
         stored = deduplicate_rows(pl.concat([SCHEMA.to_frame(), *pl.collect_all(scans)]))
