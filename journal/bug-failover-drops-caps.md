@@ -21,3 +21,7 @@ Dating the logged target by wall clocks was rejected: after a clock step, it wou
 poll in those seconds, until their next telemetry.
 
 **Tests:** `test_homes_that_poll_during_a_failover_keep_their_caps`, `test_kept_caps_are_served_with_the_new_limit_until_their_own_expiry`.
+
+**Caused by the fix,** and found by an independent test: a home that opted out in a model change could fetch a kept cap afterwards. A
+shard with opted-out polled homes now keeps no caps of an earlier model, so there a model change costs them as before
+(`test_caps_of_an_earlier_model_are_not_kept_if_a_home_may_have_opted_out`).

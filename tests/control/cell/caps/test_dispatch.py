@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.audit.run import audit_run
+from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
 from cellvpp.control.cell.caps.estimator import CapEstimator
 from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.dispatcher.cap_planner import CapPlanner
+from cellvpp.control.model_change.state import remap_shares
 from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
@@ -271,3 +273,27 @@ def test_no_cap_outlives_its_target():
     cluster = start_run({0: TARGET_MW}, 48).cluster
     cluster.run_for(48 + cluster.scenario.timing.target_validity_s + 1)
     assert np.count_nonzero(cluster.fleet.machine.simulations[0].homes.leases.state.setpoint_w) == 0
+
+
+@pytest.mark.parametrize(
+    ("has_opt_out", "has_new_model"), [(True, True), (True, False), (False, True)]
+)
+def test_caps_of_an_earlier_model_are_not_kept_if_a_home_may_have_opted_out(
+    has_opt_out, has_new_model
+):
+    cluster = start_run({0: -9}, 100).cluster
+    frames = record_messages(cluster, Envelopes)
+    cluster.run_for(20)
+    (head,) = cluster.list_heads(CELL_GROUP)
+    register, shares = head.model.register, head.state.shares
+    register = register._replace(is_opted_out=register.is_polled & has_opt_out)
+    if has_new_model:
+        shares = remap_shares(shares, np.arange(3, dtype=np.int32), np.arange(600, dtype=np.int32))
+    caps = create_cap_dispatch(
+        head.envelopes.offering.record, head.telemetry, register, head.context.timing
+    )
+    caps.inherit_dispatch(shares, np.inf)
+
+    frame = caps.add_caps(frames[-1], None, None, head.context.now_s)
+
+    assert frame.keeps_caps != (has_opt_out and has_new_model)

@@ -84,6 +84,9 @@ class CapDispatch:
 
     def inherit_dispatch(self, shares: AcceptedShares, expiry_s: float) -> None:
         """Keep a previous head's caps. `expiry_s` is an estimate, which only forecasts use."""
+        is_from_earlier_model = shares.added_homes is not None
+        if is_from_earlier_model and not self._is_dispatchable.all():
+            return  # a capped home may have opted out since, and gateways keep all caps or none
         self._inherited_fraction, self._inherited_expiry_s = shares.terms.cap_fraction, expiry_s
 
     def record_dispatch(self, shares: AcceptedShares, expiry_s: float) -> None:
