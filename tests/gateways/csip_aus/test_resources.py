@@ -117,6 +117,29 @@ def test_device_of_a_deleted_row_does_not_block_the_new_home(aggregated_gateway,
         gateway.send_request("POST", "/edev", encode_device("F" * 40), AGGREGATOR)
 
 
+def test_device_of_a_deleted_row_stays_revoked_when_it_registers_again(aggregated_gateway):
+    gateway = aggregated_gateway
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+
+    with pytest.raises(RequestError, match="no longer has access"):
+        gateway.send_request("GET", f"/edev/{DEVICE}/dderc", client=AGGREGATOR)
+    assert DEVICE not in gateway.send_request("GET", "/edev", client=AGGREGATOR)
+    gateway.send_request("POST", "/edev", encode_device("E" * 40), AGGREGATOR)
+
+
+def test_device_whose_home_was_refused_does_not_block_the_new_home(aggregated_gateway):
+    gateway, path = aggregated_gateway, f"/edev/{DEVICE}"
+    gateway.send_request("DELETE", path, client=AGGREGATOR)
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    with pytest.raises(RequestError, match="no access"):
+        gateway.send_request("PUT", f"{path}/cp", encode_connection_point("000002"), AGGREGATOR)
+
+    gateway.send_request("POST", "/edev", encode_device("E" * 40), AGGREGATOR)
+    assert list(gateway.registry.devices[AGGREGATOR]) == ["E" * 40]
+    with pytest.raises(RequestError, match="one EndDevice per home"):
+        gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+
+
 def test_sfdi_has_a_check_digit():
     assert compute_sfdi("3E4F45AB31EDFE5B67E343E5E4562E31984E23E5") == 167261211391
 

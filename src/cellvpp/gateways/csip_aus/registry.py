@@ -45,6 +45,7 @@ class Device:
     schedule: Schedule
     samples: dict[str, dict[str, Sample]] = field(default_factory=dict)  # by point, then reading
     documents: dict[str, str] = field(default_factory=dict)  # settings and status, by resource
+    is_home_refused: bool = False  # it has named a home that its client has no access to
 
     @property
     def href(self) -> str:
@@ -111,7 +112,10 @@ class Registry:
         return device
 
     def add_device(self, registration: Registration, now_s: float) -> Device:
-        """Register a device. A direct client with one home need not send its connection point."""
+        """Register a device. A direct client with one home need not send its connection point.
+
+        A revoked device that is registered again stays revoked until it names a permitted home.
+        """
         client, lfdi = registration.client, registration.lfdi
         access = self.access[client]
         if not LFDI_PATTERN.fullmatch(lfdi):
@@ -121,11 +125,11 @@ class Registry:
         devices = self.devices[client]
         if lfdi in devices and not (access.is_aggregator and self.is_revoked(devices[lfdi])):
             raise RequestError(f"EndDevice {lfdi} is already registered", HTTPStatus.CONFLICT)
+        if lfdi in devices:
+            return devices[lfdi]
         home_count = len(access.home_names)
         if len(devices) >= home_count and len(self.list_devices(client)) >= home_count:
-            raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
-        if lfdi in devices:
-            self.remove_device(devices[lfdi])
+            self._evict_refused_device(client)
         device = Device(registration, Schedule(now_s))
         if access.only_home_name:
             self.set_home(device, access.only_home_name)
@@ -141,6 +145,7 @@ class Registry:
 
     def set_home(self, device: Device, name: str) -> None:
         if name not in self.access[device.registration.client].home_names:
+            device.is_home_refused = True
             raise RequestError(f"this client has no access to connection point {name!r}")
         owner = self.devices_by_home.get(name, device)
         if owner is not device:
@@ -188,6 +193,14 @@ class Registry:
         del points[mrid]
         self._store_registration(device, replace(device.registration, usage_points=points))
         device.samples.pop(mrid, None)
+
+    def _evict_refused_device(self, client: str) -> None:
+        """Remove one device that has named only homes without access, or raise `RequestError`."""
+        for device in self.devices[client].values():
+            if device.is_home_refused and device.registration.home_name is None:
+                self.remove_device(device)
+                return
+        raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
 
     def _is_foreign(self, reading_id: str, device: Device) -> bool:
         """Whether one other device alone uses `reading_id`, and has from its first declaration.
