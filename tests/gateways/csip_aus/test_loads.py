@@ -200,3 +200,60 @@ def test_only_plain_and_average_readings_are_powers(tmp_path, qualifier, expecte
     body = encode_document("MirrorMeterReading", content)
     gateway.send_request("POST", f"/edev/{CLIENT}/mup/01", body)
     assert gateway.get_telemetry().net_export_w[0] == expected_w
+
+
+@pytest.mark.parametrize("cap_w", [UNKNOWN, 1000])
+def test_lower_export_limit_does_not_turn_an_earlier_reading_into_load(tmp_path, cap_w):
+    home = Home(tmp_path, site="absent", export_limit_w=5000)
+    gateway = home.gateway
+    for limit_w in (3000, 1500):  # both controls start before the next reading
+        gateway.send_lease(int(gateway.now_s), limit_w, generation_cap_w=cap_w)
+        gateway.send_response()
+        assert gateway.get_telemetry().estimated_load_w[0] == 0
+        gateway.now_s += 100
+    home.export_limit_w, home.load_w = 1500, 0
+    home.run_polls(generation_cap_w=1000)
+    assert home.get_baseline_w() == (1500, 0)
+    assert home.get_meter_reading()[0] == -500
+
+
+def test_lapse_and_lower_default_do_not_turn_an_earlier_reading_into_load(tmp_path):
+    gateway = Home(tmp_path, site="absent", export_limit_w=5000).gateway
+    gateway.send_lease(9999, 5000, duration_s=100, default_export_w=4000)
+    gateway.get_default()
+    gateway.send_response()
+    gateway.now_s += 99
+    gateway.send_powers("0B", 4500)
+    gateway.now_s += 2
+    assert gateway.get_telemetry().estimated_load_w[0] == 0
+    gateway.now_s += 200
+    gateway.send_powers("0B", 4000)
+    gateway.send_lease(10_000, 5000, default_export_w=500)
+    gateway.get_default()
+    gateway.list_controls()
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.default_export_w[0], telemetry.estimated_load_w[0]) == (500, 0)
+
+
+def test_export_limit_that_falls_at_every_poll_still_bounds_the_load(tmp_path):
+    home = Home(tmp_path, site="absent", export_limit_w=5000)
+    for home.export_limit_w in range(1500, 1480, -1):
+        home.run_polls(1)
+    home.gateway = Gateway(tmp_path, now_s=home.gateway.now_s)
+    assert home.gateway.get_telemetry().estimated_load_w[0] == pytest.approx(SOLAR_W - 1481, abs=2)
+
+
+def test_lower_import_limit_does_not_erase_the_load_with_an_earlier_reading(tmp_path):
+    gateway = Gateway(tmp_path, home_count=2)
+    gateway.send_register(0, 2, solar_w=np.int32([0, 0]), ev_charger_w=np.int32([3600, 0]))
+    gateway.add_meter("0B", DEVICE_ROLE)
+    gateway.send_reading(-1500)
+    gateway.send_powers("0B", -500)
+    for _ in range(3):
+        gateway.send_lease(int(gateway.now_s), export_w=0)  # and an import limit of 1,500 W
+        gateway.send_response()
+        gateway.now_s += 300
+        gateway.send_powers("0B", -500)
+    gateway.homes.rows["limits_w"][0, 1] = 1100
+    gateway.send_response()
+    assert gateway.get_telemetry().estimated_load_w[0] == 1000

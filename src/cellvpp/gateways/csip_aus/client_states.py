@@ -68,7 +68,7 @@ class ClientStateStore:
                 row = self._homes.rows[self._homes.index_by_name[name]]
                 for column in record.columns.keys() & CLIENT_COLUMNS.keys():
                     value = record.columns[column]
-                    row[column] = value + shift_s if column in TIME_COLUMNS else value
+                    row[column] = np.add(value, shift_s) if column in TIME_COLUMNS else value
                 row["inherited_expiry_s"] = row["served_expiry_s"]
 
     def count_unleased_homes(self, now_s: float) -> int:

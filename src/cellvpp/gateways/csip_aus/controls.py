@@ -8,7 +8,12 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.gateways.csip_aus.homes import HomeTable, compute_least_rise_w, get_followed_limits_w
+from cellvpp.gateways.csip_aus.homes import (
+    HomeTable,
+    compute_least_rise_w,
+    get_followed_limits_w,
+    record_replaced_limits,
+)
 from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
 from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 
@@ -139,8 +144,11 @@ class ControlIssuer:
         if default not in (defaults := schedule.unconfirmed_defaults):
             return
         del defaults[: defaults.index(default)]
-        limits_w = [each.limits[:2] for each in defaults]
-        self._homes.rows["served_default_w"][home] = np.max(limits_w, axis=0)
+        row = self._homes.rows[home : home + 1]
+        old_w, new_w = row["served_default_w"][0], np.max([each.limits[:2] for each in defaults], 0)
+        if row["started_expiry_s"][0] <= default.served_s:
+            record_replaced_limits(row, old_w, new_w, default.served_s, self._homes.terms.settle_s)
+        row["served_default_w"] = new_w
         schedule.default_version = default.version
         if all(each.is_zero_var for each in defaults):
             schedule.zero_var_since_s = min(schedule.zero_var_since_s, default.served_s)
@@ -184,6 +192,10 @@ class ControlIssuer:
             row["previous_limits_w"] = np.minimum(followed_w, start_w)
             is_first = row["started_s"][0] == -math.inf
             row["ramp_start_w"] = np.minimum(followed_w, start_w if is_first else ramped_w)
+            new_w, ramp_s = np.array(control.limits[:2]), self._homes.terms.settle_s
+            if (expiry_s := row["started_expiry_s"][0]) <= now_s:
+                record_replaced_limits(row, row["started_limits_w"][0, :2], new_w, expiry_s, ramp_s)
+            record_replaced_limits(row, followed_w[0, :2], new_w, now_s, ramp_s)
             row["started_s"] = now_s
             row["started_expiry_s"] = control.end_time - self.unix_offset_s
             row["started_limits_w"] = control.limits

@@ -46,6 +46,9 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "started_s": -np.inf,
     "ramp_start_w": np.array([0, 0, np.inf, np.inf]),  # the least that applied at `started_s`
     "previous_limits_w": np.array([0, 0, np.inf, np.inf]),  # and during the control before
+    # Its last export and import limits that a lower one replaced, oldest first, and when:
+    "replaced_limits_w": np.zeros((8, 2), np.int32),
+    "replaced_s": np.full(8, -np.inf),
     "cap_changed_s": -np.inf,  # the start of the newest control that changed a cap
     "empty_poll_s": -np.inf,  # of its last poll that found no control
     "reading_s": -np.inf,
@@ -77,6 +80,38 @@ def get_followed_limits_w(rows: NDArray[np.void], now_s: float) -> Float64Array:
     is_lapsed = rows["started_expiry_s"] <= now_s
     limits_w[is_lapsed, :2], limits_w[is_lapsed, 2:] = rows["served_default_w"][is_lapsed], UNKNOWN
     return np.where(limits_w == UNKNOWN, np.inf, limits_w)
+
+
+def _compute_settled_s(rows: NDArray[np.void], ramp_s: float) -> Float64Array:
+    """Return the time after which a limit must have ended to affect each reading, (homes, 1)."""
+    return np.asarray(rows["reading_s"] - rows["reading_duration_s"] - ramp_s)[:, None]
+
+
+def compute_peak_limits_w(rows: NDArray[np.void], now_s: float, ramp_s: float) -> Float64Array:
+    """Return the highest export and import limits since each home's reading began, (homes, 2).
+
+    A limit applies until the ramp to a lower one has ended, `ramp_s` after the change.
+    """
+    settled_s = _compute_settled_s(rows, ramp_s)
+    replaced_w = rows["replaced_limits_w"] * (settled_s < rows["replaced_s"])[..., None]
+    started_w = rows["started_limits_w"][:, :2] * (settled_s < rows["started_expiry_s"][:, None])
+    followed_w = get_followed_limits_w(rows, now_s)[:, :2]
+    return np.asarray(np.max([replaced_w.max(axis=1), started_w, followed_w], axis=0))
+
+
+def record_replaced_limits(
+    row: NDArray[np.void], old_w: NDArray[Any], new_w: NDArray[Any], end_s: float, ramp_s: float
+) -> None:
+    """Append `old_w` to the history in `row`, of shape (1,), unless `new_w` is at least as high.
+
+    The oldest entry is merged into the next while it can affect the reading.
+    """
+    if (new_w >= old_w).all():
+        return
+    limits_w, times_s = row["replaced_limits_w"][0], row["replaced_s"][0]
+    if _compute_settled_s(row, ramp_s).item() < times_s[0]:
+        limits_w[1], times_s[1] = limits_w[:2].max(axis=0), times_s[:2].max()
+    limits_w[:], times_s[:] = np.vstack([limits_w[1:], old_w]), np.append(times_s[1:], end_s)
 
 
 def compute_least_rise_w(

@@ -54,7 +54,7 @@ def estimate_site_w(rows: NDArray[np.void], load_w: Float64Array) -> Float64Arra
 def estimate_load_w(
     rows: NDArray[np.void], limits_w: Float64Array, is_charging: BoolArray, is_hidden: BoolArray
 ) -> Float64Array:
-    """Return each home's load, given the limits that it follows, (homes, 4).
+    """Return each home's load, given the highest limits since its reading began, (homes, 2).
 
     `is_hidden` marks the homes whose device a cap holds back. Its reading then no longer bounds the
     load, so a home without a site reading keeps its previous estimate.
@@ -63,7 +63,7 @@ def estimate_load_w(
     is_kept = is_hidden & np.isnan(site_w) & ~np.isnan(rows["estimated_load_w"])
     load_w = np.nan_to_num(np.where(is_kept, rows["estimated_load_w"], rows["last_load_w"]))
     load_w = np.fmin(load_w, np.where(is_charging, device_w + limits_w[:, IMPORT], np.inf))
-    load_w = np.fmax(load_w, device_w - limits_w[:, EXPORT].clip(0))
+    load_w = np.fmax(load_w, device_w - limits_w[:, EXPORT])
     is_difference = ~np.isnan(site_w) & (rows["is_reading_complete"] | np.isnan(device_w))
     load_w = np.where(is_difference, estimate_device_w(rows) - site_w, load_w)
     return np.asarray(load_w.clip(0))

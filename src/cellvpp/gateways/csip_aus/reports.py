@@ -9,6 +9,7 @@ from cellvpp.gateways.csip_aus.homes import (
     READING_COLUMNS,
     HomeTable,
     compute_least_rise_w,
+    compute_peak_limits_w,
     get_followed_limits_w,
 )
 from cellvpp.gateways.csip_aus.loads import estimate_device_w, estimate_load_w, estimate_site_w
@@ -105,7 +106,7 @@ class ShardReport:
         )
         self._load_w = estimate_load_w(
             rows,
-            get_followed_limits_w(rows, now_s),
+            compute_peak_limits_w(rows, now_s, terms.settle_s),
             self._charging_w < -POWER_TOLERANCE_W,
             self._is_solar_hidden | self._is_charging_hidden,
         )
