@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.numerics.arrays import SOLAR, UNKNOWN
+from cellvpp.numerics.arrays import EV_CHARGER, IMPORT, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import MeterReading, Telemetry
 from cellvpp.simulator.field_events import CloudEdge
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, start_run
@@ -90,3 +90,31 @@ def test_net_export_is_unknown_if_many_homes_are_estimated(fraction, is_known):
 
     assert report.metered_home_fraction == 1
     assert (report.metered_net_export_mw is not None) == is_known
+
+
+@pytest.mark.parametrize(
+    ("includes_load", "charging_w", "site_w", "is_rated"),
+    [
+        (True, 1000, UNKNOWN, True),
+        (True, 1000, -3500, True),
+        (True, 0, UNKNOWN, True),
+        (True, 0, -500, False),
+        (False, 1000, UNKNOWN, False),
+    ],
+)
+def test_import_request_leaves_room_for_the_load(includes_load, charging_w, site_w, is_rated):
+    cluster = start_run({0: 0}, 60, EV_SURGE).cluster
+    cluster.run_for(20)
+    head, devices = cluster.list_heads(CELL_GROUP)[-1], get_offering(cluster).caps._devices
+    telemetry, tracker, register = head.telemetry, head.envelopes.demand, head.model.register
+    has_charger = (devices.indices[EV_CHARGER] >= 0) & (register.battery_w[devices.homes] == 0)
+    homes, chargers = devices.homes[has_charger], devices.indices[EV_CHARGER, has_charger]
+    telemetry.powers.preferred_w[chargers] = telemetry.powers.minimum_w[chargers] = -charging_w
+    telemetry.import_limit_includes_load[homes] = includes_load
+    telemetry.net_export_w[homes] = site_w
+
+    tracker.update_demand(telemetry, tracker._updated_s)
+
+    expected_w = register.ev_charger_w[homes] if is_rated else charging_w
+    assert (tracker.demand.request_w[IMPORT, homes] == expected_w).all()
+    assert set(tracker.demand.need_w[IMPORT, homes]) == {charging_w}

@@ -25,6 +25,7 @@ from cellvpp.numerics.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     SOLAR,
+    UNKNOWN,
     BoolArray,
     Float32Array,
     Int32Array,
@@ -89,6 +90,8 @@ class DemandTracker:
         available_w = _sum_devices(
             telemetry.table, telemetry.powers, homes, np.float32(1 + self.solar_margin), self.demand
         )
+        if register.is_polled.any():
+            self._request_charger_ratings(telemetry)
 
         rating_w, self.capacity_w = register.solar_w.astype(np.float32), self.installed_w
         brightest = float((self._peak_w / np.maximum(rating_w, 1)).max())
@@ -106,6 +109,18 @@ class DemandTracker:
         request_w = np.minimum(self.demand.request_w, self._largest_w)
         np.minimum(request_w[EXPORT], self._absorbing_w, out=request_w[EXPORT], where=is_absorbing)
         return self.demand._replace(request_w=request_w)
+
+    def _request_charger_ratings(self, telemetry: TelemetryStore) -> None:
+        """Request the charger's rating where the import limit includes the load.
+
+        A limit of the charging power that was read would lower that power by the load at each poll.
+        Without a site reading, an idle charger may be one that the load already displaces.
+        """
+        homes = np.flatnonzero(telemetry.import_limit_includes_load)
+        homes = homes[telemetry.status[homes] != OFFLINE]
+        need_w, request_w = (power_w[IMPORT] for power_w in self.demand)
+        homes = homes[(need_w[homes] > 0) | (telemetry.net_export_w[homes] == UNKNOWN)]
+        request_w[homes] = np.maximum(request_w[homes], self._register.ev_charger_w[homes])
 
 
 @kernel
