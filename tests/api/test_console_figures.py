@@ -9,7 +9,7 @@ from cellvpp.runtime.credentials import read_client_config
 from tests.api.browser import edit_responses, get_card, open_page, open_view, search_text
 
 # Each of `reports` is `[client_id, target_mw, expected_mw, metered_mw]` and an optional
-# `polled_mw`, 4 s after the one before.
+# `capped_mw`, 4 s after the one before.
 CREATE_STORE = """(reports) => {
     const store = { serverTimeMs: 4000 * reports.length, capacity: { home_count: 30000 } };
     store.reports = reports.map(([client_id, target_mw, expected_mw, metered_mw], sequence) => ({
@@ -17,7 +17,7 @@ CREATE_STORE = """(reports) => {
         ...{ issued_at: new Date(4000 * sequence).toISOString(), valid_for_s: 12 },
         ...{ target_net_export_mw: null, baseline_mw: 50, shortfall_mw: 0, overshoot_mw: 0 },
     }));
-    reports.forEach((values, index) => (store.reports[index].polled_mw = values[4] ?? 0));
+    reports.forEach((values, index) => (store.reports[index].capped_mw = values[4] ?? 0));
     store.getActiveReport = () => store.reports.at(-1);
     return store;
 }"""

@@ -34,6 +34,7 @@ class Offers(NamedTuple):
     lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
     polled_lapse_change_w: Int64Array  # the reachable polled homes' part of that
     unreachable_lapse_change_w: Int64Array  # the unreachable homes' part
+    capped_w: Int64Array  # the change from the caps that polled homes may hold, reachable or not
     stored_wh: Int64Array
     storable_wh: Int64Array
     recovery_wh: Int64Array  # what batteries would store without past dispatches, less `stored_wh`

@@ -67,6 +67,7 @@ class HomeDigest(Entry, frozen=True, tag=12):
     recent_lapse_change_w: Int32Array  # (cells,) their sum
     expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
     recent_range_w: Int32Array | None = None  # (cells, 2) the most that one lapse adds, removes
+    capped_w: Int32Array | None = None  # (cells,) see `Offers`; None without caps
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):

@@ -136,7 +136,7 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return for how long a cell charges the longest lease of `lease_class`."""
         return self.compute_margins(lease_class).compute_expiry_s(0.0, lease_class.lease_s)
 
-    def predict_polls_s(self, fetched_s: Float64Array, now_s: float) -> Float64Array:
+    def predict_polls_s(self, fetched_s: Float64Array, now_s: Float64Array | float) -> Float64Array:
         """Return the next poll after each last fetch. One less than `renewal_s` overdue counts."""
         interval_s = (self.polled or LeaseClass()).renewal_s
         age_s = np.nan_to_num(now_s - fetched_s, posinf=0)

@@ -59,6 +59,7 @@ class Report(View, frozen=True):
     recovery_mwh: float | None = None  # net energy that earlier dispatches took from batteries
     client_id: str | None = None  # of the request
     polled_mw: float | None = None  # the part of `delivered_mw` from caps that homes have fetched
+    capped_mw: float | None = None  # the change from all caps that homes may hold; after 0.4.0
 
 
 class ReportPage(View, frozen=True):

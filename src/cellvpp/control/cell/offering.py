@@ -34,7 +34,9 @@ class CellOffering:
         self.estimator = HomeEstimator(
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
-        self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing)
+        self.caps = create_cap_dispatch(
+            self.record, telemetry, register, context.timing, state.digest
+        )
         if self.caps and state.shares:
             age_s = state.shares.estimate_age_s(context.settings.read_wall_clock())
             expiry_s = context.now_s + context.timing.target_validity_s - age_s

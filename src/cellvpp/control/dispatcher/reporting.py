@@ -122,6 +122,7 @@ def build_report(
         exhaustion_s=compute_exhaustion_s(sum_rows(offers), int(kind_w.sum())),
         recovery_mwh=convert_to_mega(offers.recovery_wh.sum()),
         polled_mw=convert_to_mega(polled_w),
+        capped_mw=convert_to_mega(offers.capped_w.sum()),
     )
 
 

@@ -166,6 +166,7 @@ class OfferTable:
             fallback_w=fallback_w,
             lapse_change_w=lapse_change_w,
             unreachable_lapse_change_w=lapse_change_w,
+            capped_w=last.capped_w * (now_s < self._compute_cap_expiries_s()[is_unreachable]),
             recovery_wh=last.recovery_wh,
             unknown_home_count=np.where(
                 is_known, last.unknown_home_count, self.home_counts[is_unreachable]
@@ -262,6 +263,12 @@ class OfferTable:
         self.latest_expiry_s[children] = offered_s + self._timing.grant_lease_s
         self.predicted_expiry_s[children] = np.inf
 
+    def _compute_cap_expiries_s(self) -> Float64Array:
+        """A home that cannot poll keeps its cap until its lease ends."""
+        timing = self._timing
+        lease_s = timing.polled.lease_s if timing.polled else 0
+        return np.asarray(self.offered_s + timing.target_validity_s + lease_s)
+
     def _list_holders(self, is_listed: BoolArray, is_prediction: bool = False) -> Holders:
         """Return each listed child's cells as holders: of its leased, lapsed and polled homes."""
         offers, timing = self._offers, self._timing
@@ -313,9 +320,12 @@ class OfferTable:
             # Each home fetches the last round, and drops its cap, at a poll of its own.
             expiry_s = self.earliest_expiry_s[children] - timing.envelope_lease_s + terms.lease_s
             cap_expiry_s = offered_s + timing.target_validity_s
+            caps_w = np.stack([cap_w, weights * offers.capped_w[children], zeros])
             polled = _replace_lapse(leased, polled_w, cap_w)._replace(
                 setpoint_expiry_s=cap_expiry_s + terms.renewal_s / 2,
-                range_expiry_s=cap_expiry_s + terms.renewal_s,
+                low_w=caps_w.min(axis=0),
+                high_w=caps_w.max(axis=0),
+                range_expiry_s=self._compute_cap_expiries_s()[children],
                 earliest_expiry_s=expiry_s - terms.renewal_s,
                 expected_expiry_s=expiry_s,
                 latest_expiry_s=leased.latest_expiry_s + terms.lease_s,
@@ -345,4 +355,5 @@ def _replace_lapse(holders: Holders, change_w: Float64Array, setpoint_w: Float64
 def _list_logged_fields(offers: Offers) -> list[Int64Array]:
     """Return views of `offers`. Their order is a stored format, so new ones go last."""
     lapses_w = offers.lapse_change_w, offers.fallback_w, offers.polled_lapse_change_w
-    return [offers.baseline_w, *lapses_w, *offers.lapse_range_w.T, *offers.sun_range_w.T]
+    ranges_w = *offers.lapse_range_w.T, *offers.sun_range_w.T
+    return [offers.baseline_w, *lapses_w, *ranges_w, offers.capped_w]

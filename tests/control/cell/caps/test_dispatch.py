@@ -290,7 +290,7 @@ def test_caps_of_an_earlier_model_are_not_kept_if_a_home_may_have_opted_out(
     if has_new_model:
         shares = remap_shares(shares, np.arange(3, dtype=np.int32), np.arange(600, dtype=np.int32))
     caps = create_cap_dispatch(
-        head.envelopes.offering.record, head.telemetry, register, head.context.timing
+        head.envelopes.offering.record, head.telemetry, register, head.context.timing, None
     )
     caps.inherit_dispatch(shares, np.inf)
 

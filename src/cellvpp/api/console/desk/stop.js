@@ -52,7 +52,7 @@ export class StopProgress {
     }
     const newest = this.#listOwnReports().at(-1);
     if (newest && this.#hasCaps(newest)) {
-      const caps = formatMw(newest.polled_mw);
+      const caps = formatMw(newest.capped_mw);
       return [`Stopping: polled homes keep caps of ${caps} until their next poll.`, "warning"];
     }
     const metered = settled ?? this.#listMeteredReports().at(-1);
@@ -80,7 +80,7 @@ export class StopProgress {
   }
 
   #hasCaps(report) {
-    return Math.abs(report.polled_mw) > computeToleranceMw(report, this.store.capacity);
+    return Math.abs(report.capped_mw) > computeToleranceMw(report, this.store.capacity);
   }
 
   /**

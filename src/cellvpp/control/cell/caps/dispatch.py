@@ -27,7 +27,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.protocol.entries import AcceptedShares
+from cellvpp.protocol.entries import AcceptedShares, HomeDigest
 from cellvpp.protocol.forecast import Estimate, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, Envelopes
 from cellvpp.protocol.timing import Timing
@@ -52,10 +52,11 @@ class CapDispatch:
         register: Register,
         timing: Timing,
         terms: LeaseClass,
+        inherited_w: Int32Array | None,
     ) -> None:
         self._record, self._telemetry, self._timing, self._terms = record, telemetry, timing, terms
         self._devices = PolledDevices(telemetry, register)
-        self.estimator = CapEstimator(self._devices, telemetry, timing, terms)
+        self.estimator = CapEstimator(self._devices, telemetry, timing, terms, inherited_w)
         self._reboots = RebootEstimator(record, telemetry, register.is_polled)
         table, homes, cell_count = telemetry.table, self._devices.homes, len(telemetry.home_counts)
         self._is_dispatchable = ~register.is_opted_out[homes]
@@ -143,6 +144,7 @@ class CapDispatch:
             next_caps_w = estimator.held_caps_w  # gateways still serve the previous head's caps
         sent_w = sent.compute_changes_w(next_caps_w)
         estimator.update_estimate(reported, powers, sent_w, now_s)
+        offers.capped_w[:] = estimator.capped_w
 
         is_leased = limits.is_offering[devices.homes]
         # A lapsed home fetches its caps together with its next lease.
@@ -237,9 +239,14 @@ class CapDispatch:
 
 
 def create_cap_dispatch(
-    record: EvidenceRecord, telemetry: TelemetryStore, register: Register, timing: Timing
+    record: EvidenceRecord,
+    telemetry: TelemetryStore,
+    register: Register,
+    timing: Timing,
+    digest: HomeDigest | None,
 ) -> CapDispatch | None:
     """Return None unless the shard leases polled homes."""
     if not (timing.polled and register.is_polled.any()):
         return None
-    return CapDispatch(record, telemetry, register, timing, timing.polled)
+    inherited_w = digest.capped_w if digest else None
+    return CapDispatch(record, telemetry, register, timing, timing.polled, inherited_w)

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.control.cell.caps.outages import OutageEstimator
 from cellvpp.control.cell.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
@@ -41,10 +42,15 @@ class _Steps(NamedTuple):
 
 
 class CapEstimator:
-    """Logs nothing, because gateways repeat the caps that homes hold to a new head."""
+    """Gateways repeat the caps that homes hold to a new head. Until then it has `inherited_w`."""
 
     def __init__(
-        self, devices: PolledDevices, telemetry: TelemetryStore, timing: Timing, terms: LeaseClass
+        self,
+        devices: PolledDevices,
+        telemetry: TelemetryStore,
+        timing: Timing,
+        terms: LeaseClass,
+        inherited_w: Int32Array | None,
     ) -> None:
         self._devices, self._telemetry = devices, telemetry
         self._timing, self._terms = timing, terms
@@ -56,12 +62,14 @@ class CapEstimator:
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
         self._steps = _Steps(np.zeros(0, np.int64), *np.zeros((3, 0)))
         self._estimate = create_estimate(len(telemetry.home_counts))  # without the steps
+        self._outages = OutageEstimator(devices, telemetry, timing, terms, inherited_w)
+        self.capped_w = np.zeros(len(telemetry.home_counts), np.int64)  # see `Offers`
 
     def record_telemetry(self, reported: PolledPowers, direct_gains: Float64Array) -> None:
         """`direct_gains`, of shape (2,), are the prior for the homes that are not verified."""
         telemetry, homes = self._telemetry, self._devices.homes
         status, fetched_s = telemetry.status[homes], telemetry.fetched_s[homes]
-        self._is_online = status != OFFLINE
+        self._is_online = (status != OFFLINE) & ~self._outages.find_silent_homes()
         if (self.held_caps_w != UNKNOWN).any():
             self._verify_responses(reported)
         is_verified = np.isfinite(self._responses)
@@ -85,6 +93,8 @@ class CapEstimator:
         stages_w = self._previous_caps_w, self.held_caps_w
         changes_w = np.stack([*map(present.compute_changes_w, stages_w), sent_w])
         weather_w = reported.compute_changes_w(self.held_caps_w) - changes_w[1]
+        may_respond = self._responses[(changes_w.sum(axis=0) <= 0) * 1, np.arange(len(sent_w))] != 0
+        self.capped_w, outage_range_w = self._outages.update_bounds(changes_w * may_respond, now_s)
         # An uncapped power expires like a reading. The change may then be 0, or that of the rating.
         is_expired = self._devices.compute_unobserved_durations_s() > 2 * self._terms.renewal_s
         is_doubtful = is_expired & (self.held_caps_w != UNKNOWN)
@@ -131,6 +141,7 @@ class CapEstimator:
             self._sum_by_cell(cells, common_w)[:, None]
             + split_by_side(sum_spans(weather_w, self._devices.cell_start))
             + split_by_side(self._sum_by_cell(cells, early_w))
+            + outage_range_w
         )
         if is_doubtful.any():
             for side, span_w in enumerate(np.maximum(*map(split_by_side, expired_w)).T):

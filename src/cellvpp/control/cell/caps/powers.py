@@ -77,10 +77,10 @@ class PolledDevices:
         indices[kinds, table.home] = np.arange(len(kinds))
         self.indices = indices.take(self.homes, axis=1)  # (kinds, homes) of their devices
         self._rating_w = register.solar_w[self.homes]
-        self._ratings_w = np.stack([register.ev_charger_w[self.homes], self._rating_w])
+        self.ratings_w = np.stack([register.ev_charger_w[self.homes], self._rating_w])
         # The direct homes' readings show the sun. Nothing shows the vehicle at a capped charger.
         has_direct_solar = register.solar_w[~register.is_polled].any()
-        self._is_unobserved = (self._ratings_w > 0) & np.array([[True], [not has_direct_solar]])
+        self._is_unobserved = (self.ratings_w > 0) & np.array([[True], [not has_direct_solar]])
         self._reported_w = np.full(len(self.homes), UNKNOWN, np.int32)
         self._reported_irradiance = np.full(len(self.homes), np.nan)
         self._was_unread = np.zeros(len(self.homes), np.bool_)
@@ -102,7 +102,7 @@ class PolledDevices:
 
     def apply_ratings(self, powers: PolledPowers, is_selected: BoolArray) -> PolledPowers:
         """Return `powers` with the devices `is_selected`, (2, homes), uncapped at their ratings."""
-        charging_w, solar_w = added_w = (self._ratings_w - powers.uncapped_w) * is_selected
+        charging_w, solar_w = added_w = (self.ratings_w - powers.uncapped_w) * is_selected
         return powers._replace(
             total_w=powers.total_w + solar_w - charging_w, uncapped_w=powers.uncapped_w + added_w
         )

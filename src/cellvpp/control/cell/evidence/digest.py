@@ -6,6 +6,7 @@ The digest keeps totals by cell and the distribution of expiries, but not which 
 from typing import Final
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders
@@ -39,16 +40,16 @@ def create_digest(
         recent_lapse_change_w=change_w,
         expiry_s=np.bincount(cohorts, expiry_s) / np.bincount(cohorts),
         recent_range_w=range_w.astype(np.int32),
+        capped_w=offers.capped_w.astype(np.int32) if offers.capped_w.any() else None,
     )
 
 
 def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
     if logged is None or digest.recent_counts.any() or logged.recent_counts.any():
         return True
-    totals_w, logged_w = np.array(
-        [(entry.default_export_w, entry.lapse_change_w) for entry in (digest, logged)]
-    )
-    has_moved = np.abs(totals_w - logged_w).sum() > RELATIVE_TOLERANCE * np.abs(totals_w).sum()
+    entries = digest, logged
+    has_moved = _has_moved(*([each.default_export_w, each.lapse_change_w] for each in entries))
+    has_moved |= _has_moved(*(0 if each.capped_w is None else each.capped_w for each in entries))
     return bool(has_moved or (digest.expired_counts != logged.expired_counts).any())
 
 
@@ -88,6 +89,11 @@ def expand_digest(
         largest_w = digest.recent_range_w[cells].T
         range_w[:, recent] = range_w[:, recent].clip(largest_w // counts, largest_w)
     return change_w * (ranks >= 0), range_w * (ranks >= 0), earliest_s, latest_s
+
+
+def _has_moved(powers_w: ArrayLike, logged_w: ArrayLike) -> bool:
+    change_w = np.abs(np.subtract(powers_w, logged_w)).sum()
+    return bool(change_w > RELATIVE_TOLERANCE * np.abs(powers_w).sum())
 
 
 def _assign_cohorts(home_count: int, cohort_count: int) -> Int64Array:

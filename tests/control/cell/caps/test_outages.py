@@ -1,0 +1,74 @@
+"""Reports keep the caps that polled homes may hold while the head cannot see them."""
+
+import numpy as np
+import pytest
+
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.messages import HeadMessage
+from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.virtual.network import GATEWAY
+from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
+from tests.simulator.virtual.clusters import CELL_GROUP
+
+OUTAGE_S = 50
+STOP_S = 52
+
+
+def cut_gateway(run):
+    run.cluster.network.drop_rules.append(
+        lambda packet: GATEWAY in (packet.source, packet.destination)
+    )
+
+
+def cut_shard(run):
+    cut_gateway(run)
+    run.cluster.network.drop_rules.append(lambda packet: isinstance(packet.message, HeadMessage))
+
+
+def get_capped_mw(run):
+    homes = run.cluster.fleet.machine.simulations[0].homes
+    return homes.leases.state.setpoint_w[:, homes.polled.is_polled].sum() / 1e6
+
+
+@pytest.mark.parametrize(
+    ("cut_links", "failed_group"),
+    [
+        (None, None),
+        (cut_gateway, None),
+        (cut_gateway, CELL_GROUP),
+        (cut_gateway, DISPATCHER_GROUP),
+        (cut_shard, None),
+        (cut_shard, DISPATCHER_GROUP),
+    ],
+)
+def test_reports_hold_the_caps_of_homes_that_cannot_poll(cut_links, failed_group):
+    run = start_run({0: -9, STOP_S: 0}, 140, FieldLink(at_s=OUTAGE_S, offline=1))
+    run.cluster.run_for(OUTAGE_S)
+    if cut_links:
+        cut_links(run)
+    run.cluster.run_for(7)
+    if failed_group is not None:
+        run.cluster.kill_node(run.cluster.find_head_node(failed_group))
+    run.cluster.run_for(23)
+    capped_mw = get_capped_mw(run)
+    true_mw, reports = finish_run(run)
+    assert capped_mw < -0.5
+    assert 1.5 * capped_mw < reports[19].capped_mw <= capped_mw
+    low_mw, high_mw = np.array([report.expected_range_mw for report in reports[16:]]).T
+    assert ((low_mw <= true_mw[16:]) & (true_mw[16:] <= high_mw)).all()
+
+
+def test_range_holds_homes_that_drop_their_caps_at_a_gateway_that_is_cut_off():
+    run = start_run({0: -9, STOP_S: 0}, 200)
+    run.cluster.run_for(OUTAGE_S)
+    cut_gateway(run)
+    true_mw, reports = finish_run(run)
+    low_mw, high_mw = np.array([report.expected_range_mw for report in reports[14:]]).T
+    assert ((low_mw <= true_mw[14:]) & (true_mw[14:] <= high_mw)).all()
+    assert reports[-1].capped_mw == 0
+
+
+def test_reports_have_no_caps_once_every_home_has_polled():
+    _, reports = finish_run(start_run({0: -9, STOP_S: 0}, STOP_S + POLL_INTERVAL_S + 16))
+    assert reports[13].capped_mw <= reports[13].polled_mw < -0.5
+    assert reports[-1].capped_mw == 0
