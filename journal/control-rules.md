@@ -230,11 +230,8 @@ capacity.
 ## Targets for polled homes
 
 Polled homes take the slow part of a target through caps on solar generation and EV charging. A home keeps a
-cap until its next poll, so the dispatcher gives them the larger of:
-
-- what the newest target needs beyond 90% of the direct homes' offers;
-- their pro rata part, after batteries, of the least target of the last poll interval. This is at most half of
-  what direct homes could offset if the target ended.
+cap until its next poll, so the dispatcher gives them only what the newest target needs beyond 90% of the direct
+homes' offers. They [no longer get a pro rata part](bug-polled-cap-outlives-target.md).
 
 | step | rule |
 | --- | --- |

@@ -56,7 +56,6 @@ class DispatcherHead:
         offers = self.market.offers
         offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
         if plan := state.reported_plan:
-            self.market.caps.inherit_fraction(plan.cap_fraction, context.now_s)
             age = context.settings.read_wall_clock() - plan.request.issued_at
             offers.inherit_shares(plan.share_w.astype(np.int64), age.total_seconds(), context.now_s)
         self.lease_probe = LeaseProbe(context, offers)

@@ -131,7 +131,7 @@ class Market:
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s
         target_w, _, share_w, offset_w, polled_w = self.clear_target(request, now_s)
-        fraction = self.caps.plan_fraction(target_w, sum_rows(self.offers.get_offers(now_s)), now_s)
+        fraction = self.caps.plan_fraction(target_w, sum_rows(self.offers.get_offers(now_s)))
         return Plan(
             *(sequence, request, target_w, share_w.astype(np.int32)),
             polled_w=polled_w,

@@ -116,13 +116,22 @@ def test_caps_end_one_poll_interval_after_their_target_without_any_node():
 
 
 @pytest.mark.parametrize("group", [DISPATCHER_GROUP, CELL_GROUP])
-def test_new_head_continues_the_pro_rata_caps(group):
-    run = start_run({0: -0.8}, 124)
+def test_new_head_continues_the_caps(group):
+    run = start_run({0: TARGET_MW}, 124)
     run.cluster.run_for(82)
     run.cluster.kill_node(run.cluster.find_head_node(group))
     true_mw, reports = finish_run(run)
     assert max(report.polled_mw for report in reports[21:]) < 0.6 * reports[20].polled_mw < -0.03
-    assert true_mw[20:] == pytest.approx(-0.8, rel=0.04)
+    assert true_mw[20:] == pytest.approx(TARGET_MW, rel=0.04)
+
+
+def test_target_that_direct_homes_can_deliver_leaves_no_cap():
+    cluster = start_run({0: -0.8}, 80).cluster
+    state = cluster.fleet.machine.simulations[0].homes.leases.state
+    cluster.run_for(80)
+    assert state.setpoint_w.sum() / 1e6 == pytest.approx(-0.8, rel=0.02)
+    cluster.run_for(cluster.scenario.timing.target_validity_s + 1)
+    assert not state.setpoint_w.any()
 
 
 @pytest.mark.parametrize("failover_s", [80.5, 81.5, 82.5, 83.5])
