@@ -217,3 +217,11 @@ def test_no_lapse_is_offset_while_a_shard_is_partitioned_from_the_dispatcher():
     if list_faults(cluster, Lapses):
         pytest.fail("the partitioned shard did not renew its leases")
     assert true_mw[1:] == pytest.approx([-1.0] * 11, abs=LOAD_NOISE_MW)
+
+
+def test_range_covers_the_lapses_of_offline_homes_in_an_unreachable_shard():
+    cluster = start_cluster([FieldLink(at_s=0, offline=1.0)])
+    cluster.network.drop_rules.append(lambda packet: isinstance(packet.message, Summary))
+    for _ in range(18):
+        cluster.run_for(4)
+        check_range(cluster.post_target(0), measure_change_mw(cluster))

@@ -15,7 +15,7 @@ from cellvpp.control.host.shedding import Priority
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, LEASED, Poll, Telemetry
 
 _MIN_LAPSED_FRACTION: Final = 0.05  # fewer homes may have lapsed for reasons of their own
 
@@ -31,6 +31,7 @@ class _Outage:
     renewed_before_s: float = np.inf
     answered_s: float = -np.inf
     lapsed_counts: dict[int, int] = field(default_factory=dict)  # by gateway
+    unleased_counts: dict[int, int] = field(default_factory=dict)  # likewise, with offline homes
     lease_ends_s: dict[int, float] = field(default_factory=dict)  # likewise, of the newest round
 
 
@@ -54,18 +55,21 @@ class LeaseProbe:
         outage.answered_s = now_s
         outage.lapsed_counts[gateway_id] = int(np.count_nonzero(frame.status == LAPSED))
         has_lapsed = sum(outage.lapsed_counts.values()) > _MIN_LAPSED_FRACTION * len(shard.homes)
+        outage.unleased_counts[gateway_id] = int(np.count_nonzero(frame.status != LEASED))
+        # A round does not reach the offline homes.
+        is_leased = sum(outage.unleased_counts.values()) <= _MIN_LAPSED_FRACTION * len(shard.homes)
         extension_s = context.topology.index.get_lease_extensions_s(shard).min()
         earliest_s = self._offers.earliest_expiry_s[feeders.start]
         # Until the last known grant has ended, a round may only repeat leases that end with it.
         if (
-            not has_lapsed
+            is_leased
             and outage.renewed_after_s > outage.offered_s + timing.grant_lease_s + extension_s
         ):
             earliest_s = outage.renewed_after_s + timing.envelope_lease_s
         if frame.lease_end_s is not None and (left_s := frame.lease_end_s - frame.token.time_s) > 0:
             outage.lease_ends_s[gateway_id] = now_s + left_s
         # The shortest lease of all gateways is that of the cell with the least extension.
-        if not has_lapsed and outage.lease_ends_s.keys() >= set(shard.gateway_ids):
+        if is_leased and outage.lease_ends_s.keys() >= set(shard.gateway_ids):
             stated_s = min(outage.lease_ends_s.values()) - extension_s
             earliest_s = max(earliest_s, min(stated_s, now_s + timing.envelope_lease_s))
         latest_s = outage.renewed_before_s + timing.envelope_lease_s
