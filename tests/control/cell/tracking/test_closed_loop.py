@@ -368,3 +368,16 @@ def test_feedback_ends_only_on_a_change_that_is_large_enough_to_show_the_gain_er
         learning_states.append(head.tracker.is_learning)
 
     assert learning_states == [True, True, False]
+
+
+def test_passing_offset_between_matching_readings_starts_no_feedback():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=3, feeders=1)))
+    cluster.wait_until_ready()
+    (head,) = cluster.list_heads(cluster.topology.shards[0].cell_group)
+    alter_frames(cluster, MeterReading, lambda frame: replace(frame, change_w=2 * frame.change_w))
+
+    for target_mw in (-0.3, 0) * 3:
+        cluster.post_target(target_mw)
+        cluster.run_for(1)
+
+    assert not head.tracker.is_learning

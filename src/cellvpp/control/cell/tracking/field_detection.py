@@ -16,6 +16,7 @@ class _Mismatch(NamedTuple):
     start_s: float
     relative_error: float  # of the newest reading that showed it
     has_lasted: bool
+    is_interrupted: bool  # by a matching reading that could not refute it
 
 
 class FieldDetector:
@@ -23,12 +24,14 @@ class FieldDetector:
 
     It lasts until a reading refutes it. A change that is too small to show the same relative error
     refutes nothing, and neither does a change in the other direction, which other devices make.
+    But such a match suggests a passing offset, as from changing limits, so more time is required.
     """
 
     def __init__(self, is_direct: BoolArray, dispatch_interval_s: float) -> None:
         self._is_direct = is_direct
         # Two readings at the usual rate of targets, less their jitter.
         self._min_duration_s = 0.75 * dispatch_interval_s
+        self._min_interrupted_s = 2.75 * dispatch_interval_s
         self._mismatches: dict[tuple[int, bool], _Mismatch] = {}  # by gateway id and direction
 
     def detect_mismatch(
@@ -44,10 +47,16 @@ class FieldDetector:
         key = gateway.id, bool(confirmed_w > 0)
         if error_w <= compute_tolerance_w(confirmed_w, home_count) / 2:
             self._remove_if_refuted(key, confirmed_w, error_w, home_count)
+            for each in self._mismatches.keys() & {(gateway.id, False), (gateway.id, True)}:
+                self._mismatches[each] = self._mismatches[each]._replace(is_interrupted=True)
             return False
-        start_s = self._mismatches[key].start_s if key in self._mismatches else now_s
-        has_lasted = now_s >= start_s + self._min_duration_s
-        self._mismatches[key] = _Mismatch(start_s, error_w / max(abs(confirmed_w), 1), has_lasted)
+        start_s, _, _, is_interrupted = self._mismatches.get(key, (now_s, 0.0, False, False))
+        duration_s = self._min_interrupted_s if is_interrupted else self._min_duration_s
+        has_lasted, relative_error = (
+            now_s >= start_s + duration_s,
+            error_w / max(abs(confirmed_w), 1),
+        )
+        self._mismatches[key] = _Mismatch(start_s, relative_error, has_lasted, is_interrupted)
         return has_lasted
 
     def refute_mismatches(self, reading: ShardReading, command_w: float) -> bool:
