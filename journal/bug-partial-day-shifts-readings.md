@@ -12,8 +12,9 @@ stay starts, as documented, and that assumption is printed.
 so were `Quality Code` and the unit in `UsageKWh`; each halved or zeroed a load.
 
 **Caused by the fix,** and found by an independent test: any column that started with a unit, such as `Capacity UOM`, set the readings' unit, and one
-meter that started at 24:00 shifted all others. Only listed titles now name a unit or a quality, and the series vote on the layout.
+meter that started at 24:00 shifted all others. Only listed titles now name a unit or a quality, and the series vote on the layout. Readings with no
+unit beside a column of units under another title are refused.
 
 **Cost.** None.
 
-**Tests.** `tests/grid/series/test_interval_ends.py`, and the last five in `test_titles.py`.
+**Tests.** `tests/grid/series/test_interval_ends.py`, and the last six in `test_titles.py`.

@@ -252,8 +252,22 @@ def _resolve_unit(
             f"{cells.path}: the unit of the readings is unknown, because {cause}; add a column "
             "titled unit, with kW or kWh"
         )
+    _check_unused_units(cells, column, default_unit)
     findings.add("assumed: readings with no unit are in kW", column.title)
     return default_unit
+
+
+def _check_unused_units(cells: Cells, column: Column, default_unit: str) -> None:
+    """Refuse `default_unit` for `column` if another column starts with a different unit."""
+    for other in cells.columns:
+        text = cells.texts[cells.codes[0, other.position]]
+        unit = normalise_units(text).lower()
+        is_unit = len(unit) > 1 and unit in WATTS_BY_UNIT  # W may be a weekday or a region
+        if is_unit and unit != default_unit and other.role in (Role.VALUE, Role.LABEL):
+            raise InputError(
+                f"{cells.path}: {column.title} has no unit, but {other.title} has {text}; if that "
+                f"is its unit, title that column unit, or else add (kW) to {column.title}"
+            )
 
 
 def _convert_to_power(cells: Cells, series: Series, unit: str, is_interval_end: bool) -> Series:

@@ -122,7 +122,7 @@ def test_new_head_continues_the_caps(group):
     run.cluster.kill_node(run.cluster.find_head_node(group))
     true_mw, reports = finish_run(run)
     assert max(report.polled_mw for report in reports[21:]) < 0.6 * reports[20].polled_mw < -0.03
-    assert true_mw[20:] == pytest.approx(TARGET_MW, rel=0.04)
+    assert true_mw[20:] == pytest.approx(TARGET_MW, abs=0.032)
 
 
 def test_target_that_direct_homes_can_deliver_leaves_no_cap():
