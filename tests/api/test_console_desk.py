@@ -18,6 +18,7 @@ from tests.api.browser import (
     search_text,
     type_text,
 )
+from tests.api.test_console_figures import CREATE_STORE
 
 
 @pytest.fixture
@@ -161,3 +162,16 @@ def test_operator_and_shed_work_are_shown(page):
     expect(page.locator("td[data-label='Slowed by overload']")).to_have_text(
         ["none", "history and views, replanning", "\N{EN DASH}"]
     )
+
+
+@pytest.mark.parametrize(("fraction", "expected"), [(0.97, "Stopped"), (0.69, "Stopping")])
+def test_stop_is_complete_only_if_nearly_all_homes_are_metered(page, fraction, expected):
+    script = f"""async (fraction) => {{
+        const {{ StopProgress }} = await import("/console/desk/stop.js");
+        const store = ({CREATE_STORE})([["console", 0, 0, 0]]);
+        store.capacity.lapsed_home_count = 0;
+        Object.assign(store.reports[0], {{ metered_home_fraction: fraction, fallback_mw: 0 }});
+        return new StopProgress(store, store.reports[0]).describeProgress()[0];
+    }}"""
+
+    assert page.evaluate(script, fraction).split(":")[0] == expected

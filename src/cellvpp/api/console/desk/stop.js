@@ -12,6 +12,7 @@ import {
 } from "./reports.js";
 
 const METERING_TIMEOUT_MS = 60_000;
+const MIN_METERED_FRACTION = 0.95; // of the homes, as for `metered_net_export_mw`
 
 export class StopProgress {
   /** `report` is that of the first change of 0 MW. `replacedReport` is another client's, if any. */
@@ -92,6 +93,7 @@ export class StopProgress {
     const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
     return this.#listMeteredReports().find((report) => {
       if (report.sequence <= capped?.sequence) return false;
+      if (report.metered_home_fraction < MIN_METERED_FRACTION) return false;
       const changeMw = Math.abs(estimatePlantChangeMw(report, capacity));
       return Math.max(changeMw, report.overshoot_mw) <= computeToleranceMw(report, capacity);
     });
