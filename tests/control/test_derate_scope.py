@@ -22,6 +22,7 @@ from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.known_issues import mark_known_issue
 
 ZONE = "zone,grid,bar,2,3,10000"
 BREAKER = "breaker,grid,bar,0,0,12000"
@@ -231,3 +232,13 @@ def test_audit_fails_a_derate_that_stops_at_a_breaker(tmp_path, monkeypatch):
     records, _ = run_derate(prepare_network(tmp_path, 11, [BREAKER, LINE, CELL]))
 
     assert {finding.counter for finding in audit_run(records).findings} == {"headroom"}
+
+
+@mark_known_issue("inside a cell, a derate scales only the first rating")
+def test_derate_scales_a_cable_that_carries_less_than_its_transformer(tmp_path):
+    branches = ["line,grid,end,1,1,", "t,end,cell-0,0.004,0.004,500"]
+    branches += ["cable,cell-0,cell,0.004,0.004,100"]
+
+    _, held_kw = run_derate(prepare_network(tmp_path, 11, branches))
+
+    assert held_kw[-1] <= FACTOR * 100

@@ -17,6 +17,7 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
+from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=120, cells=6, feeders=2, solar_systems=60, batteries=40)
 
@@ -59,12 +60,8 @@ def test_wide_limit_keeps_what_a_narrow_one_withholds_during_a_change():
     assert list_limits(cluster).limits[1].permitted_export_mw > 0.029
 
 
-@pytest.mark.parametrize("origin", [1, 3], ids=["same shard", "other shard"])
-def test_import_limit_reserves_the_load_that_a_held_change_moves_under_it(origin):
-    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
-    cluster = start_cluster(grid=grid, start_time="18:00")
-    old = cluster.topology.index
-    assert (old.find_shard("feeders", origin).id == 0) == (origin == 1)
+def compile_move_to_first_feeder(cluster, origin):
+    """Move a cell from feeder `origin`. Return the model, and a mask of feeder 0's homes in it."""
     is_moved = pl.col("name") == f"cell-{2 * origin}"
     columns = {"feeder": "feeder-0", "bus": "bus-0"}
     index = compile_tables(
@@ -75,7 +72,21 @@ def test_import_limit_reserves_the_load_that_a_held_change_moves_under_it(origin
         ],
     )
     ids = np.asarray(index.ids.homes)[slice(*index.locate_homes("feeders", [0])[:, 0])]
-    is_covered = np.isin(old.ids.homes, ids)
+    return index, np.isin(cluster.topology.index.ids.homes, ids)
+
+
+def get_loads_w(cluster):
+    shards = cluster.fleet.machine.simulations.values()
+    return np.concatenate([shard.homes.equipment.powers.load_w for shard in shards])
+
+
+@pytest.mark.parametrize("origin", [1, 3], ids=["same shard", "other shard"])
+def test_import_limit_reserves_the_load_that_a_held_change_moves_under_it(origin):
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="18:00")
+    old = cluster.topology.index
+    assert (old.find_shard("feeders", origin).id == 0) == (origin == 1)
+    index, is_covered = compile_move_to_first_feeder(cluster, origin)
     limit_w = 200_000
     set_limit(cluster, feeders=(0,), import_limit_mw=limit_w / 1e6)
     cluster.run_for(12)
@@ -85,8 +96,7 @@ def test_import_limit_reserves_the_load_that_a_held_change_moves_under_it(origin
     for _ in range(6):
         heads = [cluster.list_heads(shard.cell_group)[-1] for shard in old.shards]
         leases_w = np.concatenate([head.state.ledger.limits[IMPORT].clip(0) for head in heads])
-        shards = cluster.fleet.machine.simulations.values()
-        load_w = np.concatenate([shard.homes.equipment.powers.load_w for shard in shards])
+        load_w = get_loads_w(cluster)
         assert 0 < leases_w[is_covered].sum() <= limit_w - load_w[is_covered].sum()
         cluster.run_for(4)
 
@@ -112,3 +122,19 @@ def test_confirmation_waits_for_a_limit_that_was_set_while_the_change_was_held()
     wait_for_stage(cluster, "activating", "active")
 
     assert sum_moving_charges_w() == 0
+
+
+@mark_known_issue("during a hold, `is_met` describes only the active model")
+def test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it():
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="18:00")
+    index, is_covered = compile_move_to_first_feeder(cluster, origin=1)
+    limit_w = 60_000  # the load is about 50 kW in the active model, and 67 kW in the next
+    set_limit(cluster, feeders=(0,), import_limit_mw=limit_w / 1e6)
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    cluster.run_for(40)
+
+    assert list_limits(cluster).limits[0].is_met == (
+        get_loads_w(cluster)[is_covered].sum() <= limit_w
+    )

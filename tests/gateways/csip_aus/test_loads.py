@@ -12,6 +12,7 @@ from checks.harness.csip_aus import (
     create_register,
     encode_document,
 )
+from tests.known_issues import mark_known_issue
 
 SOLAR_W, LOAD_W = 4000, 3000
 SKEW_S = 6
@@ -257,3 +258,15 @@ def test_lower_import_limit_does_not_erase_the_load_with_an_earlier_reading(tmp_
     gateway.homes.rows["limits_w"][0, 1] = 1100
     gateway.send_response()
     assert gateway.get_telemetry().estimated_load_w[0] == 1000
+
+
+@mark_known_issue("a home without a site reading keeps its last load")
+def test_net_export_follows_the_load_of_a_capped_home_without_a_site_reading(tmp_path):
+    home = Home(tmp_path, site="silent")
+    home.run_polls(generation_cap_w=1000)
+    home.load_w -= 2000
+    home.run_polls(generation_cap_w=1000)
+
+    _, net_export_w, home_count, _ = home.get_meter_reading()
+
+    assert home_count == 0 or net_export_w == home.power_w - home.load_w

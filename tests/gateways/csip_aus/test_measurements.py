@@ -17,6 +17,7 @@ from checks.harness.csip_aus import (
     UNIX_OFFSET_S,
     Gateway,
 )
+from tests.known_issues import mark_known_issue
 
 SHORT_TERMS = LeaseClass(lease_s=25, renewal_s=10, settle_s=45, clock_allowance_s=60)
 
@@ -294,6 +295,18 @@ def test_meters_that_another_tool_declared_once_do_not_hide_the_load(gateway):
     gateway.add_meter("A1", SITE_ROLE)
     gateway.add_meter("A2", DEVICE_ROLE)
     for _ in range(4):
+        start_poll(gateway)
+        gateway.send_reading(-1600)
+        gateway.send_powers("0B", 1400)
+    assert get_powers_w(gateway) == (3000, -1600)
+
+
+@mark_known_issue("an abandoned device meter that is its home's newest counts as a failed one")
+def test_device_meter_that_another_tool_declared_alone_does_not_hide_the_load(gateway):
+    gateway.add_meter("0B", DEVICE_ROLE)
+    gateway.now_s += 100
+    gateway.add_meter("A2", DEVICE_ROLE)
+    for _ in range(12):
         start_poll(gateway)
         gateway.send_reading(-1600)
         gateway.send_powers("0B", 1400)

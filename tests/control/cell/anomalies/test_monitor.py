@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cell.anomalies.comparison import Observation, compare_with_envelopes
@@ -9,6 +10,7 @@ from cellvpp.control.cell.anomalies.monitor import RETENTION_S, EvidenceTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.anomalies import AnomalyList
+from cellvpp.protocol.gateway_frames import Telemetry
 from cellvpp.protocol.requests import ListAnomalies
 from cellvpp.simulator.field_events import HeatWave, SourceVoltage, VoltageReadingFault
 from cellvpp.simulator.field_settings import FieldSettings
@@ -16,6 +18,8 @@ from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.control.cell.test_validation import alter_frames, set_values
+from tests.known_issues import mark_known_issue
 
 LIMIT = OperatorLimitEvent(at_s=0, name="storm", feeders=(0, 1), export_limit_mw=0.1)
 
@@ -137,3 +141,24 @@ def test_polled_inverters_that_ignore_their_limits_are_named():
     expected_ids = set(np.flatnonzero(inverters.excess_solar_w > 1000))
     listed_ids = {home.id for home in list_anomalies(cluster).homes}
     assert set() < expected_ids <= listed_ids <= set(inverters.noncompliant_homes)
+
+
+@pytest.mark.parametrize(
+    "has_site_reading",
+    [True, pytest.param(False, marks=mark_known_issue("only site readings are compared"))],
+)
+def test_inverter_that_ignores_its_limit_is_named_without_a_site_reading(has_site_reading):
+    scenario = Scenario(
+        grid=GridSpec(homes=60, cells=3, feeders=2),
+        field=FieldSettings(model="realistic", noncompliant_fraction=0.2),
+        events=(replace(LIMIT, export_limit_mw=0.01),),
+    )
+    cluster = VirtualRun(VirtualCluster(scenario, shard_count=1)).cluster
+    cluster.run_for(20)
+    home = cluster.fleet.machine.simulations[0].homes.inverters.excess_solar_w.argmax()
+    if not has_site_reading:
+        missing = {"net_export_w": UNKNOWN, "load_w": UNKNOWN}
+        alter_frames(cluster, Telemetry, lambda frame: set_values(frame, home, **missing))
+    cluster.run_for(200)
+
+    assert home in [each.id for each in list_anomalies(cluster).homes]
