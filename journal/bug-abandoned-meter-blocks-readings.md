@@ -20,3 +20,6 @@ Any other silent meter that no later declaration supersedes still needs a `DELET
 **Tests.** `test_upgrade_replaces_only_abandoned_device_meters`, `test_client_may_return_to_earlier_mrids`,
 `test_meters_that_are_declared_at_each_poll_do_not_replace_each_other`,
 `test_meters_that_another_tool_declared_once_do_not_hide_the_load`, `test_meter_that_outlasted_a_second_site_meter_is_not_abandoned`.
+
+**Open.** A home's newest device meter, if it came without a site meter and was abandoned, still hides the device power and the load.
+`test_device_meter_that_another_tool_declared_alone_does_not_hide_the_load` is expected to fail.

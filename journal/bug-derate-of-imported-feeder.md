@@ -80,3 +80,10 @@ and 2,000 homes in virtual time, one feeder's export limits fall from 2,444 to 2
 still checks a feeder's total, not each cable.
 
 **Test.** `test_audit_fails_a_derate_that_stops_at_a_breaker`.
+
+## Open: a cable that carries less than its transformer
+
+**Found by** reading the fix for the minimum cut. Inside a cell, a derate stops at the first rating. With a cable of 100 kVA behind a
+transformer of 500 kVA, a derate to 0.5 leaves 84 kW of export limits.
+
+**Test.** `test_derate_scales_a_cable_that_carries_less_than_its_transformer` is expected to fail.

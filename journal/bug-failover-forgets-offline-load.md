@@ -12,6 +12,7 @@ old head, limits grow only as far as is safe at the planning bound. On real proc
 **Cost.** A log entry of 8 bytes per offline home, in each round in which that set changes. The format is unchanged.
 
 **Not covered.** A load still counts at the planning bound if it was never read, if its home went offline during the failover, or
-before an upgrade from 0.4.0, which logged no loads.
+before an upgrade from 0.4.0, which logged no loads. `test_offline_home_that_was_never_read_leaves_export_in_other_cells` is expected
+to fail: the other 30 homes export 21.9 kW instead of 82.5 kW.
 
 **Test.** `test_new_head_continues_from_the_last_loads_of_offline_homes`.

@@ -12,3 +12,6 @@ the load bound of new homes and of those in other shards. The change is prepared
 the cell comes from the same shard, and to 44 kW if it comes from another, whose readings are not exchanged.
 
 **Test.** `test_import_limit_reserves_the_load_that_a_held_change_moves_under_it`.
+
+**Open.** During a hold, `is_met` describes only the active model. It is true for a limit of 60 kW, with 67 kW of load in the next model.
+`test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it` is expected to fail.

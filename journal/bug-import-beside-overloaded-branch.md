@@ -11,5 +11,6 @@ cell's transformer went from 119% to 121% of its rating.
 The short scorecard's evening and heat wave rows are unchanged.
 
 **Not covered.** No row does the same for an MV branch. Seed 9650604, with volt-var response disabled, once gave 118.5% for 117.4%.
+`test_import_in_another_cell_adds_no_current_to_an_overloaded_mv_branch` is expected to fail, with 120.7% for 118.3%.
 
 **Test.** `test_import_in_another_cell_adds_no_current_to_an_overloaded_branch`.
