@@ -184,18 +184,29 @@ def test_telemetry_shows_whether_unacknowledged_setpoints_arrived(lost_type, pre
     assert report.expected_range_mw[0] <= -1.99 < 0 <= report.expected_range_mw[1]
 
 
+@pytest.mark.parametrize("previous_mw", [0, -0.5])
+@pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
+def test_range_covers_unacknowledged_setpoints_after_an_immediate_cut(lost_type, previous_mw):
+    cluster = post_unacknowledged_target(lost_type, previous_mw, connected_s=0)
+    for _ in range(3):
+        report = cluster.post_target(0)
+        assert report.expected_range_mw[0] <= -1.99 < 0 <= report.expected_range_mw[1]
+        cluster.run_for(1)
+
+
 @mark_known_issue("setpoints that no frame confirms are expected not to have arrived")
-def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeypatch):
-    """No telemetry has `setpoints_id`, so nothing shows what has arrived."""
-    monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
-    cluster = start_cluster()
-    hold_messages(cluster, Acknowledgement)
-    cluster.post_target(-2.0)
-    hold_messages(cluster, GatewayFrame)
+@pytest.mark.parametrize("previous_mw", [0, -0.5])
+@pytest.mark.parametrize("has_setpoints_id", [True, False])
+def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(
+    has_setpoints_id, previous_mw, monkeypatch
+):
+    if not has_setpoints_id:
+        monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
+    cluster = post_unacknowledged_target(Acknowledgement, previous_mw, connected_s=0)
     for _ in range(5):
         report = cluster.post_target(0)
         assert report.expected_range_mw[0] <= -1.99
-        assert report.overshoot_mw == -report.expected_mw == pytest.approx(0.8, abs=0.01)
+        assert report.overshoot_mw == -report.expected_mw == pytest.approx(2.0, abs=0.01)
         cluster.run_for(1)
 
 
