@@ -13,6 +13,7 @@ from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.cell.test_validation import alter_frames
 from tests.control.model_change.support import list_faults
 from tests.control.support import restart_every_node, start_cluster
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 LOAD_NOISE_MW = 0.06
@@ -157,13 +158,25 @@ def post_targets_after_a_cut(event, first_mw, target_mw):
     return reports
 
 
-@pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
-def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(event):
-    """A reboot to the defaults can remove 2 MW, so the bound is the range without setpoints."""
+@pytest.mark.parametrize(
+    ("event", "min_mw"),
+    [(CutCells(at_s=8.3, cells=4), -3.4), (FieldLink(at_s=8.3, offline=0.5), -1.9)],
+)
+def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(event, min_mw):
+    """A reboot to the defaults can remove 2 MW, so the range without setpoints is a bound too."""
     report, reference = (post_targets_after_a_cut(event, mw, -0.5)[-1] for mw in (-8, 0))
 
     assert report.expected_mw > -0.5 - LOAD_NOISE_MW
     assert report.expected_range_mw[0] >= reference.expected_range_mw[0]
+    assert report.expected_range_mw[0] > min_mw
+
+
+@mark_known_issue("the range allows for full sun and no load at unreachable homes")
+def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired():
+    reboot_mw = -1.99  # the true change when the cut cells fall to their defaults
+    report = post_targets_after_a_cut(CutCells(at_s=8.3, cells=4), -8, -0.5)[-1]
+
+    assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
