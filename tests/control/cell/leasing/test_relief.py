@@ -178,13 +178,27 @@ def test_low_reading_stops_curtailment_before_the_next_target(curtailed_undervol
     assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
 
 
-def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaults():
+@mark_known_issue("relief lowers the stored defaults within 8 s of an overvoltage")
+def test_short_overvoltage_leaves_the_stored_defaults():
+    plant = Plant()
+    stored_w = plant.shard.homes.leases.state.default_w
+    original_w = stored_w.copy()
+    plant.step_source_to(1.2)
+    plant.run_for(8)
+    np.testing.assert_array_equal(stored_w, original_w)
+
+
+@pytest.mark.parametrize("reading_mpu", [None, 1096])
+def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaults(reading_mpu):
+    """A `reading_mpu` inside the band leaves the new head no reason of its own to act."""
     plant = Plant()
     stored_w = plant.shard.homes.leases.state.default_w
     original_w = stored_w.copy()
     plant.step_source_to(1.2)
     plant.run_for(8)
     frames = record_messages(plant.cluster, Envelopes)
+    if reading_mpu:
+        plant.network.false_readings_mpu = dict.fromkeys(range(plant.grid.home_count), reading_mpu)
     plant.run_for(4)
     plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
     plant.run_for(72)
@@ -196,9 +210,10 @@ def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaul
     np.testing.assert_array_equal(stored_w[IMPORT], original_w[IMPORT])
     restart_every_node(plant.cluster)
     plant.run_for(20)
+    assert stored_w[EXPORT].max() <= 0
     assert stored_w[EXPORT].sum() < 0
 
-    plant.network.source_step_pu = 0
+    plant.network.false_readings_mpu, plant.network.source_step_pu = {}, 0
     plant.run_for(40)
 
     np.testing.assert_array_equal(stored_w, original_w)
