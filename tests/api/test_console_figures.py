@@ -47,6 +47,25 @@ def test_reading_of_an_earlier_target_confirms_nothing(page):
     assert describe_tracking((17, 17, 17.1), (17.2, 17.2, None)) == "On target"
 
 
+def test_meter_tolerance_is_bounded_by_the_baseline_error_and_by_the_target(page):
+    def describe_tracking(baseline_mw, *powers_mw):
+        script = f"""async ([reports, baseline_mw]) => {{
+            const {{ describeTracking }} = await import("/console/desk/headlines.js");
+            const store = ({CREATE_STORE})(reports);
+            store.reports.forEach((report) => Object.assign(report, {{ baseline_mw }}));
+            return describeTracking(store)[0];
+        }}"""
+        return page.evaluate(script, [[["desk", *row] for row in powers_mw], baseline_mw])
+
+    for baseline_mw, tolerance_mw in (0, 2), (50, 2.5), (-50, 2.5), (1000, 4):
+        inside_mw, outside_mw = 100 + tolerance_mw - 0.1, 100 + tolerance_mw + 0.1
+        assert describe_tracking(baseline_mw, (100, 100, inside_mw)) == "On target"
+        assert describe_tracking(baseline_mw, (100, 100, outside_mw)) == "Meters disagree"
+        unmetered = (100, 100, None)
+        assert describe_tracking(baseline_mw, [inside_mw] * 3, unmetered) == "On target"
+        assert describe_tracking(baseline_mw, [outside_mw] * 3, unmetered) == "Not yet metered"
+
+
 def test_zero_target_counts_the_fallback_of_offline_homes_and_no_other_offset(page):
     def describe_states(metered_mw, lapsed_home_count=0, **fields):
         script = f"""async ([reports, lapsed_home_count, fields]) => {{

@@ -3,6 +3,7 @@
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
+  computeMeterToleranceMw,
   computeToleranceMw,
   estimatePlantChangeMw,
   formatMetered,
@@ -55,7 +56,7 @@ function findMeteredReport({ reports, serverTimeMs }) {
 /** Return whether every report from `metered` on expects the same power as the newest, `report`. */
 function isReadingCurrent({ reports, capacity }, metered, report) {
   const getPowerMw = (each) => each.expected_mw + (isAbsolute(report) ? each.baseline_mw : 0);
-  const toleranceMw = 2 * computeToleranceMw(report, capacity); // one for each report
+  const toleranceMw = computeMeterToleranceMw(report, capacity);
   return reports
     .filter(({ sequence }) => sequence >= metered.sequence)
     .every((each) => Math.abs(getPowerMw(each) - getPowerMw(report)) <= toleranceMw);
@@ -99,8 +100,7 @@ export function describeTracking(store) {
     const isZero = Math.abs(meteredMw) <= toleranceMw;
     return [isCurrent && isZero ? "At baseline" : "Not yet at baseline", detail];
   }
-  // The estimate and the meters each have a tolerance, and unmetered homes may deliver their part.
-  const meterToleranceMw = 2 * computeToleranceMw(isCurrent ? report : metered, store.capacity);
+  const meterToleranceMw = computeMeterToleranceMw(isCurrent ? report : metered, store.capacity);
   const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);
   if (Math.abs(meteredMw - metered.expected_mw) > meterToleranceMw + unmeteredMw) {
     return ["Meters disagree", detail, "warning"];

@@ -4,6 +4,7 @@ import { formatMw, formatPercent } from "../format.js";
 
 export const RELATIVE_TOLERANCE = 0.02;
 const TOLERANCE_PER_HOME_MW = 2e-6;
+const BASELINE_ERROR_FRACTION = 0.01; // a metered change is a difference from the baseline
 
 export const getClientName = (report) => report.client_id || "an unnamed client";
 export const isAbsolute = (report) => report.target_net_export_mw !== null;
@@ -18,6 +19,13 @@ export function computeToleranceMw(report, { home_count }) {
     RELATIVE_TOLERANCE * Math.abs(report.target_mw),
     TOLERANCE_PER_HOME_MW * home_count,
   );
+}
+
+/** Return the report's tolerance plus the baseline's error, which may at most double it. */
+export function computeMeterToleranceMw(report, capacity) {
+  const toleranceMw = computeToleranceMw(report, capacity);
+  const baselineErrorMw = BASELINE_ERROR_FRACTION * Math.abs(report.baseline_mw);
+  return toleranceMw + Math.min(baselineErrorMw, toleranceMw);
 }
 
 /**
