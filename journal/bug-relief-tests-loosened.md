@@ -8,7 +8,7 @@
 | cb27b93, 9449b9c | A frozen cell's neighbours keep 92% of their limits instead of 99% | **Restored,** with that fix. They had kept 98.3% |
 | cb27b93 | The other readings were no longer frozen beside a home with a wrong phase | **Restored,** as a second case |
 | cb27b93 | Sums of negative limits and defaults replaced a bound on each home | **Restored** for each home, beside the sums, also after a restart of every node |
-| cb27b93 | The failover test lost its readings of 1.096 pu, so the new head had its own reason to act | **Restored,** as a second case |
+| cb27b93 | The failover test lost its readings of 1.096 pu, so the new head had its own reason to act | **Restored,** as a second case, but it no longer isolates inheritance: both cases pass if a new head resets its ledger's limits and defaults. The cause was not traced |
 | cb27b93 | The stored defaults no longer had to be unchanged 8 s after a step to 1.2 pu | **Restored, and fails:** every export default is already -1 MW. This is `test_short_overvoltage_leaves_the_stored_defaults` |
 | cb27b93 | A true overvoltage replaced a whole cell's constant readings of 1.13 pu | Kept, with the old bound on each home. Readings that stay while relief moves the voltage are frozen |
 | cb27b93 | Relief settles within 0.045 pu of the limit instead of 0.01 or 0.03 | **Restored, and fails** in 4 of 6 cases: 0.011 pu at noon, and 0.032 to 0.042 in the evening |

@@ -190,7 +190,7 @@ def test_short_overvoltage_leaves_the_stored_defaults():
 
 @pytest.mark.parametrize("reading_mpu", [None, 1096])
 def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaults(reading_mpu):
-    """A `reading_mpu` inside the band leaves the new head no reason of its own to act."""
+    """With `reading_mpu`, every reading is inside the band from before the failover."""
     plant = Plant()
     stored_w = plant.shard.homes.leases.state.default_w
     original_w = stored_w.copy()
