@@ -15,3 +15,7 @@ passes `test_one_false_reading_costs_its_cell_little_export`.
 **Open.** A cell whose meters all freeze, with no outlier, shows nothing until its power moves.
 
 **Tests.** `test_overvoltage_that_only_one_working_meter_shows_is_relieved`, `test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell`.
+
+**Lossy links.** An independent test lost 40% of the messages, and 1.12 pu then lasted for 84 s. A frozen meter that missed a sample counted
+as changed, and so contradicted the working one. Each reading is now compared with the home's last one, at the cost of 4 bytes a home
+(`test_only_a_changed_reading_contradicts_an_outlier`).

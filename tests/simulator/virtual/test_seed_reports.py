@@ -58,3 +58,8 @@ def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change
 @mark_known_issue("`delivered_mw` omits old setpoints that arrive late", is_strict=False)
 def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
+
+
+@mark_known_issue("the checker sees only the last dispatch that one step applies", is_strict=False)
+def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
+    assert run_seed(15000384).failures == []

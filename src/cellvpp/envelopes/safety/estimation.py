@@ -137,6 +137,7 @@ class StateEstimator:
         self._outliers = OutlierFilter(tiers.cells.trees)
         # Of the newest sample:
         self._read_s = np.full(home_count, -np.inf)
+        self._last_read_pu = self._voltage_pu.copy()  # which a missed reading leaves unchanged
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
 
@@ -322,7 +323,12 @@ class StateEstimator:
             sums_pu = np.add.reduceat(np.where(is_used, stale_pu, 0), first_homes)
             mean_pu = sums_pu / np.maximum(np.add.reduceat(is_used, first_homes), 1)
             np.copyto(residual_pu, trees.expand_to_connections(mean_pu), where=is_used)
-        self._outliers.limit_outliers(residual_pu, is_new)
+        is_read = ~np.isnan(readings.voltage_pu)
+        has_changed = is_read & (readings.voltage_pu != self._last_read_pu)
+        np.copyto(self._last_read_pu, readings.voltage_pu, where=is_read)
+        self._outliers.limit_outliers(
+            residual_pu, has_changed | is_new & is_read & readings.is_stale
+        )
         self.is_outlier = self._outliers.is_outlier
         self.residual_pu = residual_pu
         return residual_pu
