@@ -19,6 +19,7 @@ commanded. That takes one more power flow in a round where they differ.
 | 2,000 homes on three phases, ideal field | 23.0% | 23.0% |
 | the same, realistic field | 41.0% | 39.8% |
 
-**Not changed.** The rows of the ratings still use the old division. No overload was seen.
+**Not changed.** An independent test then overloaded a transformer to 113% with loads at a power factor of 0.5, so each
+branch's rating row takes the division with more var too (`test_inductive_load_of_an_exporting_home_stays_in_the_rows_of_the_ratings`).
 
 **Tests.** `test_reactive_load_of_an_exporting_home_makes_no_room`, `test_load_at_the_planned_power_factor_loses_no_room`.

@@ -12,8 +12,7 @@ from tests.envelopes.safety.test_estimation import HOME_COUNT, Shard
 LOAD_W, EXPORT_W = 500, 1500
 
 
-def estimate_rooms_pu(load_var, is_absorbing, is_exporting):
-    """Return the voltage room of both tiers."""
+def estimate_state(load_var, is_absorbing, is_exporting):
     shard = Shard()
     shard.measure_homes()
     shard.tiers.is_absorbing[:] = is_absorbing
@@ -22,7 +21,12 @@ def estimate_rooms_pu(load_var, is_absorbing, is_exporting):
     net_va = device_va * has_solar * is_exporting - complex(LOAD_W, load_var)
     telemetry.capabilities[:], telemetry.voltage_mpu[:] = REACTIVE_CONTROL, UNKNOWN
     telemetry.net_export_w[:], telemetry.net_export_var[:] = net_va.real, net_va.imag
-    state = shard.estimate_state(limits_w=np.full((2, HOME_COUNT), EXPORT_W, np.int32))
+    return shard.estimate_state(limits_w=np.full((2, HOME_COUNT), EXPORT_W, np.int32))
+
+
+def estimate_rooms_pu(load_var, is_absorbing, is_exporting):
+    """Return the voltage room of both tiers."""
+    state = estimate_state(load_var, is_absorbing, is_exporting)
     return np.vstack([state.cells.voltage_room_pu, state.feeders.voltage_room_pu])
 
 
@@ -39,3 +43,11 @@ def test_load_at_the_planned_power_factor_loses_no_room(is_absorbing):
     idle_pu, exporting_pu = (estimate_rooms_pu(load_var, is_absorbing, each) for each in (0, 1))
 
     np.testing.assert_allclose(exporting_pu, idle_pu, atol=1e-4)
+
+
+def test_inductive_load_of_an_exporting_home_stays_in_the_rows_of_the_ratings():
+    idle, exporting = (estimate_state(800, False, each) for each in (0, 1))
+
+    for tier in "cells", "feeders":
+        idle_var, exporting_var = (getattr(each, tier).flow_var for each in (idle, exporting))
+        assert (abs(exporting_var) >= 0.99 * abs(idle_var)).all()

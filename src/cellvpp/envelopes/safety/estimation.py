@@ -162,6 +162,7 @@ class StateEstimator:
             model_pu[..., IMPORT] += lowered_pu * (absorbing.voltage_pu < 1)
             yield
         feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS
+        flow_va, feeder_flow_va = absorbing.flow_va, absorbing.feeder_flow_va
         if readings.ambiguous_var.any():  # each row takes the worse division of the metered var
             commanded_va = injected_va + np.complex64(1j) * readings.ambiguous_var
             commanded = self._solve_tiers(commanded_va, idle.tap_pu)
@@ -170,6 +171,8 @@ class StateEstimator:
                 (feeder_pu, commanded.feeder_voltage_pu - absorbing.feeder_voltage_pu),
             ):
                 signed_pu += (change_pu[..., None] * SIDE_SIGNS).clip(0)
+            flow_va = _select_larger_var(flow_va, commanded.flow_va)
+            feeder_flow_va = _select_larger_var(feeder_flow_va, commanded.feeder_flow_va)
             yield
         if residual_pu is None:
             if readings.device_va.any():
@@ -200,10 +203,8 @@ class StateEstimator:
         # A rating needs no reserve for load beyond the planning bound.
         unused_w = np.maximum(tiers.planned_flow_w + idle.flow_va.real, 0)
         np.minimum(change[FLOW, ..., IMPORT], unused_w, out=change[FLOW, ..., IMPORT])
-        cells = self._create_state(tiers.cells, model_pu + correction_pu, absorbing.flow_va, change)
-        feeders = self._create_state(
-            tiers.feeders, feeder_pu, absorbing.feeder_flow_va, tiers.feeder_change
-        )
+        cells = self._create_state(tiers.cells, model_pu + correction_pu, flow_va, change)
+        feeders = self._create_state(tiers.feeders, feeder_pu, feeder_flow_va, tiers.feeder_change)
         feeders.voltage_room_pu[:] -= tiers.feeder_margin_pu
         if readings.unknown_load_w.any():
             unknown_w = np.stack([np.zeros_like(readings.load_w), readings.unknown_load_w])
@@ -413,3 +414,7 @@ class StateEstimator:
         leading_var, lagging_var = np.moveaxis(tier.unmetered_var, 2, 0)
         flow_var = np.maximum(leading_var + flow_va.imag, lagging_var - flow_va.imag)
         return TierState(room_pu, change[VOLTAGE], flow_w, np.dstack([flow_var] * 2), change[FLOW])
+
+
+def _select_larger_var(first_va: Phasors, second_va: Phasors) -> Phasors:
+    return np.where(abs(second_va.imag) > abs(first_va.imag), second_va, first_va)
