@@ -50,6 +50,13 @@ def test_seed_is_safe_with_a_disabled_volt_var_response(seed, monkeypatch):
     assert list_safety_failures(seed) == []
 
 
+def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage():
+    failures = list_safety_failures(VOLT_VAR_SEEDS["volt-var-response-that-outlasts-its-export"])
+
+    assert len(failures) <= 1
+    assert all(each.startswith("voltage:") and "worst case" not in each for each in failures)
+
+
 @mark_known_issue("a fixed volt-var response needs no active power", is_strict=False)
 @pytest.mark.parametrize("seed", VOLT_VAR_SEEDS.values(), ids=VOLT_VAR_SEEDS)
 def test_seed_is_safe_with_a_fixed_volt_var_response(seed):

@@ -84,6 +84,7 @@ def read_series_table(cells: Cells) -> SeriesFile:
             f"{cells.path}: {meter_column.title} and the time both differ in every row, so it "
             "seems to number the rows instead of naming a meter; delete that column"
         )
+    _check_unused_units(cells, columns)
     _apply_quality_flags(cells, columns, values)
     series = []
     for column, column_values in zip(columns, values, strict=True):
@@ -241,7 +242,7 @@ def _resolve_unit(
         raise InputError(f"{cells.path}: column {column.title} has rows with the unit {row_unit}")
     if unit := row_unit or column.unit:
         return unit
-    units: set[str] = set(_STATED_UNIT.findall(normalise_units(cells.preamble).lower()))
+    units = _list_stated_units(cells)
     if len(units) == 1:
         findings.add(f"assumed: readings are in {min(units)}, as the file's title says")
         return min(units)
@@ -252,22 +253,28 @@ def _resolve_unit(
             f"{cells.path}: the unit of the readings is unknown, because {cause}; add a column "
             "titled unit, with kW or kWh"
         )
-    _check_unused_units(cells, column, default_unit)
     findings.add("assumed: readings with no unit are in kW", column.title)
     return default_unit
 
 
-def _check_unused_units(cells: Cells, column: Column, default_unit: str) -> None:
-    """Refuse `default_unit` for `column` if another column starts with a different unit."""
-    for other in cells.columns:
-        text = cells.texts[cells.codes[0, other.position]]
-        unit = normalise_units(text).lower()
-        is_unit = len(unit) > 1 and unit in WATTS_BY_UNIT  # W may be a weekday or a region
-        if is_unit and unit != default_unit and other.role in (Role.VALUE, Role.LABEL):
-            raise InputError(
-                f"{cells.path}: {column.title} has no unit, but {other.title} has {text}; if that "
-                f"is its unit, title that column unit, or else add (kW) to {column.title}"
-            )
+def _check_unused_units(cells: Cells, columns: list[Column]) -> None:
+    """Refuse readings without a unit beside an ignored column that has another unit than kW."""
+    titles = [column.title for column in columns if not column.unit]
+    if not titles or find_column(cells.columns, Role.UNIT) or _list_stated_units(cells):
+        return
+    for other in sorted(set(cells.columns).difference(columns)):
+        is_ignored = other.role in (Role.VALUE, Role.LABEL)
+        for text in cells.factorise_column(other)[0] if is_ignored else ():
+            # W may be a weekday or a region.
+            if normalise_units(text).lower() in WATTS_BY_UNIT.keys() - {"w", "kw"}:
+                raise InputError(
+                    f"{cells.path}: {titles[0]} has no unit, but {other.title} has {text}; if "
+                    f"that is its unit, title that column unit, or else add (kW) to {titles[0]}"
+                )
+
+
+def _list_stated_units(cells: Cells) -> set[str]:
+    return set(_STATED_UNIT.findall(normalise_units(cells.preamble).lower()))
 
 
 def _convert_to_power(cells: Cells, series: Series, unit: str, is_interval_end: bool) -> Series:
