@@ -24,3 +24,5 @@ Load alone takes one transformer to 118.8% of its rating. Batteries in another c
 load draws 121.2% for over 30 s. A cell's flow rows bound only the power through its own branches, so no row sees that. A fix would lower
 the cell's tolerance for a voltage drop to zero, which stops import on its whole feeder. It is
 [fixed for LV branches](bug-import-beside-overloaded-branch.md).
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

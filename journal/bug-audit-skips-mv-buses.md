@@ -14,3 +14,5 @@ rejected: an MV excess that no device can relieve would have hidden a smaller LV
 **Measured.** Seeds 9,930,000 to 9,930,099 pass with it. It adds no failure to the tests of imported networks. One scripted test gained a true finding: its source step of -0.15 pu also takes an MV bus too far out.
 
 **Tests.** `tests/audit/network/test_mv_voltages.py`: each rule passes just inside its threshold, and fails just beyond it.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

@@ -8,3 +8,5 @@ baseline to twice the tolerance. That is wider if the target exceeds half the ba
 **Fix.** `computeMeterToleranceMw` returns the smaller of the two.
 
 **Test.** `test_meter_tolerance_is_bounded_by_the_baseline_error_and_by_the_target`.
+
+**Cost.** The console says "Meters disagree" sooner for targets above half the baseline.

@@ -9,3 +9,5 @@ load showed as 1,040 W instead of 7,000 W.
 declares it again.
 
 **Test.** `test_only_plain_and_average_readings_are_powers`.
+
+**Cost.** A reading type with any other qualifier is ignored.

@@ -29,3 +29,5 @@ formula was chosen on other seeds.
 31% of the true power. Runs with failovers were not measured again.
 
 **Test:** `test_expected_power_is_accurate_in_deep_curtailment_under_a_cloud`.
+
+**Cost.** The range's median width went from 1.00 to 1.01 MW, and inaccurate reports from 21 to 22 of 360.

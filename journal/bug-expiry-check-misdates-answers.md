@@ -26,3 +26,5 @@ rejected it. The fleets' audit now compares every answer with the home's deadlin
 
 **Tests:** `test_repeated_answer_from_before_a_lapse_passes`, `test_home_that_accepts_setpoints_after_its_expiry_fails`,
 `test_audit_finds_an_unchanged_answer_after_the_expiry`, `test_answer_that_a_fleet_dates_after_the_expiry_fails`.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

@@ -16,3 +16,5 @@ that state, and nobody has tried that.
 
 **Test.** `test_failover_beside_an_offline_cell_leaves_the_export_of_its_neighbour` is an expected failure, at -6.5 kW for 44.4.
 `test_offline_cell_leaves_the_export_of_its_neighbour` passes without the kill.
+
+**Cost.** None, because no fix has landed.

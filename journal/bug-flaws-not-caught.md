@@ -30,3 +30,5 @@ what was forgotten. More batteries, other offline fractions, three phases, a hig
 source step of 0.03 pu gave 1.116 pu, but that is outside the change bound.
 
 **Test:** `test_example_reaches_1_12_pu_only_with_its_flaw`.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

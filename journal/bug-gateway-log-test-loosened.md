@@ -9,3 +9,5 @@
 
 `started` still means that the gateway serves. It logs its first connections after that line, with their own times. A failed connection is logged
 at once, after those that preceded it. Logging `started` before the wait was rejected: scripts wait for that line before they connect.
+
+**Cost.** The first `connected` lines are logged after `started`.

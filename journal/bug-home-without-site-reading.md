@@ -9,3 +9,5 @@
 
 **Tests,** expected to fail: `test_net_export_follows_the_load_of_a_capped_home_without_a_site_reading` (-2 kW for a true 0), and
 `test_inverter_that_ignores_its_limit_is_named_without_a_site_reading`, which removes one simulated home's readings from its telemetry.
+
+**Cost.** None, because no fix has landed.

@@ -27,3 +27,5 @@ The forgotten lapses were 5.4 MW just after the restart and 0.15 MW a minute lat
 
 **Tests:** `test_report_after_a_restart_must_state_the_true_lapse`, and `test_allowance_applies_only_where_load_alone_is_outside_the_band`
 in `tests/checks`.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

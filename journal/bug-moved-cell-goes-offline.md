@@ -9,3 +9,5 @@ homes missed a lease, and lapsed 8 to 12 s after the activation.
 starts without those answers [still lets polled homes lapse](bug-polled-homes-lapse-at-new-gateway.md).
 
 **Test.** `test_homes_stay_online_when_their_cell_moves_to_another_gateway`.
+
+**Cost.** None, because only the simulator changed.

@@ -33,3 +33,5 @@ room restores charging, but fails the second test below.
 - `test_no_import_is_safe_beside_a_cell_whose_voltages_span_the_upper_limit`
 - `test_stuck_meter_in_a_cell_with_one_reading_leaves_import_in_other_cells`
 - `test_devices_take_no_bus_across_whether_a_disputed_reading_is_true_or_false`
+
+**Cost.** Not measured separately.

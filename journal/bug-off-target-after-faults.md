@@ -27,3 +27,5 @@ That seed has 11 without it.
 **Tests:** `test_plant_meets_its_target_after_every_fault_has_ended`.
 **Expected failures:** `test_plant_meets_its_target_while_volt_watt_blocks_charging`,
 `test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change`.
+
+**Cost.** The two product fixes state theirs in their own entries.

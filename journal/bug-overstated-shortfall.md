@@ -30,3 +30,5 @@ real: a cloud over exactly those cells gives the same report, and a true shortfa
 **Tests:** `test_weather_of_many_scattered_cells_mostly_cancels_in_the_shortfall`,
 `test_cloud_over_the_cut_cells_alone_changes_the_truth_but_not_the_report`.
 **Expected failure:** `test_shortfall_is_accurate_while_cells_are_cut_off`.
+
+**Cost.** None was measured: the range's width is unchanged, and no shortfall was understated in those runs.

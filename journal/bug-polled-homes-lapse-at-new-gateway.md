@@ -19,3 +19,5 @@ With the reports copied, the lapses of the first half second remain: 2 with the 
 **No fix was implemented.** A lease for a home with no report would rest on no load reading, and would stay charged while the home is gone.
 
 **Expected failure:** `test_polled_homes_keep_their_leases_when_their_cell_changes_gateway[False]`. It fails without the reserve too.
+
+**Cost.** None, because no fix has landed.

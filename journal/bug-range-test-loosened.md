@@ -22,3 +22,5 @@ The bound showed that expired setpoints leave the range. Two tests show that now
 The range is still wider than a reboot needs, at -3.3 MW for the cut cells, because it allows for full sun and no load. A reboot and
 the target justify -2.5 MW, which `test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired` requires as an expected failure. For the
 offline homes they justify -1.8 MW.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

@@ -11,3 +11,5 @@ No seed of 300 reaches a refusal: seeds draw only valid settings, and a scenario
 would refuse. A refusal occurs before any node hears of the change, so faults cannot affect it.
 
 **Test:** `test_fixed_seeds_pass_and_reach_the_rare_states`.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

@@ -23,3 +23,5 @@ reachable homes against the new one, by up to 18 kW on 33 homes, while `delivere
 The cause is not traced further, and no fix was tried.
 
 **Expected failure:** `test_reports_are_accurate_while_setpoints_arrive_late`. That seed's test of defaults keeps the limit of 30 s.
+
+**Cost.** None to dispatch, because only checks changed. Their running time was not measured.

@@ -34,3 +34,5 @@ prediction, so no home moves against the target for a possible lapse. A pending 
 - **Slow links.** The shortfall credits no lapse that may have ended. No fix was tried here.
 - **`offline-failover`.** At 44 s the last leases are in doubt, and the plan assumes the end that delivers less. The later error is the
   [bias of offline homes' loads](bug-relief-tests-loosened.md#offline-homes).
+
+**Cost.** Not measured separately.

@@ -11,3 +11,5 @@ the procedure sends, and gets 403 until a second new installation appears or the
 
 **Tests.** `test_every_client_may_change_to_shared_reading_mrids`, `test_client_may_change_to_the_reading_mrids_of_new_installations`
 (an expected failure with one).
+
+**Cost.** Not measured separately.

@@ -15,3 +15,5 @@ the emergency limit. The subtraction now allows for that.
 45.4 to 33.6% with uneven cells. Evening EV power in the town rose from 33.5 to 36.8%.
 
 **Test.** `test_load_that_was_never_read_is_reserved_once`. Seeds 8700460, 8701207, 9400243 and 9650210 still pass.
+
+**Cost.** None. The fix only returns capacity.
