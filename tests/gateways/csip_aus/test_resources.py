@@ -1,4 +1,4 @@
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -125,6 +125,24 @@ def test_device_of_a_deleted_row_stays_revoked_when_it_registers_again(aggregate
         gateway.send_request("GET", f"/edev/{DEVICE}/dderc", client=AGGREGATOR)
     assert DEVICE not in gateway.send_request("GET", "/edev", client=AGGREGATOR)
     gateway.send_request("POST", "/edev", encode_device("E" * 40), AGGREGATOR)
+
+
+@mark_known_issue("the new owner's registration deletes the only record of the revocation")
+def test_device_stays_revoked_after_another_client_registers_its_home(aggregated_gateway):
+    gateway, new_client = aggregated_gateway, "E" * 40
+    gateway.registry.access[new_client] = ClientAccess(False, {"000002"})
+    gateway.send_request("POST", "/edev", encode_device(new_client), new_client)
+    with suppress(RequestError):
+        gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+        body = encode_connection_point("000002")
+        gateway.send_request("PUT", f"/edev/{DEVICE}/cp", body, AGGREGATOR)
+
+    status = 200
+    try:
+        gateway.send_request("GET", f"/edev/{DEVICE}/dderc", client=AGGREGATOR)
+    except RequestError as error:
+        status = error.status
+    assert status == 403
 
 
 def test_device_whose_home_was_refused_does_not_block_the_new_home(aggregated_gateway):

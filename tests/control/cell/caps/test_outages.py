@@ -8,6 +8,7 @@ from cellvpp.protocol.messages import HeadMessage
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 OUTAGE_S = 50
@@ -56,6 +57,21 @@ def test_reports_hold_the_caps_of_homes_that_cannot_poll(cut_links, failed_group
     assert 1.5 * capped_mw < reports[19].capped_mw <= capped_mw
     low_mw, high_mw = np.array([report.expected_range_mw for report in reports[16:]]).T
     assert ((low_mw <= true_mw[16:]) & (true_mw[16:] <= high_mw)).all()
+
+
+@pytest.mark.parametrize(
+    "has_failover",
+    [False, pytest.param(True, marks=mark_known_issue("a new head's estimate omits held caps"))],
+)
+def test_caps_held_through_a_gateway_outage_are_reported_as_overshoot(has_failover):
+    run = start_run({0: -9, STOP_S: 0}, 140, FieldLink(at_s=OUTAGE_S, offline=1))
+    run.cluster.run_for(OUTAGE_S)
+    cut_gateway(run)
+    run.cluster.run_for(7)
+    if has_failover:
+        run.cluster.kill_node(run.cluster.find_head_node(CELL_GROUP))
+    true_mw, reports = finish_run(run)
+    assert reports[19].overshoot_mw == pytest.approx(-true_mw[19], rel=0.25)
 
 
 def test_range_holds_homes_that_drop_their_caps_at_a_gateway_that_is_cut_off():
