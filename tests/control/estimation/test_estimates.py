@@ -238,3 +238,17 @@ def test_range_covers_the_lapses_of_offline_homes_in_an_unreachable_shard():
     for _ in range(18):
         cluster.run_for(4)
         check_range(cluster.post_target(0), measure_change_mw(cluster))
+
+
+def test_homes_that_were_offline_before_a_shard_is_cut_off_cause_no_false_offset():
+    cluster = start_cluster([FieldLink(at_s=0, offline=0.08)])
+    cluster.run_for(20 + EXTENSION_S)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
+    )
+    true_mw = []
+    for _ in range(12):
+        cluster.run_for(4)
+        cluster.post_target(-1.0)
+        true_mw.append(measure_change_mw(cluster))
+    assert true_mw == pytest.approx([-1.0] * 12, abs=2 * LOAD_NOISE_MW)

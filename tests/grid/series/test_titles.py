@@ -178,7 +178,10 @@ def test_price_per_energy_sets_no_unit(tmp_path):
     assert profiles.power_w.tolist() == [[1000], [2000]]
 
 
+@pytest.mark.parametrize("first", ["kWh", ""])
 @pytest.mark.parametrize("title", ["Energy Unit", "Measurement Unit", "x"])
-def test_readings_without_a_unit_beside_an_unknown_column_of_units_are_refused(tmp_path, title):
+def test_readings_without_a_unit_beside_an_unknown_column_of_units_are_refused(
+    tmp_path, title, first
+):
     with pytest.raises(InputError, match=f"has no unit, but {title} has kWh"):
-        read_table(tmp_path, f"time,nmi,value,{title}", "home,1,", "home,2,kWh")
+        read_table(tmp_path, f"time,nmi,value,{title}", f"home,1,{first}", "home,2,kWh")

@@ -56,8 +56,11 @@ class LeaseProbe:
         outage.lapsed_counts[gateway_id] = int(np.count_nonzero(frame.status == LAPSED))
         has_lapsed = sum(outage.lapsed_counts.values()) > _MIN_LAPSED_FRACTION * len(shard.homes)
         outage.unleased_counts[gateway_id] = int(np.count_nonzero(frame.status != LEASED))
-        # A round does not reach the offline homes.
-        is_leased = sum(outage.unleased_counts.values()) <= _MIN_LAPSED_FRACTION * len(shard.homes)
+        # A round does not reach the offline homes. The last offers allow for the earlier ones.
+        lost_count = sum(outage.unleased_counts.values())
+        if leased_count := self._offers.count_leased_homes(feeders):
+            lost_count -= len(shard.homes) - leased_count
+        is_leased = not has_lapsed and lost_count <= _MIN_LAPSED_FRACTION * len(shard.homes)
         extension_s = context.topology.index.get_lease_extensions_s(shard).min()
         earliest_s = self._offers.earliest_expiry_s[feeders.start]
         # Until the last known grant has ended, a round may only repeat leases that end with it.

@@ -119,6 +119,10 @@ class OfferTable:
                 estimate, ~has_answered, estimate_holders(holders, count, self._timing, end_s)
             )
 
+    def count_leased_homes(self, children: slice) -> int:
+        """Return the number in the last offers of `children`, or 0 if this head had none."""
+        return int(self._offers.leased_home_count[children].sum())
+
     def find_reachable(self, now_s: float) -> BoolArray:
         return np.asarray(self._valid_until_s > now_s)
 
