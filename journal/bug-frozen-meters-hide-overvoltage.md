@@ -19,3 +19,8 @@ passes `test_one_false_reading_costs_its_cell_little_export`.
 **Lossy links.** An independent test lost 40% of the messages, and 1.12 pu then lasted for 84 s. A frozen meter that missed a sample counted
 as changed, and so contradicted the working one. Each reading is now compared with the home's last one, at the cost of 4 bytes a home
 (`test_only_a_changed_reading_contradicts_an_outlier`).
+
+**A missed sample also made a frozen reading valid again.** An independent test of that fix froze 58 of 60 meters, and lost 35% of the messages.
+After the relief, limits grew until the voltage was 1.103 pu. The detection of frozen readings still compared each one with the previous sample.
+It now uses the home's last reading too (`test_missed_sample_does_not_make_a_frozen_reading_valid`). In nine such runs of 240 s in virtual time, the
+highest voltage fell from between 1.102 and 1.106 pu to 1.096. The cell exports 58 kW, as it does with working meters on the same link, whose runs are unchanged.

@@ -21,3 +21,23 @@ def test_only_a_changed_reading_contradicts_an_outlier(middle_pu, is_used):
         run_steps(estimator.estimate_state(readings._replace(voltage_pu=voltage_pu)))
 
     assert np.isfinite(estimator.residual_pu[0]) == is_used
+
+
+@pytest.mark.parametrize("missed_step", [None, 1, 2, 3])
+def test_missed_sample_does_not_make_a_frozen_reading_valid(missed_step):
+    tiers = Tiers(build_whole_grid(seed=1, homes=30, cells=1, feeders=1), Planning())
+    estimator, readings = StateEstimator(tiers), Readings.from_load(tiers, np.zeros(30, np.int32))
+
+    def estimate_residuals_pu(export_w, voltage_pu):
+        sample = readings._replace(
+            device_va=np.full(30, export_w, np.complex64),
+            voltage_pu=np.full(30, voltage_pu, np.float32),
+        )
+        run_steps(estimator.estimate_state(sample))
+        return estimator.residual_pu
+
+    for step, export_w in enumerate([0, 0, 10_000, 10_000, 10_000]):
+        residual_pu = estimate_residuals_pu(export_w, np.nan if step == missed_step else 1.04)
+
+    assert np.isnan(residual_pu).all()
+    assert np.isfinite(estimate_residuals_pu(10_000, 1.05)).any()

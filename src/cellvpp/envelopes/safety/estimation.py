@@ -128,16 +128,15 @@ class StateEstimator:
     def __init__(self, tiers: Tiers) -> None:
         self._tiers = tiers
         home_count = len(tiers.planned_load_w)
-        # Each reading, and its residual, as of its last change:
+        # Each reading, and its residual, as of its last change. A missed sample is no change.
         self._voltage_pu, self._first_residual_pu = np.full((2, home_count), np.nan, np.float32)
         self._is_frozen = np.zeros(home_count, np.bool_)  # until the reading changes
+        self._read_s = np.full(home_count, -np.inf)  # of each home's newest reading
         self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
         self._least_correction_pu = -tiers.cell_prior_pu[..., ::-1]
         self._confirmation = CorrectionFilter(tiers.cell_prior_pu)
         self._outliers = OutlierFilter(tiers.cells.trees)
         # Of the newest sample:
-        self._read_s = np.full(home_count, -np.inf)
-        self._last_read_pu = self._voltage_pu.copy()  # which a missed reading leaves unchanged
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
 
@@ -307,29 +306,24 @@ class StateEstimator:
         """A cell with only stale readings takes their mean, because each saw other loads."""
         trees = self._tiers.cells.trees
         residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
-        is_new = (readings.voltage_pu != self._voltage_pu) | (
-            readings.is_stale & (readings.read_s > self._read_s + _READ_TIME_ERROR_S)
-        )
+        is_read = ~np.isnan(readings.voltage_pu)
+        is_polled_again = readings.is_stale & (readings.read_s > self._read_s + _READ_TIME_ERROR_S)
+        is_new = is_read & ((readings.voltage_pu != self._voltage_pu) | is_polled_again)
         np.copyto(self._first_residual_pu, residual_pu, where=is_new)
-        self._voltage_pu, self._read_s = readings.voltage_pu, readings.read_s
+        np.copyto(self._voltage_pu, readings.voltage_pu, where=is_read)
+        np.copyto(self._read_s, readings.read_s, where=is_read)
         is_frozen = self._is_frozen = self._is_frozen & ~is_new
         is_frozen |= abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
         residual_pu[is_frozen | readings.is_stale] = np.nan
         if readings.is_stale.any():
             first_homes, stale_pu = trees.connection_start[:-1], self._first_residual_pu
             has_none = np.logical_and.reduceat(np.isnan(residual_pu), first_homes)
-            is_used = (
-                readings.is_stale & ~np.isnan(stale_pu) & trees.expand_to_connections(has_none)
-            )
+            is_used = readings.is_stale & is_read & ~np.isnan(stale_pu)
+            is_used &= trees.expand_to_connections(has_none)
             sums_pu = np.add.reduceat(np.where(is_used, stale_pu, 0), first_homes)
             mean_pu = sums_pu / np.maximum(np.add.reduceat(is_used, first_homes), 1)
             np.copyto(residual_pu, trees.expand_to_connections(mean_pu), where=is_used)
-        is_read = ~np.isnan(readings.voltage_pu)
-        has_changed = is_read & (readings.voltage_pu != self._last_read_pu)
-        np.copyto(self._last_read_pu, readings.voltage_pu, where=is_read)
-        self._outliers.limit_outliers(
-            residual_pu, has_changed | is_new & is_read & readings.is_stale
-        )
+        self._outliers.limit_outliers(residual_pu, is_new)
         self.is_outlier = self._outliers.is_outlier
         self.residual_pu = residual_pu
         return residual_pu
