@@ -1,6 +1,5 @@
 """Measures the CPU time and memory of a run's processes from outside."""
 
-import os
 from collections.abc import Mapping
 from contextlib import suppress
 
@@ -16,13 +15,14 @@ class UsageMonitor:
         self._cpu_s: dict[tuple[str, int], float] = {}
 
     def sample_processes(self, pids: Mapping[str, int]) -> None:
-        """Sample this process and those in `pids`, which is keyed by name."""
-        private_bytes = shared_bytes = 0
-        for name, pid in {"launcher": os.getpid(), **pids}.items():
+        """Sample the CPU time of `pids`, by name, and the memory of this process's whole tree."""
+        for name, pid in pids.items():
             with suppress(psutil.NoSuchProcess):
-                process = psutil.Process(pid)
-                times = process.cpu_times()
+                times = psutil.Process(pid).cpu_times()
                 self._cpu_s[name, pid] = times.user + times.system
+        launcher, private_bytes, shared_bytes = psutil.Process(), 0, 0
+        for process in (launcher, *launcher.children(recursive=True)):
+            with suppress(psutil.NoSuchProcess):
                 memory = process.memory_info()
                 # The processes map the same libraries and model files. Only Linux reports them.
                 mapped_bytes = getattr(memory, "shared", 0)
