@@ -41,6 +41,7 @@ def main() -> None:
     )
     parser.add_argument("--curves", action="store_true", help="add volt-var and volt-watt response")
     parser.add_argument("--short", action="store_true", help="inject only three faults")
+    parser.add_argument("--nodes", type=int, choices=range(3, 13), default=3, metavar="3..12")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output", type=Path, default=time.strftime("runs/promises-%Y%m%d-%H%M%S"))
     parser.add_argument("--recheck", action="store_true", help="check the record in --output again")
@@ -56,6 +57,7 @@ def main() -> None:
             options.phases,
             options.polled,
             options.curves,
+            options.nodes,
         )
         write_record(options.output, settings)
     has_passed = check_record(options.output / RECORD_NAME)

@@ -1,4 +1,4 @@
-"""Three nodes and their gateways as processes, started with the operator's commands.
+"""Nodes and their gateways as processes, started with the operator's commands.
 
 The nodes bind `NODE_ADDRESS` and advertise `PROXY_ADDRESS`, so every peer dials the proxy.
 """
@@ -37,7 +37,6 @@ from checks.promises.record import Record, RunSettings, TrueSample
 
 PROXY_ADDRESS = "127.0.0.1"
 NODE_ADDRESS = "127.0.0.2"
-NODES = (0, 1, 2)
 GATEWAYS = (0, 1)
 CLI_COMMAND = (sys.executable, "-m", "cellvpp")
 SCENARIO_DELAY = timedelta(seconds=15)
@@ -52,8 +51,9 @@ EVENT_COUNT_KEYS = {"solar_systems", "cells", "ev_chargers", "devices"}
 class Deployment:
     def __init__(self, directory: Path, settings: RunSettings) -> None:
         self.processes: dict[str, subprocess.Popen] = {}
-        self.proxy_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in NODES]
-        self.api_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in NODES]
+        self.nodes = range(settings.node_count)
+        self.proxy_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in self.nodes]
+        self.api_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in self.nodes]
         self.csip_socket = socket.create_server((PROXY_ADDRESS, 0))
         self._directory = directory
         self._host_directory = directory / "cluster/hosts/local"
@@ -188,7 +188,7 @@ class Deployment:
         """As `cellvpp init`, which has no option for external homes beside simulated fleets."""
         spec = load_scenario(str(self._scenario_file)).create_cluster_spec()
         spec = msgspec.structs.replace(spec, external_home_count=client_count)
-        host = Host("local", PROXY_ADDRESS, nodes=len(NODES), fleets=len(GATEWAYS))
+        host = Host("local", PROXY_ADDRESS, nodes=len(self.nodes), fleets=len(GATEWAYS))
         initialise_cluster(ClusterDirectory(self._directory / "cluster"), spec, [host])
 
     def _create_client(self) -> tuple[int, Path]:

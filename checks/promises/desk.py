@@ -8,12 +8,13 @@ from datetime import UTC, datetime
 
 import aiohttp
 
-from checks.promises.deployment import LIMIT_NAME, NODES, OPERATOR_NAME
+from checks.promises.deployment import LIMIT_NAME, OPERATOR_NAME
 from checks.promises.promise import HISTORY_PERIOD_S, INTERVAL_S
 from checks.promises.record import Exchange
 
 RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=56)  # longer than any pause
 HEDGE_DELAY_S = 0.4
+REPLICA_COUNT = 3
 TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
 HELD_INTERVAL_COUNT = 5
 LIMIT_INTERVAL_S = 6
@@ -33,6 +34,7 @@ class Desk:
     ) -> None:
         self._session = session
         self._urls = urls
+        self.nodes = range(len(urls))
         self._tokens = tokens | {"invalid": "invalid"}
         self._exchanges = exchanges
         self._rng = rng
@@ -51,7 +53,7 @@ class Desk:
         method: str | None = None,
     ) -> Exchange:
         """`method` defaults to POST with a `body` and GET without, and `node` to a random one."""
-        node = self._rng.choice(NODES) if node is None else node
+        node = self._rng.choice(self.nodes) if node is None else node
         method, started_s = method or ("GET" if body is None else "POST"), time.monotonic()
         headers = {"Authorization": f"Bearer {self._tokens[token]}"}
         result = 0, None
@@ -198,7 +200,7 @@ class Desk:
                 self._answered_posts.append(exchange)
 
         async with asyncio.TaskGroup() as tasks:
-            for node in self._rng.sample(NODES, len(NODES)):
+            for node in self._rng.sample(self.nodes, len(self.nodes)):
                 if not is_answered:
                     tasks.create_task(post_once(node))
                     await asyncio.sleep(HEDGE_DELAY_S)
@@ -226,8 +228,9 @@ async def probe_routes(desk: Desk, counts: dict[str, int]) -> None:
         ("/v1/dispatches.csv", None, "read", 200),
         ("/v1/feeders/0/derate", {"factor": 0.5}, "dispatch", 403),
         ("/v1/feeders/0/derate", {"factor": 0.5, "rating_version": 99}, "operate", 409),
-        ("/v1/nodes/0/drain", {"is_drained": True}, "operate", 409),
         ("/v1/recovery", {"lost_nodes": [2]}, "operate", 409),
         ("/v1/simulation/events", {"kind": "start_cloud"}, "operate", 404),
     ):
         await desk.send_request(path, body, token=token, expected_status=status)
+    if len(desk.nodes) == REPLICA_COUNT:
+        await desk.send_request("/v1/nodes/0/drain", {"is_drained": True}, expected_status=409)

@@ -9,7 +9,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
-from checks.promises.deployment import GATEWAYS, NODES, Deployment
+from checks.promises.deployment import GATEWAYS, Deployment
 from checks.promises.desk import LIMIT_PATH, Desk
 from checks.promises.promise import CSIP_GATEWAY
 from checks.promises.proxy import Link, Peer, Proxy
@@ -40,10 +40,10 @@ class FaultPlayer:
         self._proxy = proxy
         self._desk = desk
         self._record = record
-        self._nodes = list(NODES)
+        self._nodes = list(deployment.nodes)
 
     async def play_faults(self) -> None:
-        for node in NODES:
+        for node in self._nodes:
             self._deployment.back_up_disk(node)
         await asyncio.sleep(self._deployment.start_at.timestamp() - time.time())
         limit = self._deployment.limit
@@ -69,6 +69,7 @@ class FaultPlayer:
                 partial(self._restart_nodes, ["stale"], 1),
                 partial(self._partition_nodes, 1, 5),
             ]
+        node_count = len(self._nodes)  # no group has a quorum without all but one of the nodes
         return [
             partial(self._restart_nodes, ["intact"], 3),
             partial(self._restart_nodes, ["empty"], 1),
@@ -78,11 +79,11 @@ class FaultPlayer:
             partial(self._partition_nodes, 1, 2, is_one_way=True),
             self._disconnect_cell_head,
             self._disconnect_gateway,
-            partial(self._pause_nodes, 2, LONG_FAULT_S),
-            partial(self._partition_nodes, 3, 6),
-            partial(self._restart_nodes, ["empty", "intact"], 5),
-            partial(self._restart_nodes, ["stale", "intact", "intact"], 1),
-            partial(self._pause_nodes, 3, LONG_FAULT_S),
+            partial(self._pause_nodes, node_count - 1, LONG_FAULT_S),
+            partial(self._partition_nodes, node_count, 6),
+            partial(self._restart_nodes, ["empty"] + ["intact"] * (node_count - 2), 5),
+            partial(self._restart_nodes, ["stale"] + ["intact"] * (node_count - 1), 1),
+            partial(self._pause_nodes, node_count, LONG_FAULT_S),
         ]
 
     async def _play_fault(self, inject_fault: Fault) -> None:
@@ -133,9 +134,10 @@ class FaultPlayer:
             self._record.failed_steps.append(str(error))
 
     async def wait_until_healthy(self) -> None:
+        nodes = self._deployment.nodes
         while True:
             await asyncio.sleep(0.5)
-            statuses = [await self._desk.send_request("/v1/status", node=node) for node in NODES]
+            statuses = [await self._desk.send_request("/v1/status", node=node) for node in nodes]
             capacity = await self._desk.send_request("/v1/capacity")
             if any(exchange.status != 200 for exchange in (*statuses, capacity)):
                 continue
@@ -143,7 +145,7 @@ class FaultPlayer:
             leased_share = capacity.response["leased_home_count"] / capacity.response["home_count"]
             if states == {"healthy"} and leased_share > 0.9:  # the scenario cuts off some cells
                 head = statuses[0].response["dispatcher_head"]
-                self._nodes = [head, *(node for node in NODES if node != head)]
+                self._nodes = [head, *(node for node in nodes if node != head)]
                 return
 
     def kill_process(self, name: str) -> None:

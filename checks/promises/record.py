@@ -78,6 +78,7 @@ class RunSettings(msgspec.Struct):
     phase_count: int = 1
     has_polled_homes: bool = False
     has_curves: bool = False
+    node_count: int = 3
 
     @property
     def is_ideal(self) -> bool:

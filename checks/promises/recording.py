@@ -11,7 +11,7 @@ import msgspec
 from cellvpp.api.client import Client
 from cellvpp.runtime.credentials import ClientConfig
 from checks.promises.csip_clients import CsipClient
-from checks.promises.deployment import GATEWAYS, NODE_ADDRESS, NODES, Deployment
+from checks.promises.deployment import GATEWAYS, NODE_ADDRESS, Deployment
 from checks.promises.desk import RESPONSE_TIMEOUT, Desk, probe_routes
 from checks.promises.faults import FaultPlayer
 from checks.promises.promise import CSIP_GATEWAY
@@ -50,7 +50,7 @@ async def record_run(deployment: Deployment, record: Record) -> None:
             *(client.follow_controls(session, 2.3 * index) for index, client in enumerate(clients)),
         )
         try:
-            for command, indices in (("node", NODES), ("fleet", GATEWAYS)):
+            for command, indices in (("node", deployment.nodes), ("fleet", GATEWAYS)):
                 for index in indices:
                     deployment.start_process(command, index)
             if clients:
