@@ -185,3 +185,58 @@ def test_readings_without_a_unit_beside_an_unknown_column_of_units_are_refused(
 ):
     with pytest.raises(InputError, match=f"has no unit, but {title} has kWh"):
         read_table(tmp_path, f"time,nmi,value,{title}", f"home,1,{first}", "home,2,kWh")
+
+
+@pytest.mark.parametrize(
+    ("preamble", "titles", "cells"),
+    [
+        ("Customers with 5 kW solar systems\n", "Energy Unit", "kWh"),
+        ("", "Unit,Energy Unit", ",kWh"),
+        ("", "Energy Unit", "kWh/hh"),
+        ("", "Power Unit", "W"),
+        ("", "x", "Wh"),
+        ("", "Register", "kWh"),
+        ("Usage in kWh\n", "Power Unit", "kW"),
+    ],
+)
+def test_unknown_column_that_contradicts_the_assumed_unit_is_refused(
+    tmp_path, preamble, titles, cells
+):
+    header = f"{preamble}time,nmi,value,{titles}"
+    with pytest.raises(InputError, match="value has no unit, but"):
+        read_table(tmp_path, header, f"home,1,{cells}", f"home,2,{cells}")
+
+
+def test_unknown_column_that_confirms_the_unit_of_the_title_is_accepted(tmp_path):
+    header = "Usage in kWh\ntime,nmi,value,Energy Unit"
+
+    profiles = read_table(tmp_path, header, "home,1,kWh", "home,2,kWh")
+
+    assert profiles.power_w.tolist() == [[4000], [8000]]
+
+
+@pytest.mark.parametrize("codes", [("WH", "GEN"), ("W", "W"), ("MW", "NE")])
+def test_code_that_is_spelled_like_a_unit_is_ignored(tmp_path, codes):
+    rows = (f"home,{index + 1},{code}" for index, code in enumerate(codes))
+
+    assert read_table(tmp_path, "time,nmi,load,Tariff", *rows).power_w.tolist() == [[1000], [2000]]
+
+
+def format_two_meters(first_cells, second_cells):
+    rows = (
+        f"{name},2026-07-01 12:{minute},{cells}"
+        for name, cells in (("a", first_cells), ("b", second_cells))
+        for minute in (15, 30)
+    )
+    return "\n".join(["nmi,time,value,unit", *rows])
+
+
+def test_reading_with_a_blank_unit_among_energy_readings_is_refused(tmp_path):
+    with pytest.raises(InputError, match="line 4: unit is blank, but other rows have kwh"):
+        read_text(tmp_path, format_two_meters("1,kWh", "2,"))
+
+
+def test_reading_with_a_blank_unit_among_readings_in_kw_is_in_kw(tmp_path):
+    profiles = read_text(tmp_path, format_two_meters("1,kW", "2,"))
+
+    assert profiles.power_w.tolist() == [[1000, 2000]] * 2

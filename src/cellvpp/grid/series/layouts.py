@@ -48,8 +48,12 @@ _END_QUALIFIER: Final = re.compile(
     r"(?i)[(\[](?!.*(start|begin)).*(?<![a-z])end(s|ed|ing)?(?![a-z])"
 )
 _RATE_UNIT: Final = re.compile(r"(?i)(?<![a-z])[km]?wh? ?(/|per) ?(h|hr|hour)(?![a-z])")
+_LEADING_UNIT: Final = re.compile(r"[km]?wh?(?=$|/|[ _]per\b| ?\()")  # as in kWh/hh
+_UNIT_TITLE: Final = re.compile(r"(?i)unit|uom")
 _MIN_REGISTER_STEP_COUNT: Final = 23
 _STATED_INTERVAL: Final = re.compile(r"\b([1-9]\d{0,3})[ -]?min")
+
+_Group = tuple[tuple[str, str, str], Int64Array]  # (meter, channel, unit), and its rows
 
 
 class _Axis(NamedTuple):
@@ -84,8 +88,8 @@ def read_series_table(cells: Cells) -> SeriesFile:
             f"{cells.path}: {meter_column.title} and the time both differ in every row, so it "
             "seems to number the rows instead of naming a meter; delete that column"
         )
-    _check_unused_units(cells, columns)
     _apply_quality_flags(cells, columns, values)
+    _check_assumed_unit(cells, columns, values, groups)
     series = []
     for column, column_values in zip(columns, values, strict=True):
         for (meter, channel, unit), rows in groups:
@@ -184,9 +188,7 @@ def _check_times(cells: Cells, column: Column, times_s: Float64Array, must_incre
         )
 
 
-def _group_rows(
-    cells: Cells, meter_column: Column | None
-) -> Iterator[tuple[tuple[str, str, str], Int64Array]]:
+def _group_rows(cells: Cells, meter_column: Column | None) -> Iterator[_Group]:
     """Yield each combination of a meter, a channel and a unit, with its rows."""
     columns = (
         meter_column,
@@ -257,20 +259,46 @@ def _resolve_unit(
     return default_unit
 
 
-def _check_unused_units(cells: Cells, columns: list[Column]) -> None:
-    """Refuse readings without a unit beside an ignored column that has another unit than kW."""
-    titles = [column.title for column in columns if not column.unit]
-    if not titles or find_column(cells.columns, Role.UNIT) or _list_stated_units(cells):
+def _check_assumed_unit(
+    cells: Cells, columns: list[Column], values: Float64Array, groups: list[_Group]
+) -> None:
+    """Refuse a reading without a unit if another row or column has a different one."""
+    indices = [index for index, column in enumerate(columns) if not column.unit]
+    lacks_unit = np.zeros(len(cells.codes), np.bool_)
+    for (_, _, unit), rows in groups:
+        lacks_unit[rows] = not unit
+    lacks_unit &= ~np.isnan(values[indices]).all(axis=0)
+    if not lacks_unit.any():
         return
+    assumed_units, title = _list_stated_units(cells) or {"kw"}, columns[indices[0]].title
+    row_units = {unit for (_, _, unit), _ in groups} & WATTS_BY_UNIT.keys()
+    if other_units := row_units - assumed_units:
+        raise InputError(
+            f"{cells.get_location(np.argmax(lacks_unit))}: unit is blank, but other rows have "
+            f"{min(other_units)}; give the unit of {title} in every row"
+        )
     for other in sorted(set(cells.columns).difference(columns)):
-        is_ignored = other.role in (Role.VALUE, Role.LABEL)
-        for text in cells.factorise_column(other)[0] if is_ignored else ():
-            # W may be a weekday or a region.
-            if normalise_units(text).lower() in WATTS_BY_UNIT.keys() - {"w", "kw"}:
+        is_free_text = other.role in (Role.VALUE, Role.LABEL, Role.CHANNEL)
+        for text, unit in _find_column_units(cells, other).items() if is_free_text else ():
+            if unit not in assumed_units:
                 raise InputError(
-                    f"{cells.path}: {titles[0]} has no unit, but {other.title} has {text}; if "
-                    f"that is its unit, title that column unit, or else add (kW) to {titles[0]}"
+                    f"{cells.path}: {title} has no unit, but {other.title} has {text}; if "
+                    f"that is its unit, title that column unit, or else add (kW) to {title}"
                 )
+
+
+def _find_column_units(cells: Cells, column: Column) -> dict[str, str]:
+    """Return the unit of each text that starts with one, unless it seems to be a code.
+
+    W may be a weekday or a region, and WH or MW one of several tariffs.
+    """
+    texts = list(filter(None, cells.factorise_column(column)[0]))
+    matches = ((text, _LEADING_UNIT.match(normalise_units(text).lower())) for text in texts)
+    units = {text: match[0] for text, match in matches if match}
+    if _UNIT_TITLE.search(column.title):
+        return units
+    codes = {"w"} if len(units) == len(texts) else {"w", "wh", "mw"}
+    return {text: unit for text, unit in units.items() if unit not in codes}
 
 
 def _list_stated_units(cells: Cells) -> set[str]:
