@@ -86,6 +86,8 @@ def test_zero_target_counts_the_fallback_of_offline_homes_and_no_other_offset(pa
     assert describe_states(0) == moving
     assert describe_states(0.3, fallback_mw=0) == moving
     assert describe_states(0.3, metered_home_fraction=0.5, metered_net_export_mw=None) == moving
+    few_meters = {"fallback_mw": 0, "metered_home_fraction": 0.685, "metered_net_export_mw": None}
+    assert describe_states(0, **few_meters) == moving
     assert describe_states(0.3, lapsed_home_count=8100, fallback_mw=-3) == stopped
 
 

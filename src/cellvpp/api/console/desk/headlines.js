@@ -3,6 +3,7 @@
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
+  MIN_METERED_FRACTION,
   computeMeterToleranceMw,
   computeToleranceMw,
   estimatePlantChangeMw,
@@ -98,7 +99,8 @@ export function describeTracking(store) {
   const isCurrent = isReadingCurrent(store, metered, report);
   if (isBaseline(report)) {
     const isZero = Math.abs(meteredMw) <= toleranceMw;
-    return [isCurrent && isZero ? "At baseline" : "Not yet at baseline", detail];
+    const hasEnoughMeters = metered.metered_home_fraction >= MIN_METERED_FRACTION;
+    return [isCurrent && isZero && hasEnoughMeters ? "At baseline" : "Not yet at baseline", detail];
   }
   const meterToleranceMw = computeMeterToleranceMw(isCurrent ? report : metered, store.capacity);
   const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);

@@ -3,6 +3,7 @@
 import { formatMw, formatPercent } from "../format.js";
 
 export const RELATIVE_TOLERANCE = 0.02;
+export const MIN_METERED_FRACTION = 0.95; // of the homes, as for `metered_net_export_mw`
 const TOLERANCE_PER_HOME_MW = 2e-6;
 const BASELINE_ERROR_FRACTION = 0.01; // a metered change is a difference from the baseline
 

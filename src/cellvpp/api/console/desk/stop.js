@@ -3,6 +3,7 @@
 import { formatMw, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
+  MIN_METERED_FRACTION,
   computeToleranceMw,
   estimatePlantChangeMw,
   formatMeteredChange,
@@ -12,7 +13,6 @@ import {
 } from "./reports.js";
 
 const METERING_TIMEOUT_MS = 60_000;
-const MIN_METERED_FRACTION = 0.95; // of the homes, as for `metered_net_export_mw`
 
 export class StopProgress {
   /** `report` is that of the first change of 0 MW. `replacedReport` is another client's, if any. */
