@@ -87,6 +87,19 @@ def test_target_that_expired_in_an_outage_is_not_posted_again(page, is_posted_of
     assert posts == []
 
 
+def test_target_expires_and_data_is_stale_after_a_backward_clock_step(page):
+    hold_target(page, -0.2)
+    page.context.set_offline(True)
+    expect(page.locator("#notice")).to_contain_text("The renewal failed")
+    advance_clock(page, -3600)
+    page.wait_for_event("requestfailed", lambda request: request.method == "POST")
+    advance_clock(page, 7)
+    expect(page.get_by_text("Stale data: no answer from any node")).to_be_visible()
+    page.wait_for_event("requestfailed", lambda request: "descending=true&limit=1" in request.url)
+    advance_clock(page, 7)
+    expect(page.locator("#notice")).to_contain_text("stopped renewing: the target expired")
+
+
 def test_target_is_not_posted_under_the_next_token(page, data_directory):
     hold_target(page, -0.2)
     refusal = {"message": "unknown token", "outcome_unknown": False}

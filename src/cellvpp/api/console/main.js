@@ -2,6 +2,7 @@
 
 import { showRecovery } from "./actions.js";
 import { ClusterApi, sleep } from "./api.js";
+import { convertToWallTimeMs, getMonotonicTimeMs } from "./clock.js";
 import { TargetController } from "./desk/target_controller.js";
 import { updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
@@ -77,8 +78,9 @@ function describeOperator() {
 }
 
 function describeStaleness(receivedAtMs, source) {
-  if (Date.now() - receivedAtMs <= STALE_AGE_MS) return "";
-  return `Stale data: no answer from ${source} since ${formatTime(receivedAtMs)}.`;
+  if (getMonotonicTimeMs() - receivedAtMs <= STALE_AGE_MS) return "";
+  const time = formatTime(convertToWallTimeMs(receivedAtMs));
+  return `Stale data: no answer from ${source} since ${time}.`;
 }
 
 function describeResourceProblem() {
@@ -111,7 +113,7 @@ async function refreshResource(targetView) {
   if (!targetView.path) return;
   try {
     const resource = await api.get(targetView.path);
-    Object.assign(targetView, { resource, error: null, receivedAtMs: Date.now() });
+    Object.assign(targetView, { resource, error: null, receivedAtMs: getMonotonicTimeMs() });
   } catch (error) {
     targetView.error = error;
     if (error.status === 404) targetView.resource = null; // a model change has removed it

@@ -1,5 +1,6 @@
 // A read that fills one card, and that shows its own failure or age there.
 
+import { convertToWallTimeMs, getMonotonicTimeMs } from "./clock.js";
 import { createElement, updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
 
@@ -23,7 +24,7 @@ export class Query {
   }
 
   poll() {
-    if (Date.now() >= this.#dueAtMs) this.#fetchResult();
+    if (getMonotonicTimeMs() >= this.#dueAtMs) this.#fetchResult();
   }
 
   /** Load now, because the parameters have changed. Answers to earlier requests are dropped. */
@@ -39,8 +40,8 @@ export class Query {
     let problem = "";
     if (this.#error) {
       problem = `${subject} not available: ${this.#error.message}`;
-    } else if (Date.now() - this.#receivedAtMs > intervalMs + STALE_AGE_MS) {
-      problem = `${subject} not updated since ${formatTime(this.#receivedAtMs)}.`;
+    } else if (getMonotonicTimeMs() - this.#receivedAtMs > intervalMs + STALE_AGE_MS) {
+      problem = `${subject} not updated since ${formatTime(convertToWallTimeMs(this.#receivedAtMs))}.`;
     }
     updateChildren(this.#failure, ...(problem ? [problem] : []));
     this.#content.classList.toggle("outdated", Boolean(problem) || this.#isReloading);
@@ -51,9 +52,9 @@ export class Query {
     this.#dueAtMs = Infinity;
     const [{ value, reason: error }] = await Promise.allSettled([this.#options.load()]);
     if (requestNumber !== this.#requestCount) return;
-    this.#dueAtMs = error ? 0 : Date.now() + this.#options.intervalMs;
+    this.#dueAtMs = error ? 0 : getMonotonicTimeMs() + this.#options.intervalMs;
     [this.#error, this.#isReloading] = [error, false];
-    if (!error) this.#receivedAtMs = Date.now();
+    if (!error) this.#receivedAtMs = getMonotonicTimeMs();
     this.renderAge();
     if (!error) this.#options.render(value);
   }

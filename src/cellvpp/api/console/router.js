@@ -1,6 +1,7 @@
 // Maps routes to views. A view has `elements`, and may have `render(store, resource)`, the `path`
 // of that resource, and `queries` to poll.
 
+import { getMonotonicTimeMs } from "./clock.js";
 import { createClusterView } from "./cluster.js";
 import { createDispatchesView } from "./desk/dispatches.js";
 import { createDeskView } from "./desk/view.js";
@@ -63,7 +64,7 @@ export class Router {
     for (const outcome of this.container.querySelectorAll(".outcome")) outcome.replaceChildren();
     this.#view = views.get(route) ?? {
       ...createView(route, this.services),
-      receivedAtMs: Date.now(),
+      receivedAtMs: getMonotonicTimeMs(),
       restorePosition: () => scrollTo(0, 0),
     };
     views.delete(route);

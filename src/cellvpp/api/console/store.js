@@ -1,5 +1,6 @@
 // The newest data that the console has, which outlives a failed refresh.
 
+import { getMonotonicTimeMs } from "./clock.js";
 import { NameCache } from "./names.js";
 
 const HISTORY_LENGTH = 225; // 15 minutes at one dispatch every 4 s
@@ -16,8 +17,8 @@ export class ClusterStore {
   operator = "";
   isSimulation = false;
   serverTimeMs = 0;
-  statusReceivedAtMs = Date.now();
-  dataReceivedAtMs = Date.now();
+  statusReceivedAtMs = getMonotonicTimeMs();
+  dataReceivedAtMs = getMonotonicTimeMs();
 
   constructor(api) {
     this.api = api;
@@ -33,7 +34,7 @@ export class ClusterStore {
     this.operator = overview.operator;
     this.isSimulation = overview.is_simulation;
     this.serverTimeMs = Date.parse(overview.created_at);
-    this.statusReceivedAtMs = Date.now();
+    this.statusReceivedAtMs = getMonotonicTimeMs();
     const { capacity, feeders, model, reports } = overview;
     if (!(capacity && feeders && model && reports)) {
       this.api.rotateNodes();
@@ -41,7 +42,7 @@ export class ClusterStore {
     }
     await this.#mergeReports(reports);
     Object.assign(this, { capacity, feeders, model });
-    this.dataReceivedAtMs = Date.now();
+    this.dataReceivedAtMs = getMonotonicTimeMs();
     return true;
   }
 

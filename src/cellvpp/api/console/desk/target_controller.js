@@ -5,6 +5,7 @@
 
 import { describeFailure } from "../actions.js";
 import { sleep } from "../api.js";
+import { convertToWallTimeMs, getMonotonicTimeMs } from "../clock.js";
 import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import { transferState } from "./reload_state.js";
@@ -31,7 +32,7 @@ export class TargetController {
   #commandCount = 0; // a post, a Stop or a cancellation ends the command before it
   #target = null;
   #supersededSequence = 0; // reports up to this one do not end the renewal
-  #expiresAtMs = 0; // of `#target`, by this browser's clock; only a successful post extends it
+  #expiresAtMs = 0; // of `#target`, by the monotonic clock; only a successful post extends it
   #attemptedAtMs = 0;
   #pendingPost = null; // `{ target, sequence, expiresAtMs }` of a post that has no answer yet
   #hasRenewalFailed = false;
@@ -66,7 +67,7 @@ export class TargetController {
   async postTarget(target, newestReport, mayReplace) {
     const commandNumber = this.#startCommand();
     const sequence = Math.max(newestReport?.sequence ?? 0, this.#acceptedSequence);
-    const post = { target, sequence, expiresAtMs: Date.now() + MAX_SUSPENSION_MS };
+    const post = { target, sequence, expiresAtMs: getMonotonicTimeMs() + MAX_SUSPENSION_MS };
     const isCurrent = () => commandNumber === this.#commandCount;
     this.#pendingPost = post;
     try {
@@ -84,7 +85,7 @@ export class TargetController {
           const newest = await this.#readNewestReport();
           if (!isCurrent() || !(newest?.sequence > post.sequence)) throw error;
           if (!mayReplace(newest)) throw Object.assign(error, { blockingReport: newest });
-          if (Date.now() > post.expiresAtMs) throw error;
+          if (getMonotonicTimeMs() > post.expiresAtMs) throw error;
           post.sequence = newest.sequence;
         }
       }
@@ -143,7 +144,9 @@ export class TargetController {
       sequence: this.#supersededSequence,
       expiresAtMs: this.#expiresAtMs,
     };
-    return { ...(this.#pendingPost ?? this.#interrupted ?? held), requestIds: this.#requestIds };
+    const state = this.#pendingPost ?? this.#interrupted ?? held;
+    const expiresAtMs = convertToWallTimeMs(state.expiresAtMs ?? 0);
+    return { ...state, expiresAtMs, requestIds: this.#requestIds };
   }
 
   #getDueTarget() {
@@ -156,7 +159,7 @@ export class TargetController {
     this.#target = target;
     this.#supersededSequence = supersededSequence;
     this.#expiresAtMs = expiresAtMs;
-    this.#attemptedAtMs = Date.now();
+    this.#attemptedAtMs = getMonotonicTimeMs();
     this.#timer.postMessage(RENEWAL_INTERVAL_MS);
     this.#clearRenewalFailure();
   }
@@ -180,7 +183,7 @@ export class TargetController {
       client_sequence: this.#clientSequence,
     };
     this.#requestIds = [...this.#requestIds, body.request_id].slice(-REMEMBERED_REQUEST_COUNT);
-    const sentAtMs = Date.now();
+    const sentAtMs = getMonotonicTimeMs();
     const report = await this.store.api.post("/v1/dispatches", body);
     this.#acceptedSequence = report.sequence;
     return { report, expiresAtMs: sentAtMs + 1000 * report.valid_for_s };
@@ -199,10 +202,10 @@ export class TargetController {
   async #renewTarget() {
     const target = this.#getDueTarget();
     if (!target) return this.#clearRenewalFailure();
-    if (Date.now() - this.#attemptedAtMs > MAX_SUSPENSION_MS) {
+    if (getMonotonicTimeMs() - this.#attemptedAtMs > MAX_SUSPENSION_MS) {
       return this.#endRenewal("the tab was suspended");
     }
-    this.#attemptedAtMs = Date.now();
+    this.#attemptedAtMs = getMonotonicTimeMs();
     try {
       const newest = await this.#readNewestReport();
       if (target !== this.#getDueTarget() || this.#pendingPost) return;
@@ -210,8 +213,9 @@ export class TargetController {
         const time = formatTime(newest.issued_at);
         return this.#endRenewal(`${getClientName(newest)} took control at ${time}`);
       }
-      if (Date.now() > this.#expiresAtMs) {
-        return this.#endRenewal(`the target expired at ${formatTime(this.#expiresAtMs)}`);
+      if (getMonotonicTimeMs() > this.#expiresAtMs) {
+        const time = formatTime(convertToWallTimeMs(this.#expiresAtMs));
+        return this.#endRenewal(`the target expired at ${time}`);
       }
       const seenSequence = Math.max(newest?.sequence ?? 0, this.#supersededSequence);
       const { expiresAtMs } = await this.#sendTarget({ ...target, seen_sequence: seenSequence });
