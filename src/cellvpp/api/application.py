@@ -158,10 +158,12 @@ def create_application(pipeline: RequestPipeline) -> ASGIApp:
         404: partial(pipeline.refuse_route, "not_found"),
         405: partial(pipeline.refuse_route, "method_not_allowed"),
     }
+    application = Starlette(routes=routes, exception_handlers=exception_handlers)
+    application.router.redirect_slashes = False  # every error is JSON
     # A console that one node served calls the others. Any origin is safe, because the only
     # credential is a bearer token, which a browser never attaches by itself.
     return CORSMiddleware(
-        Starlette(routes=routes, exception_handlers=exception_handlers),
+        application,
         allow_origins=["*"],
         allow_methods=["GET", "POST", "PUT", "DELETE"],
         allow_headers=["authorization", "cache-control"],

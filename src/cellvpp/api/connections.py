@@ -7,6 +7,7 @@ Here a new connection is always accepted and evicts the oldest one that has only
 import asyncio
 from typing import Any, Final
 
+import httptools
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 MAX_PIPELINED_REQUEST_COUNT: Final = 16
@@ -60,10 +61,42 @@ class _PipeliningProtocol(HttpToolsProtocol):
         super()._start_asgi_task(cycle, app)
 
 
+class _UpgradeIgnoringProtocol(_PipeliningProtocol):
+    """Serves a request that offers another protocol, such as h2c, over HTTP/1.1 (RFC 9110, 7.8).
+
+    httptools skips the body of such a request, so it is parsed again without its `Upgrade` header.
+    """
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._unset_keepalive_if_required()
+        while self.parser is not None:
+            try:
+                self.parser.feed_data(data)
+            except httptools.HttpParserError:
+                self.send_400_response("invalid HTTP request")
+            except httptools.HttpParserUpgrade as upgrade:
+                if self._should_upgrade():
+                    data = self._encode_head_without_upgrade() + data[upgrade.args[0] :]
+                    self.parser = httptools.HttpRequestParser(self)
+                    self.parser.set_dangerous_leniencies(lenient_data_after_close=True)
+                    continue
+                self.parser = None  # type: ignore[assignment]  # CONNECT: no request follows
+            return
+
+    def _should_upgrade(self) -> bool:
+        """uvicorn starts no handler for an upgrade request if this is true."""
+        return any(name == b"upgrade" for name, _ in self.headers)
+
+    def _encode_head_without_upgrade(self) -> bytes:
+        method, version = self.parser.get_method(), self.parser.get_http_version().encode()
+        fields = (b"%b: %b\r\n" % field for field in self.headers if field[0] != b"upgrade")
+        return b"%b %b HTTP/%b\r\n%b\r\n" % (method, self.url, version, b"".join(fields))
+
+
 def create_protocol_class(table: ConnectionTable, max_header_bytes: int) -> type[asyncio.Protocol]:
     """Return uvicorn's HTTP/1.1 protocol with bounds on connections, headers and pipelining."""
 
-    class BoundedHttpProtocol(_PipeliningProtocol):
+    class BoundedHttpProtocol(_UpgradeIgnoringProtocol):
         _header_bytes = 0
         _is_reading_body = False
 

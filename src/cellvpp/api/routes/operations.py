@@ -39,6 +39,10 @@ async def recover_groups(call: Call[Input, Recovery]) -> Response:
 
 async def get_checkpoint(call: Call[IdParameters, None]) -> Response:
     """Return a group's committed state as frames of the log. Only the group's head answers."""
+    groups = call.services.backend.get_status().groups
+    if all(group.id != call.parameters.id for group in groups):
+        message = f"there is no group {call.parameters.id}: ids run from 0 to {len(groups) - 1}"
+        raise ApiError("not_found", message)
     records = await call.services.backend.export_group(call.parameters.id)
     if records is None:
         raise ApiError("unavailable", f"this node is not the head of group {call.parameters.id}")
