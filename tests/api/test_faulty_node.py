@@ -3,6 +3,8 @@
 import asyncio
 import errno
 import socket
+import threading
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +42,50 @@ async def test_command_that_a_node_refuses_without_effect_goes_to_another(fault,
 
 
 @run_async
+async def test_command_leaves_a_node_whose_disk_hangs_and_is_logged_as_refused(monkeypatch):
+    write_file, is_disk_responsive = operation_recorder.write_file_atomically, threading.Event()
+
+    def write_after_hang(path, content):
+        if path.is_relative_to(cluster.nodes[0].node_directory):
+            is_disk_responsive.wait(30)
+        else:
+            write_file(path, content)
+
+    monkeypatch.setattr(operation_recorder, "write_file_atomically", write_after_hang)
+    async with (
+        start_fake_cluster(3) as cluster,
+        Client(cluster.config, timeout_s=20, hedge_delay_s=20) as client,
+    ):
+        try:
+            await client._session.send_once("POST", "/v1/nodes/2/drain", b'{"is_drained": true}')
+        finally:
+            is_disk_responsive.set()
+        outcomes = [operation.outcome async for operation in client.iterate_operations()]
+
+    assert (outcomes.count("done"), set(outcomes)) == (1, {"done", "refused"})
+    assert not cluster.nodes[0].requests
+
+
+@run_async
+async def test_record_that_cannot_be_deleted_fails_neither_command_nor_node(monkeypatch):
+    def fail_to_delete(path, missing_ok=False):
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(Path, "unlink", fail_to_delete)
+    async with start_fake_cluster() as cluster:
+        for has_log_quorum in (True, False):
+            cluster.has_log_quorum = has_log_quorum
+            path, body = "/v1/nodes/2/drain", {"is_drained": True}
+            assert (await cluster.send_request("POST", path, json=body))[0] == 200
+        cluster.has_log_quorum = True
+
+        _, page = await cluster.send_request("GET", "/v1/operations")
+
+        assert [operation["outcome"] for operation in page["operations"]] == ["done", "done"]
+        assert not cluster.nodes[0].server_task.done()
+
+
+@run_async
 async def test_damaged_record_is_kept_and_does_not_stop_the_node(tmp_path, caplog):
     (path := tmp_path / "record.json").write_bytes(b'{"id": "\xff')
 
@@ -60,7 +106,6 @@ async def test_upload_to_a_node_that_stops_reading_times_out(monkeypatch):
                 )
 
 
-@pytest.mark.xfail(reason="the HTTP parser skips the body of an upgrade request", strict=True)
 @run_async
 async def test_target_from_a_client_that_offers_http2_is_dispatched():
     body = b'{"request_id": "a", "export_change_mw": -1}'

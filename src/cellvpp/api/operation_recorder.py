@@ -25,6 +25,7 @@ from cellvpp.protocol.operator_log import Operation, OperationKind
 from cellvpp.protocol.requests import LogOperation
 
 _COMMIT_TIMEOUT_S: Final = 1.0
+_DISK_TIMEOUT_S: Final = 2.0  # leaves a client the time to try another node
 _RETRY_INTERVAL_S: Final = 1.0
 _FLUSH_TIMEOUT_S: Final = 3.0
 _MAX_LISTED_ID_COUNT: Final = 100
@@ -66,7 +67,11 @@ class OperationRecorder:
         try:
             await _store_operation(path, operation)
         except OSError as error:
-            raise ApiError("unavailable", f"cannot store the request's record: {error}") from error
+            message = f"cannot store the request's record: {error}"
+            if isinstance(error, TimeoutError):  # the file may still appear, without an outcome
+                refused = replace(operation, outcome="refused", error=message)
+                self._uncommitted.put_nowait((path, refused))
+            raise ApiError("unavailable", message) from error
         try:
             is_committed = await self._try_commit(
                 operation, _COMMIT_TIMEOUT_S if is_urgent else None
@@ -86,7 +91,7 @@ class OperationRecorder:
             with suppress(OSError):  # the first record remains, and the outcome is still sent
                 await _store_operation(path, operation)
             if is_committed and await self._try_commit(operation, _COMMIT_TIMEOUT_S):
-                path.unlink()
+                _delete_record(path)
             else:
                 self._uncommitted.put_nowait((path, operation))
                 if is_committed or is_urgent:
@@ -103,7 +108,7 @@ class OperationRecorder:
             path, operation = await self._uncommitted.get()
             while not await self._try_commit(operation, None):
                 await asyncio.sleep(_RETRY_INTERVAL_S)
-            path.unlink()
+            _delete_record(path)
             self._uncommitted.task_done()
 
     async def wait_for_stored_operations(self) -> None:
@@ -121,7 +126,20 @@ class OperationRecorder:
 
 
 async def _store_operation(path: Path, operation: Operation) -> None:
-    await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(operation))
+    """The write may still complete after this has raised `TimeoutError`."""
+    write = asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(operation))
+    try:
+        await asyncio.wait_for(write, _DISK_TIMEOUT_S)
+    except TimeoutError:
+        raise TimeoutError(f"the disk did not respond within {_DISK_TIMEOUT_S:g} s") from None
+
+
+def _delete_record(path: Path) -> None:
+    """A record that remains is sent again after a restart, which changes nothing."""
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        _logger.warning("committed operation not deleted", extra={"reason": f"{path}: {error}"})
 
 
 def _shorten_list(value: Any) -> Any:
