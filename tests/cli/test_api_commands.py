@@ -46,7 +46,7 @@ async def test_hold_renews_the_target_until_it_is_refused(tmp_path, monkeypatch)
         while cluster.last_sequence < 3:
             await asyncio.sleep(0.01)
         cluster.nodes[0].refusal = Refusal("conflict", "cause")
-        assert await command == 2
+        assert await command == 1
     assert {request.net_export_mw for request in cluster.nodes[0].requests} == {5}
 
 

@@ -32,9 +32,17 @@ STREAM_START_TIMEOUT_S: Final = 0.5  # after it, the newest report may be newer 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 
+def _check_text(value: object) -> None:
+    """Python keeps an argument's bytes that are not UTF-8 as surrogates, which cannot be sent."""
+    if isinstance(value, str) and value.encode(errors="replace").decode() != value:
+        raise InputError(f"{value!a} is not valid UTF-8")
+
+
 def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
     """Check `fields` before they are encoded, because JSON encoding turns NaN into null."""
     try:
+        for value in fields.values():
+            _check_text(value)
         return msgspec.convert(fields, input_type)
     except msgspec.ValidationError as error:
         values = ", ".join(
@@ -206,6 +214,7 @@ class Client:
 
     async def find_ids(self, axis: str, name: str) -> list[int]:
         """Return the ids of the "feeders", "cells" or "homes" that have `name`, ignoring case."""
+        _check_text(name)
         if axis == "feeders":
             table = await self.list_feeders()
             pairs = zip(table.id, table.name, strict=True)

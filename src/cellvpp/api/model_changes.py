@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Final
 
+from msgspec.structs import replace
+
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.model.index import ModelIndex, load_index, save_index
@@ -85,7 +87,16 @@ async def follow_change(
         except ApiError as error:
             if not error.is_retryable or time.monotonic() > answered_s + OUTAGE_TIMEOUT_S:
                 raise
+    if followed and view.digest == followed.digest:  # the next change began between two polls
+        report_progress(format_progress(followed := _mark_as_active(followed), view.shard_count))
+        return followed
     raise ApiError("conflict", f"another change has replaced this one; {view.version} is active")
+
+
+def _mark_as_active(change: ChangeView) -> ChangeView:
+    return replace(
+        change, stage="active", blocking_home_count=0, blocking_homes=[], unready_gateways=[]
+    )
 
 
 def format_progress(change: ChangeView, shard_count: int) -> str:

@@ -11,6 +11,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.cli.api_client import (
     DataDirectory,
+    exit_after_effect,
     run_with_client,
 )
 from cellvpp.cli.output import format_report, print_next_command
@@ -53,14 +54,18 @@ def run_command(
 async def hold_target(post_target: Callable[[], Awaitable[None]], hold_s: float) -> None:
     """Post every `RENEWAL_INTERVAL_S` for `hold_s`. An outage raises only in the last post."""
     started_at_s = read_monotonic_s()
-    next_offset_s = 0.0
+    next_offset_s, may_have_dispatched = 0.0, False
     while True:
         next_offset_s, failure = next_offset_s + RENEWAL_INTERVAL_S, None
         try:
             await post_target()
+            may_have_dispatched = True
         except ApiError as error:
+            if may_have_dispatched and not error.is_retryable:
+                exit_after_effect(error, "the hold has ended early")
             if next_offset_s >= hold_s or not error.is_retryable:
                 raise
+            may_have_dispatched |= error.is_outcome_unknown
             failure = error
             typer.echo(f"warning: {error.describe_failure()}", err=True)
         if next_offset_s >= hold_s:

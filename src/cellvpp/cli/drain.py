@@ -8,7 +8,7 @@ import typer
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
 from cellvpp.cli.output import print_next_command
 from cellvpp.cli.wait import DEFAULT_TIMEOUT_S, POLL_INTERVAL_S, Timeout, wait_until_healthy
 
@@ -28,7 +28,8 @@ def run_command(
             await client.undrain_node(node_id)
         else:
             await _request_drain(client, node_id)
-            await wait_until_healthy(client, timeout_s, drained_node_id=node_id)
+            with report_error_after_effect(f"node {node_id} is being drained"):
+                await wait_until_healthy(client, timeout_s, drained_node_id=node_id)
 
     run_with_client(data_directory, drain_node)
     typer.echo(f"Node {node_id} {'can hold replicas again' if undo else 'is drained'}.")

@@ -11,7 +11,7 @@ import msgspec
 import typer
 
 from cellvpp.api.client import Client
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
 from cellvpp.cli.output import print_next_command
 from cellvpp.cli.wait import POLL_INTERVAL_S
 from cellvpp.errors import InputError
@@ -61,7 +61,8 @@ def set_limit(
         deadline_s = time.monotonic() + min(timeout_s, (duration_s or math.inf) / 2)
         while not view.is_met and time.monotonic() < deadline_s:
             await asyncio.sleep(POLL_INTERVAL_S)
-            view = await _get_unchanged_limit(client, view)
+            with report_error_after_effect(f"limit {name} was set"):
+                view = await _get_unchanged_limit(client, view)
         return view
 
     view = run_with_client(data_directory, set_and_wait)

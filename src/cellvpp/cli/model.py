@@ -10,7 +10,7 @@ import typer
 
 from cellvpp.api import model_changes
 from cellvpp.api.client import Client
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
 from cellvpp.cli.output import print_next_command, print_next_step
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import encode_toml
@@ -225,9 +225,10 @@ def _find_open_change(data_directory: Path) -> ChangeView:
 
 
 def _follow_change(data_directory: Path, view: ModelView) -> None:
-    change = run_with_client(
-        data_directory, lambda client: model_changes.follow_change(client, view, typer.echo)
-    )
+    with report_error_after_effect("the change was accepted: see `cellvpp model status`"):
+        change = run_with_client(
+            data_directory, lambda client: model_changes.follow_change(client, view, typer.echo)
+        )
     if change.stage == "aborted":
         lines = [
             f"version {change.version} was not applied: {change.error}",

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError, NodeConnectionError
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
 from cellvpp.cli.output import print_next_command
 from cellvpp.cli.status import format_groups
 from cellvpp.cli.wait import POLL_INTERVAL_S
@@ -41,7 +41,8 @@ def run_command(
     typer.echo(
         "The groups re-form once the old leases have expired, even if you stop this command."
     )
-    typer.echo(format_groups(run_with_client(data_directory, _wait_for_leases)))
+    with report_error_after_effect("the recovery continues"):
+        typer.echo(format_groups(run_with_client(data_directory, _wait_for_leases)))
     print_next_command("status", "--data-dir", data_directory)
 
 
