@@ -3,7 +3,7 @@ import pytest
 
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
-from cellvpp.leases.terms import LeaseMargins
+from cellvpp.leases.terms import LeaseClass, LeaseMargins
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -50,6 +50,19 @@ def test_contradictory_timing_is_refused(values, message):
 def test_no_model_is_compiled_with_timeouts_of_milliseconds():
     timing = Timing(request_timeout_s=35e-4, report_cutoff_s=2e-3, retry_s=5e-4)
     with pytest.raises(InputError, match=r"request_timeout_s must be at least 1 .* not 0\.0035"):
+        VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))
+
+
+@pytest.mark.parametrize(
+    ("lease_s", "renewal_s", "message"),
+    [
+        (0.002, 0.001, r"polled.renewal_s must be at least 1 second, not 0\.001"),
+        (4, 2, "polled.lease_s must be at least 6 seconds, .* not 4"),
+    ],
+)
+def test_no_model_is_compiled_with_a_polled_lease_that_is_too_short(lease_s, renewal_s, message):
+    timing = Timing(polled=LeaseClass(lease_s, renewal_s))  # a stored model still opens
+    with pytest.raises(InputError, match=message):
         VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))
 
 

@@ -27,6 +27,7 @@ _MINIMUM_DURATIONS_S: Final = {
     "dispatch_interval_s": 0.1,
     "retry_s": 0.1,
 }
+_MINIMUM_POLL_INTERVAL_S: Final = 1.0  # IEEE 2030.5 states `pollRate` in whole seconds
 _GRANT_SLACK_S: Final = 3.0  # beyond the shortest valid grant lease, as in the default timing
 _MAX_CUTOFF_LOSS_FRACTION: Final = 1 / 16  # of `report_cutoff_s`, to the drift margin of one hop
 
@@ -74,6 +75,19 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for name, minimum_s in _MINIMUM_DURATIONS_S.items():
             if (value := getattr(self, name)) < minimum_s:
                 raise InputError(f"{name} must be at least {minimum_s:g} seconds, not {value:g}")
+        if not (polled := self.polled):
+            return
+        if polled.renewal_s < _MINIMUM_POLL_INTERVAL_S:
+            raise InputError(
+                f"polled.renewal_s must be at least {_MINIMUM_POLL_INTERVAL_S:g} second, "
+                f"not {polled.renewal_s:g}"
+            )
+        # A home fetches a lease that is up to one round old, and needs it until its next poll.
+        if polled.lease_s < (minimum_s := polled.renewal_s + self.renewal_s):
+            raise InputError(
+                f"polled.lease_s must be at least {minimum_s:g} seconds, to cover "
+                f"polled.renewal_s and renewal_s, not {polled.lease_s:g}"
+            )
 
     def _check_dispatch_timing(self) -> None:
         for shorter, longer in _ORDERED_DURATIONS:
