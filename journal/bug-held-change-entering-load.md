@@ -13,5 +13,14 @@ the cell comes from the same shard, and to 44 kW if it comes from another, whose
 
 **Test.** `test_import_limit_reserves_the_load_that_a_held_change_moves_under_it`.
 
-**Open.** During a hold, `is_met` describes only the active model. It is true for a limit of 60 kW, with 67 kW of load in the next model.
-`test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it` is expected to fail.
+## `is_met` described only the active model
+
+**Found by** reading the fix above. During a hold, a limit of 60 kW was met, with 67 kW of load under it in the next model.
+
+**Fix.** Each shard also reports the charges and load of its homes that a limit covers in the next model. From `prepared` on, the dispatcher
+adds them up, with new homes at the load bound. A limit that gains homes is met only if that total fits too, and all their shards have reported.
+
+**Cost.** No lease changes. Such a limit is not met while the shard of its entering homes does not report.
+
+**Tests.** `test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it`,
+`test_limit_describes_the_larger_load_of_both_models_until_an_abort`, `test_limit_is_not_met_without_a_report_from_the_shard_of_the_entering_homes`.

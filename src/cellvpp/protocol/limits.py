@@ -44,6 +44,15 @@ class LimitUsage(NamedTuple):
     unread_cell_count: int  # cells in which none of the homes has a load reading
 
 
+class NextUsage(NamedTuple):
+    """The usage of those of a shard's homes that one limit covers in the next model."""
+
+    change_id: int
+    charged_w: Int64Array  # (2,)
+    load_w: int
+    unread_cell_count: int
+
+
 class LimitView(OperatorLimit, frozen=True, kw_only=True):
     """A limit, and how far it is met. The powers are null while a shard has not reported."""
 

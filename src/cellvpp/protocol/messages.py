@@ -27,7 +27,7 @@ from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import Delivery, Estimate, Forecast
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.history import HistoryMessage, HistorySample
-from cellvpp.protocol.limits import LimitUsage
+from cellvpp.protocol.limits import LimitUsage, NextUsage
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
@@ -180,6 +180,7 @@ class LimitProgress(HeadMessage, frozen=True):
     version: int  # of the cell group's table
     usages: dict[int, LimitUsage]  # by the version of each limit
     table: LimitTable | None  # if the dispatcher has an older one
+    next_usages: dict[int, NextUsage] = {}  # likewise by version, while a change is open
 
 
 class WitnessQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -6,6 +6,7 @@ import pytest
 
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.protocol.messages import LimitProgress
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
 from cellvpp.simulator.field_settings import FieldSettings
@@ -17,7 +18,6 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
-from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=120, cells=6, feeders=2, solar_systems=60, batteries=40)
 
@@ -124,7 +124,6 @@ def test_confirmation_waits_for_a_limit_that_was_set_while_the_change_was_held()
     assert sum_moving_charges_w() == 0
 
 
-@mark_known_issue("during a hold, `is_met` describes only the active model")
 def test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it():
     grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
     cluster = start_cluster(grid=grid, start_time="18:00")
@@ -138,3 +137,44 @@ def test_import_limit_is_not_met_if_a_held_change_moves_more_load_under_it():
     assert list_limits(cluster).limits[0].is_met == (
         get_loads_w(cluster)[is_covered].sum() <= limit_w
     )
+
+
+@pytest.mark.parametrize("origin", [1, 3], ids=["same shard", "other shard"])
+@pytest.mark.parametrize(("limit_w", "is_met"), [(60_000, False), (90_000, True)])
+def test_limit_describes_the_larger_load_of_both_models_until_an_abort(origin, limit_w, is_met):
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="18:00")
+    index, is_covered = compile_move_to_first_feeder(cluster, origin)
+    set_limit(cluster, feeders=(0,), import_limit_mw=limit_w / 1e6)
+    start_change(cluster, index, activation="on_confirmation")
+    change = wait_for_stage(cluster, "prepared")
+    cluster.run_for(40)
+
+    (view,) = list_limits(cluster).limits
+    assert view.is_met == is_met
+    assert 1e6 * view.load_mw == pytest.approx(get_loads_w(cluster)[is_covered].sum(), rel=0.05)
+    assert (view.permitted_import_mw <= view.import_limit_mw) == is_met
+
+    cluster.send_request(DecideChange(change.id, is_confirmed=False), ModelView)
+    wait_for_stage(cluster, "aborted")
+    assert list_limits(cluster).limits[0].is_met
+
+
+def test_limit_is_not_met_without_a_report_from_the_shard_of_the_entering_homes():
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="18:00")
+    index, _ = compile_move_to_first_feeder(cluster, origin=3)
+    set_limit(cluster, "entered", feeders=(0,), import_limit_mw=1)
+    set_limit(cluster, "unchanged", feeders=(1,), import_limit_mw=1)
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    cluster.run_for(8)
+    assert [view.is_met for view in list_limits(cluster).limits] == [True, True]
+
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, LimitProgress) and packet.message.shard == 1
+    )
+    cluster.run_for(16)
+
+    entered, unchanged = list_limits(cluster).limits
+    assert (entered.is_met, entered.unreported_shard_count, unchanged.is_met) == (False, 1, True)

@@ -34,7 +34,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.protocol.gateway_frames import OFFLINE
-from cellvpp.protocol.limits import LimitUsage, OperatorLimit, UnacknowledgedHome
+from cellvpp.protocol.limits import LimitUsage, NextUsage, OperatorLimit, UnacknowledgedHome
 from cellvpp.protocol.messages import LimitCommand, LimitProgress
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT
 
@@ -70,6 +70,7 @@ class LimitEnforcer:
         # By the version of each limit:
         self._parts: dict[int, _ShardLimit] = {}
         self._usages: dict[int, LimitUsage] = {}
+        self._next_usages: dict[int, NextUsage] = {}
         self._other_load_w: dict[int, int] = {}
         self._other_load_expiry_s = self._measured_s = context.now_s
         self.loads = LoadMemory(context, state, model, telemetry)
@@ -99,7 +100,7 @@ class LimitEnforcer:
         elif table or command.version < self._state.limit_table.version:
             # The dispatcher dates a usage by its arrival. Without a grant there is no newer round.
             is_current = context.now_s <= self._measured_s + context.timing.renewal_s
-            self._send_progress(command.version, self._usages if is_current else {})
+            self._send_progress(command.version, has_usages=is_current)
 
     def describe_homes(self, need_w: Int32Array) -> ShardHomes:
         """`need_w` does not depend on the homes' load."""
@@ -113,6 +114,22 @@ class LimitEnforcer:
         charges_w = ledger.compute_charges(self._context.now_s)
         default_w, estimate_load_w = ledger.default_charges, self.loads.estimate_load_w
         return ShardHomes(need_w, charges_w, default_w, is_reachable, reserves_w, estimate_load_w)
+
+    def measure_next_usages(self, next_homes: dict[int, Int64Array]) -> None:
+        """`next_homes` has the homes under each limit in the next model. `cap_round` reports."""
+        self._next_usages = {}
+        if next_homes and (pending := self._state.model.pending):
+            charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
+            self._next_usages = {
+                version: NextUsage(
+                    pending.change_id,
+                    charges_w[:, homes].clip(0).sum(axis=1, dtype=np.int64),
+                    self.loads.estimate_load_w(homes),
+                    self.loads.count_unread_cells(homes),
+                )
+                for version, homes in next_homes.items()
+                if len(homes)
+            }
 
     def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
         """Return what the next round may aim for. `need_w` does not depend on the homes' load."""
@@ -143,7 +160,7 @@ class LimitEnforcer:
             self.uncapped_w = np.maximum(*target)
             self.caps_w = np.where(caps.limits < self.uncapped_w, caps.limits, NO_CEILING)
         if table.version:
-            self._send_progress(self._state.limit_table.version, usages)
+            self._send_progress(self._state.limit_table.version, has_usages=True)
         return caps
 
     def _locate_limit(self, limit: OperatorLimit) -> _ShardLimit:
@@ -238,10 +255,13 @@ class LimitEnforcer:
         is_online = bool(self._telemetry.status[home] != OFFLINE)
         return UnacknowledgedHome(self._model.shard.homes[home], name, is_online)
 
-    def _send_progress(self, dispatcher_version: int, usages: dict[int, LimitUsage]) -> None:
+    def _send_progress(self, dispatcher_version: int, *, has_usages: bool) -> None:
         table = self._state.limit_table
         newer_table = table if table.version > dispatcher_version else None
         shard_id = self._model.shard.id
+        usages, next_usages = (self._usages, self._next_usages) if has_usages else ({}, {})
         self._context.send_to_head(
-            LimitProgress(DISPATCHER_GROUP, shard_id, table.version, usages, newer_table)
+            LimitProgress(
+                DISPATCHER_GROUP, shard_id, table.version, usages, newer_table, next_usages
+            )
         )

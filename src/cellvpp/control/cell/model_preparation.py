@@ -21,7 +21,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import UInt8Array
+from cellvpp.numerics.arrays import Int64Array, UInt8Array
 from cellvpp.protocol.entries import AbortModel, PrepareModel
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress
@@ -105,6 +105,12 @@ class ModelPreparation:
         if pending and (transition := self._limit_transitions.get(pending.change_id)):
             return transition.cap_kept_homes(desired, describe_homes())
         return desired
+
+    def list_next_homes(self) -> dict[int, Int64Array]:
+        """Return the homes under each limit in the next model, once that model is loaded."""
+        pending = self._state.model.pending
+        transition = self._limit_transitions.get(pending.change_id) if pending else None
+        return transition.list_next_homes() if transition else {}
 
     def _get_neighbours(self, pending: PrepareModel) -> Neighbours:
         """Once the shard is ready, it reserves the logged arrivals, which activation charges."""

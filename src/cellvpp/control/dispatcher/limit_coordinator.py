@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from cellvpp.control.dispatcher.limit_expiry import LimitExpiry
+from cellvpp.control.dispatcher.next_limit_usage import NextLimitUsage
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
@@ -42,6 +43,7 @@ class LimitCoordinator:
         self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
         self._divisions: dict[int, Division] = {}  # by the version of each limit
         self._expiry = LimitExpiry(context)
+        self._next_usage = NextLimitUsage(context, state)
         context.call_later(context.timing.retry_s, self._review_table)
 
     def handle_request(self, request: LimitRequest, respond: Respond) -> None:
@@ -201,16 +203,16 @@ class LimitCoordinator:
 
     def _collect_usages(
         self, version: int, limit: OperatorLimit
-    ) -> tuple[dict[int, LimitUsage], list[int]]:
+    ) -> tuple[dict[int, LimitUsage], dict[int, int]]:
         """Return the usages by shard, and the number of homes in each shard that has sent none."""
         if version not in self._divisions:
             self._divisions[version] = divide_limit(limit, self._context.topology.index)
-        home_counts, usages, unreported_counts = self._divisions[version].home_counts, {}, []
+        home_counts, usages, unreported_counts = self._divisions[version].home_counts, {}, {}
         for shard_id in np.flatnonzero(home_counts).tolist():
             if shard_id in self._progress and version in self._progress[shard_id][0].usages:
                 usages[shard_id] = self._progress[shard_id][0].usages[version]
             else:
-                unreported_counts.append(int(home_counts[shard_id]))
+                unreported_counts[shard_id] = int(home_counts[shard_id])
         return usages, unreported_counts
 
     def _list_limits(self) -> LimitList:
@@ -226,9 +228,13 @@ class LimitCoordinator:
             permitted_w[:, shard_id] = usage.charged_w
         load_w = sum(usage.load_w for usage in usages)
         permitted_w[IMPORT] += division.fractions[IMPORT] * load_w
-        export_mw, import_mw = (permitted_w.sum(axis=1) / 1e6).tolist()
+        progress = {shard_id: each for shard_id, (each, _) in self._progress.items()}
+        next_total = self._next_usage.sum_usages(version, limit, progress)
+        total_w = np.maximum(permitted_w.sum(axis=1), (next_total.export_w, next_total.import_w))
+        export_mw, import_mw = (total_w / 1e6).tolist()
+        unreported_ids = next_total.unreported_shard_ids.union(unreported_counts)
         # A total inside the limit is not enough, because each shard may rise to its own part.
-        is_inside = all(
+        is_inside = next_total.fits_limit(limit) and all(
             (permitted_w[row] <= division.fractions[row] * (1e6 * limit_mw)).all()
             for row, limit_mw in ((EXPORT, limit.export_limit_mw), (IMPORT, limit.import_limit_mw))
             if limit_mw is not None
@@ -238,17 +244,18 @@ class LimitCoordinator:
         metered_mw = sum(usage.metered_w for usage in usages) / 1e6
         metered_count = sum(usage.metered_home_count for usage in usages)
         unread_count = sum(usage.unread_cell_count for usage in usages)
+        unread_count = max(unread_count, next_total.unread_cell_count)
         is_read = limit.import_limit_mw is None or not unread_count
         home_count = int(division.home_counts.sum())  # 0 if a change has removed all its equipment
         return LimitView(
             **asdict(limit),
-            is_met=is_inside and is_read and not unreported_counts and home_count > 0,
+            is_met=is_inside and is_read and not unreported_ids and home_count > 0,
             home_count=home_count,
-            permitted_export_mw=None if unreported_counts else export_mw,
-            permitted_import_mw=None if unreported_counts else import_mw,
-            load_mw=None if unreported_counts else load_w / 1e6,
-            unreported_shard_count=len(unreported_counts),
-            unacknowledged_home_count=pending_count + sum(unreported_counts),
+            permitted_export_mw=None if unreported_ids else export_mw,
+            permitted_import_mw=None if unreported_ids else import_mw,
+            load_mw=None if unreported_ids else max(load_w, next_total.load_w) / 1e6,
+            unreported_shard_count=len(unreported_ids),
+            unacknowledged_home_count=pending_count + sum(unreported_counts.values()),
             unacknowledged_homes=pending_homes[:MAX_NAMED_HOME_COUNT],
             metered_net_export_mw=metered_mw if metered_count else None,
             metered_home_count=metered_count,

@@ -28,6 +28,23 @@ class Division(NamedTuple):
     fractions: Float64Array  # (2, shards) by the number of devices that can export, and import
 
 
+class NextScope(NamedTuple):
+    """The homes that a limit covers in the next model. Empty if it covers them all already."""
+
+    shard_ids: frozenset[int]  # that have some of them in the active model
+    new_home_count: int  # that the active model lacks
+
+
+def find_next_scope(limit: OperatorLimit, index: ModelIndex, next_index: ModelIndex) -> NextScope:
+    ids = list_covered_ids(limit, next_index)
+    if mark_covered_ids(limit, index, ids).all():
+        return NextScope(frozenset(), 0)
+    positions = index.ids.homes.find_positions(ids)
+    shard_stops = np.cumsum([len(shard.homes) for shard in index.shards])
+    shard_ids = np.unique(shard_stops.searchsorted(positions[positions != ABSENT], "right"))
+    return NextScope(frozenset(shard_ids.tolist()), int(np.count_nonzero(positions == ABSENT)))
+
+
 def divide_limit(limit: OperatorLimit, index: ModelIndex) -> Division:
     layout = index.layout
     home_counts = np.diff(layout.home_start)

@@ -142,6 +142,13 @@ class LimitTransition:
                 array_w[at] = np.minimum(array_w[at], cap_w)
         return caps
 
+    def list_next_homes(self) -> dict[int, Int64Array]:
+        """Return, by version, the positions of the homes under each limit in the next model."""
+        return {
+            version: np.flatnonzero(part.is_kept | part.is_entering)
+            for version, part in self._parts.items()
+        }
+
     def _locate_limit(self, limit: OperatorLimit) -> _NextPart:
         shard, is_kept = self._shard, np.zeros(len(self._is_staying), np.bool_)
         is_covered = mark_covered_ids(limit, self._next_index, np.asarray(shard.homes))
