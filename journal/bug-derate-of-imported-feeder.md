@@ -81,9 +81,17 @@ still checks a feeder's total, not each cable.
 
 **Test.** `test_audit_fails_a_derate_that_stops_at_a_breaker`.
 
-## Open: a cable that carries less than its transformer
+## A cable that carries less than its transformer
 
-**Found by** reading the fix for the minimum cut. Inside a cell, a derate stops at the first rating. With a cable of 100 kVA behind a
-transformer of 500 kVA, a derate to 0.5 leaves 84 kW of export limits.
+**Found by** reading the fix for the minimum cut. With a cable of 100 kVA behind a transformer of 500 kVA, a derate to 0.5 left 84 kW of export limits.
 
-**Test.** `test_derate_scales_a_cable_that_carries_less_than_its_transformer` is expected to fail.
+**Cause.** Inside a cell, a derate stopped at the first rating.
+
+**Fix.** An LV rating counts as the minimum cut of the paths to the homes and fixed power below it, and a derate continues past one that
+is above that cut. The audit holds a feeder to the same cut, which it derives by itself.
+
+**Cost.** Such stored derates begin to bind at the upgrade. In a generated grid of 200,000 homes, the derated rating of one of 60 feeders falls,
+by 0.15%. Finding the ratings for that grid takes 55 ms instead of 8, when a model loads.
+
+**Tests.** `test_derate_scales_a_cable_that_carries_less_than_its_transformer`, `test_derate_scales_each_cable_of_the_minimum_cut_in_a_cell`,
+`test_audit_fails_a_derate_that_stops_at_an_oversized_transformer`.

@@ -22,7 +22,6 @@ from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 
 ZONE = "zone,grid,bar,2,3,10000"
 BREAKER = "breaker,grid,bar,0,0,12000"
@@ -234,7 +233,6 @@ def test_audit_fails_a_derate_that_stops_at_a_breaker(tmp_path, monkeypatch):
     assert {finding.counter for finding in audit_run(records).findings} == {"headroom"}
 
 
-@mark_known_issue("inside a cell, a derate scales only the first rating")
 def test_derate_scales_a_cable_that_carries_less_than_its_transformer(tmp_path):
     branches = ["line,grid,end,1,1,", "t,end,cell-0,0.004,0.004,500"]
     branches += ["cable,cell-0,cell,0.004,0.004,100"]
@@ -242,3 +240,27 @@ def test_derate_scales_a_cable_that_carries_less_than_its_transformer(tmp_path):
     _, held_kw = run_derate(prepare_network(tmp_path, 11, branches))
 
     assert held_kw[-1] <= FACTOR * 100
+
+
+@pytest.mark.parametrize("line_kva", ["", 400], ids=["unrated line", "line below the transformer"])
+def test_derate_scales_each_cable_of_the_minimum_cut_in_a_cell(tmp_path, line_kva):
+    branches = [f"line,grid,end,1,1,{line_kva}", "t,end,cell,0.004,0.004,500"]
+    branches += ["way,cell,cell-way,0.001,0.001,300", "a,cell-way,cell-a,0.002,0.002,100"]
+    branches += ["b,cell,cell-b,0.004,0.004,100", "spare,cell,cell-spare,0.004,0.004,400"]
+
+    records, held_kw = run_derate(
+        prepare_network(tmp_path, 11, branches, (("cell-a", 18), ("cell-b", 1)))
+    )
+
+    assert 40 < held_kw[-1] <= FACTOR * 100 + 10 < max(held_kw)  # the home on cable b has 10 kW
+    assert audit_run(records).findings == []
+
+
+def test_audit_fails_a_derate_that_stops_at_an_oversized_transformer(tmp_path, monkeypatch):
+    monkeypatch.setattr(substations, "_reduce_to_cuts", lambda lv: lv)
+    branches = ["line,grid,end,1,1,", "t,end,cell-0,0.004,0.004,500"]
+    branches += ["cable,cell-0,cell,0.004,0.004,100"]
+
+    records, _ = run_derate(prepare_network(tmp_path, 11, branches))
+
+    assert {finding.counter for finding in audit_run(records).findings} == {"headroom"}

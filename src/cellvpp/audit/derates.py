@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.grid.model import UNRATED_VA, Grid
+from cellvpp.grid.model import UNRATED_VA, Forest, Grid
 from cellvpp.numerics.arrays import Float64Array
 
 _MAX_SWITCH_DROP_PU: Final = 3e-4  # at the branch's rating
@@ -51,21 +51,37 @@ def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
 
 
 def _compute_cell_ratings_va(grid: Grid, cell: int) -> tuple[float, float]:
-    """Sum the first rating on each path: with unrated homes at their devices, and unlimited."""
+    """Sum what each path's first rating can carry: unrated homes at their devices, or unlimited."""
     lv, homes, first_bus = grid.lv, grid.homes, grid.lv.bus_start[cell]
+    carried_va = _compute_carried_va(grid.lv, cell)
     if lv.rating_va[first_bus] < UNRATED_VA:
-        return float(lv.rating_va[first_bus]), float(lv.rating_va[first_bus])
+        return float(carried_va[0]), float(carried_va[0])
     rated_buses, unrated_w = set(), 0.0
     for home in range(*lv.connection_start[cell : cell + 2]):
         device_w = homes.battery_w[home] + max(homes.solar_w[home], homes.ev_charger_w[home])
         bus, rated_bus = lv.connection_bus[home], None
         while bus >= 0:
             if lv.rating_va[first_bus + bus] < UNRATED_VA:
-                rated_bus = first_bus + bus
+                rated_bus = bus
             bus = lv.parent[first_bus + bus]
         if rated_bus is None:
             unrated_w += device_w
         elif device_w:
             rated_buses.add(rated_bus)
-    rated_va = float(lv.rating_va[list(rated_buses)].sum())
+    rated_va = float(carried_va[list(rated_buses)].sum())
     return rated_va + unrated_w / lv.resistance_pu.shape[1], np.inf if unrated_w else rated_va
+
+
+def _compute_carried_va(lv: Forest, cell: int) -> Float64Array:
+    """Return the maximum flow through each branch of `cell` to its homes and fixed power."""
+    buses = slice(*lv.bus_start[cell : cell + 2])
+    parents, ratings_va = lv.parent[buses], lv.rating_va[buses]
+    carried_va = np.zeros(len(parents))
+    carried_va[lv.connection_bus[slice(*lv.connection_start[cell : cell + 2])]] = np.inf
+    carried_va[np.flatnonzero(lv.fixed_power[:, buses].any(axis=(0, 2)))] = np.inf
+    for bus in reversed(range(len(parents))):
+        if ratings_va[bus] < UNRATED_VA:
+            carried_va[bus] = min(carried_va[bus], ratings_va[bus])
+        if parents[bus] >= 0:
+            carried_va[parents[bus]] += carried_va[bus]
+    return carried_va

@@ -70,6 +70,7 @@ class ExitBranches(NamedTuple):
     cell_rating_va: Float64Array  # per phase; with no rating in the cell, that of the devices
     first_buses: Int64Array  # (feeders,)
     capacity_va: Float64Array  # (feeders,) of the scaled ratings; infinite if the bus is shared
+    is_oversized: BoolArray  # (LV buses,) the branch is unrated, or those below it carry less
 
 
 def find_exit_branches(grid: Grid) -> ExitBranches:
@@ -81,7 +82,8 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     is_rated = mv.rating_va < UNRATED_VA
     rating_va = np.where(is_rated, mv.rating_va, np.inf)
     home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
-    rated_cell_va = _compute_cell_ratings_va(grid.lv, np.where(home_w > 0, np.inf, 0))
+    lv = _reduce_to_cuts(grid.lv)
+    rated_cell_va = _compute_cell_ratings_va(lv, np.where(home_w > 0, np.inf, 0))
     is_final = is_rated & (rating_va <= _sum_cuts_va(parents, rating_va, cell_buses, rated_cell_va))
     is_final &= ~_mark_supply_equipment(grid, parents, cell_buses)
     is_first = np.isin(np.arange(len(parents)), first_buses)
@@ -91,7 +93,7 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         is_reached = is_first[bus] or is_open[parent]
         is_open[bus] = is_reached and not is_final[bus]
         is_scaled[bus] = is_reached and is_rated[bus]
-    cell_va = _compute_cell_ratings_va(grid.lv, home_w / grid.lv.resistance_pu.shape[1])
+    cell_va = _compute_cell_ratings_va(lv, home_w / lv.resistance_pu.shape[1])
     buses = np.flatnonzero(is_scaled & _mark_paths(parents, cell_buses))
     cells = np.flatnonzero(is_open[cell_buses] & (cell_va > 0))
     rating_va[~is_scaled] = np.inf
@@ -107,7 +109,19 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         cell_va[cells],
         first_buses,
         capacity_va,
+        (lv.rating_va < grid.lv.rating_va) | (lv.rating_va >= UNRATED_VA),
     )
+
+
+def _reduce_to_cuts(lv: Forest) -> Forest:
+    """Lower each rating to the minimum cut of the paths to the homes and fixed power below it."""
+    parents, buses = _list_global_buses(lv)
+    buses = np.union1d(buses, np.flatnonzero(lv.fixed_power.any(axis=(0, 2))))
+    is_rated = lv.rating_va < UNRATED_VA
+    rating_va = np.where(is_rated, lv.rating_va, np.inf)
+    cut_va = _sum_cuts_va(parents, rating_va, buses, np.full(len(buses), np.inf))
+    is_reduced = is_rated & (cut_va > 0) & (cut_va < rating_va)
+    return lv._replace(rating_va=np.where(is_reduced, cut_va, lv.rating_va).astype(np.float32))
 
 
 def _sum_cuts_va(
@@ -139,10 +153,10 @@ def _mark_paths(parents: Int64Array, buses: Int64Array) -> BoolArray:
 
 
 def find_exit_cables(grid: Grid, exits: ExitBranches) -> tuple[Int64Array, Int64Array]:
-    """Return the LV buses with a path's first rating behind an unrated root, and their feeders."""
+    """Return the rated LV buses that have only oversized branches above them, and their feeders."""
     lv, buses, feeders = grid.lv, [], []
-    is_unrated = lv.rating_va[lv.bus_start[exits.cells]] >= UNRATED_VA
-    for cell, feeder in zip(exits.cells[is_unrated], exits.cell_feeders[is_unrated], strict=True):
+    is_open = exits.is_oversized[lv.bus_start[exits.cells]]
+    for cell, feeder in zip(exits.cells[is_open], exits.cell_feeders[is_open], strict=True):
         start, stop = lv.bus_start[cell : cell + 2].tolist()
         open_buses = {start}
         for bus in range(start + 1, stop):
@@ -151,7 +165,7 @@ def find_exit_cables(grid: Grid, exits: ExitBranches) -> tuple[Int64Array, Int64
             if lv.rating_va[bus] < UNRATED_VA:
                 buses.append(bus)
                 feeders.append(feeder)
-            else:
+            if exits.is_oversized[bus]:
                 open_buses.add(bus)
     return np.array(buses, np.int64), np.array(feeders, np.int64)
 
