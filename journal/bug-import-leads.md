@@ -16,7 +16,13 @@ An independent test of input files listed these as leads. Mutating the numbers o
 | OpenDSS in UTF-16 or with Ctrl-Z, and a `ConstControl` with a Series, were refused | not decoded | read |
 | A `batchedit` pattern changed its meaning | it was lower-cased | passed as it is |
 | A device of 1e300 kW, or a pandapower rating of 1e-300, gave a traceback | overflow; division by zero | input errors |
+| A tap that was frozen after a solve with `status=fixed` and `genmult=0` was 1.031 for OpenDSS's 1.0125 | `status` was withheld from the engine, and not listed as changing power | refused |
+| A skipped cell's element with two windings on three phases gave 1.106 pu in another cell | it was reserved as balanced | it cannot be skipped |
+| `(Watts)` was read as kW, `Time (to)` and `(EOI)` as starts, and `(Date/Time)` as a time zone | patterns too narrow | read |
 
 The tests are in `tests/grid/series`, `tests/grid/importers` and `tests/model/test_tables.py`.
 
-**Cost.** Not measured separately.
+**Not bugs.** A `targets_file` column without a unit is refused, so no unit is assumed. An event after the end of a run does not play, and
+the summary omits it. A pandapower table with a `bus` column is refused, because it cannot be told from an unknown element.
+
+**Cost.** Each refusal rejects files that were accepted before. No limit of an accepted file was lowered on purpose, apart from the net meter's.

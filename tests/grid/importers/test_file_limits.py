@@ -146,6 +146,11 @@ EVENING = "set mode=daily number=1 hour=17\nsolve\n"
             "storage.s.state",
         ),
         (
+            "new generator.g bus1=output kv=11 kw=900 status=fixed\nset genmult=0\nsolve\n"
+            "set controlmode=off",
+            "generator.g.status",
+        ),
+        (
             "new capacitor.c bus1=output kv=11\nnew capcontrol.c element=line.trunk capacitor=c\n"
             "solve\nset controlmode=off",
             "capcontrol.c",
@@ -330,4 +335,14 @@ def test_unknown_power_below_an_unrated_transformer_cannot_be_skipped(tmp_path):
     script += "new transformer.t windings=3 buses=[source a b] kvs=[11 0.4 0.4]"
 
     with pytest.raises(InputError, match=r"Transformer\.t has no rating .*: Isource\.unknown"):
+        study_script(tmp_path, script, skip_invalid_cells=True)
+
+
+@pytest.mark.parametrize("element", ["generator", "load"])
+@pytest.mark.parametrize("connection", ["wye", "delta"])
+def test_two_windings_on_three_phases_cannot_be_skipped(tmp_path, element, connection):
+    script = SOURCE + STREET + HOMES + TRANSFORMER.format("farm", "source", 0.415, 500)
+    script += f"new {element}.open bus1=farm.1.2.3 phases=2 conn={connection} kv=0.415 kw=300\n"
+
+    with pytest.raises(InputError, match=r"unequal power on three phases .*\.open"):
         study_script(tmp_path, script, skip_invalid_cells=True)

@@ -240,3 +240,20 @@ def test_reading_with_a_blank_unit_among_readings_in_kw_is_in_kw(tmp_path):
     profiles = read_text(tmp_path, format_two_meters("1,kW", "2,"))
 
     assert profiles.power_w.tolist() == [[1000, 2000]] * 2
+
+
+@pytest.mark.parametrize("title", ["home (Watts)", "home [watt]", "home in watts"])
+def test_spelled_watts_are_watts(tmp_path, title):
+    profiles = read_table(tmp_path, f"time,{title}", "300", "600")
+
+    assert profiles.power_w.tolist() == [[300], [600]]
+
+
+@pytest.mark.parametrize(
+    ("title", "clean_title"),
+    [("Time (to)", "end"), ("Time (EOI)", "end"), ("Timestamp (Date/Time)", "timestamp")],
+)
+def test_qualified_time_title_equals_the_clean_one(tmp_path, title, clean_title):
+    actual, expected = (read_table(tmp_path, f"{t},x", "1", "2") for t in (title, clean_title))
+
+    assert actual.times_s.tolist() == expected.times_s.tolist()

@@ -53,6 +53,7 @@ _INNER_UNIT: Final = re.compile(
     r"[(\[_]?(?<![a-z\d])([km]?wh|[km]w|kvarh?)(?![a-z\d])(?:[^()\[\]]*[)\]]|_)?", re.IGNORECASE
 )
 _SPELLED_WATT: Final = re.compile(r"(?i)(?<![a-z])(?:(k)ilo|(m)ega)[ -]?watts?")
+_FINAL_WATT: Final = re.compile(r"(?i)\s*(?:[(\[]watts?[)\]]|\bin watts)$")  # not Watts Rd
 _SPACED_HOUR: Final = re.compile(  # as in kW h, kW-hr or watt hours
     r"(?i)(?<![a-z\d])([km]?)w(?!h(?![a-z]))(?:atts?)?"
     r"[ _.*\u00b7\u22c5\u2219\u2022\u00d7\u2010-\u2013-]{0,3}"
@@ -67,7 +68,7 @@ _LITERAL_TEXT: Final = re.compile(  # an hourly average of power, or initials as
     r"((?i:(?<![a-z\d])[km]?w[ _](?:hr|hour)[ _](?:avg|average|mean))"
     r"|(?<![^\W_])(?:[A-Z][ ._]+){2,}(?!(?i:hours?|hrs)(?![a-z]))[A-Z][A-Za-z']{2,})"
 )
-_ZONE_NAME: Final = re.compile(r"\b([A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt)\b(?! ?[+\u2212-]))")
+_ZONE_NAME: Final = re.compile(r"\b((?!Date/)[A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt)\b(?! ?[+\u2212-]))")
 _ZONE: Final = re.compile(rf"(.*?)[\s_]*[(\[]?{_ZONE_NAME.pattern}[)\]]?")
 # Quantities other than power that a site's download has beside its readings.
 _OTHER_QUANTITY: Final = re.compile(
@@ -114,7 +115,7 @@ def _split_zone(title: str) -> tuple[str, str]:
 
 def interpret_title(position: int, title: str) -> Column:
     title = normalise_units(title.translate(_ASCII_BRACKETS))
-    title = _JOINED_UNIT.sub(r"\1 \2", title)
+    title = _FINAL_WATT.sub(" (W)", _JOINED_UNIT.sub(r"\1 \2", title))
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
         return Column(position, title, Role.ELAPSED, name)
     key, zone = _split_zone(title)

@@ -45,7 +45,7 @@ _USABLE_QUALITY: Final = re.compile(
 _MISSING_QUALITY: Final = re.compile("n|null|missing|no data|bad|invalid|error")
 _STATED_UNIT: Final = re.compile(r"\b(?:[km]wh?|wh|(?<=in )w|(?<=\()w(?=\)))\b")
 _END_QUALIFIER: Final = re.compile(
-    r"(?i)[(\[](?!.*(start|begin)).*(?<![a-z])end(s|ed|ing)?(?![a-z])"
+    r"(?i)[(\[](?!.*(start|begin)).*(?<![a-z])(end(s|ed|ing)?|eoi)(?![a-z])|[(\[]to[)\]]"
 )
 _RATE_UNIT: Final = re.compile(r"(?i)(?<![a-z])[km]?wh? ?(/|per) ?(h|hr|hour)(?![a-z])")
 _LEADING_UNIT: Final = re.compile(r"[km]?wh?(?=$|/|[ _]per\b| ?\()")  # as in kWh/hh

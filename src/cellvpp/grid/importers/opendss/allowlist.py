@@ -164,7 +164,7 @@ OPERATING_PROPERTIES: Final = _split_names(
     "%charge %cutin %cutout %discharge %pminkvarmax %pminnovars %reserve %stored chargetrigger",
     "dischargetrigger dispmode dispvalue effcurve forceon kvarmax kvarmaxabs kw kwhstored",
     "limitcurrent maxkvar minkvar p-tcurve pfpriority state temperature varfollowinverter vlowpu",
-    "vpu wattpriority",
+    "balanced pvfactor status vpu wattpriority",
 )
 _TRIP_SETTINGS: Final = (
     "delay fusecurve groundcurve grounddelayed groundfast groundinst groundtrip numfast phasecurve "

@@ -5,7 +5,14 @@ from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.grid.importers.network import Device, Load, Network, VoltageResponse, build_phase_mask
+from cellvpp.grid.importers.network import (
+    Defect,
+    Device,
+    Load,
+    Network,
+    VoltageResponse,
+    build_phase_mask,
+)
 from cellvpp.grid.importers.opendss.elements import PHASE_NODES, Element, ReturnPaths
 from cellvpp.grid.importers.opendss.shapes import ShapeTable
 from cellvpp.numerics.arrays import BATTERY, SOLAR, ComplexArray
@@ -154,6 +161,9 @@ class InjectionReader:
             self._network.assumptions.add("delta connection, taken as balanced wye", element.name)
         elif _is_line_to_line(element):
             self._network.assumptions.add("line to line, so on two phases", element.name)
+        elif len(phases) == 3 > phase_count:  # a skipped cell would reserve it as balanced
+            cause = "unequal power on three phases is not modelled; define each winding separately"
+            self._network.defects.append(Defect(cause, element.name, (bus,), is_skippable=False))
         elif is_delta or return_node in PHASE_NODES or len(phases) != phase_count:
             description = "a connection that is not phase to neutral"
             self._network.add_unmodelled(description, element.name, bus)
