@@ -5,6 +5,7 @@ import sys
 from unittest import mock
 
 from cellvpp.consensus import checkpoints, progress, snapshots
+from cellvpp.consensus.pauses import MAX_PAUSE_S
 from cellvpp.errors import InputError
 from cellvpp.runtime.wal import store as log_store
 from cellvpp.simulator.virtual.disk import VirtualDisk
@@ -13,6 +14,7 @@ from checks.harness.consensus import start_cluster
 SHAPES = [(3, 3), (5, 5), (5, 3), (6, 5)]  # nodes and replicas
 FIRST_THREE_SITE_SEED = 100_000  # from here on, 9 nodes, all of which replicate the dispatcher
 FIRST_MARKER_SEED = 200_000  # from here on, `SHAPES` again, with crashes that leave a log marker
+FIRST_LONG_PAUSE_SEED = 300_000  # from here on, pauses can also exceed `MAX_PAUSE_S`
 FAULT_COUNT = 30
 
 
@@ -31,8 +33,9 @@ def shrink_limits():
 class FaultInjector:
     """Any faults at all, except that at most a minority of disks is damaged and not repaired."""
 
-    def __init__(self, cluster, replica_count):
+    def __init__(self, cluster, replica_count, has_long_pauses=False):
         self.cluster = cluster
+        self.has_long_pauses = has_long_pauses
         self.random = cluster.random
         self.damage_limit = replica_count // 2
         self.damaged_nodes = set()
@@ -66,7 +69,15 @@ class FaultInjector:
             faults += [self.lose_site] * 3
         if cluster.has_markers:
             faults += [self.crash_node] * 10
+        if self.has_long_pauses:
+            faults += [self.suspend_nodes] * 4
         self.random.choice(faults)(node)
+
+    def suspend_nodes(self, _):
+        for node in self.cluster.processes:
+            if self.random.random() < 0.5:
+                self.cluster.pause_node(node, MAX_PAUSE_S + self.random.random())
+        self.cluster.run_for(MAX_PAUSE_S)
 
     def crash_node(self, node):
         self.cluster.kill_node(node, self.random.random() < 0.5, loses_power=False)
@@ -156,7 +167,7 @@ def run_seed(seed):
         cluster = start_cluster(seed, node_count, replica_count, site_count=site_count, **timing)
         cluster.has_markers = seed >= FIRST_MARKER_SEED
         cluster.start_load(0.07)
-        injector = FaultInjector(cluster, replica_count)
+        injector = FaultInjector(cluster, replica_count, seed >= FIRST_LONG_PAUSE_SEED)
         for _ in range(FAULT_COUNT):
             injector.inject_fault()
             cluster.run_for(cluster.random.choice([0.002, 0.1, 0.5, 2.0]) * cluster.random.random())

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from cellvpp.consensus.pauses import MAX_PAUSE_S
 from cellvpp.consensus.rollback import RollbackError
 from checks.harness.consensus import start_cluster
-from tests.known_issues import mark_known_issue
 
 
 def copy_machine(cluster, node):
@@ -123,7 +122,6 @@ def test_group_survives_a_failure_after_a_long_pause(paused_indices):
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
 
 
-@mark_known_issue("a paused replica may be a resumed snapshot, which only every node can rule out")
 def test_group_resumes_after_a_long_pause_of_two_replicas_beside_a_dead_one():
     cluster = start_cluster(node_count=5, replica_count=5)
     _, first, second, _, dead = cluster.placement[0]

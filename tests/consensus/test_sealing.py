@@ -62,3 +62,58 @@ def test_majority_that_never_restarted_serves_after_a_sealed_voter_dies():
     cluster.cut_links.clear()
     cluster.run_for(90.0)
     assert cluster.list_servers()
+
+
+def start_cluster_with_a_dead_node():
+    cluster = start_cluster(0, 5, 5)
+    cluster.kill_node(cluster.placement[0][4])
+    cluster.run_for(15.0)
+    cluster.commit_command()
+    return cluster
+
+
+@pytest.mark.parametrize("restart_count", [2, 4])
+def test_four_of_five_nodes_reform_with_two_lost_disks(restart_count):
+    cluster = start_cluster_with_a_dead_node()
+    for rank, node in enumerate(cluster.placement[0][:restart_count]):
+        cluster.restart_node(node, VirtualDisk() if rank < 2 else None)
+    cluster.run_until(cluster.is_served, 3.0)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_sealed_group_with_a_spare_voter_survives_a_death_and_then_a_restart(rank):
+    cluster = start_cluster_with_a_dead_node()
+    cluster.kill_node(cluster.placement[0][rank], closes_connections=True)
+    cluster.run_until(cluster.is_served, 0.5)
+    cluster.commit_command()
+    cluster.run_for(3.0)
+    cluster.restart_node(cluster.placement[0][2])
+    cluster.run_for(2.0)
+    cluster.commit_command()
+
+
+def test_node_keeps_its_vote_through_a_short_outage_if_the_group_has_a_spare_voter():
+    cluster = start_cluster(0, 5, 5)
+    cluster.isolate_node(cluster.placement[0][4])
+    cluster.run_for(8.0)
+    for node in cluster.placement[0][:2]:
+        cluster.kill_node(node)
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_served, 2.0)
+
+
+def test_group_that_was_sealed_while_a_replica_moved_survives_a_failure():
+    cluster = start_cluster(0, 4, replace_after_s=5.0)
+    leader, follower, drained = cluster.placement[0]
+    [learner] = {0, 1, 2, 3}.difference(cluster.placement[0])
+    operations, log = cluster.processes[leader].operations, cluster.get_host(leader).replicas[0].log
+    operations.set_drained(drained, True)
+    cluster.run_until(lambda: learner in log.membership.nodes, step_s=1e-4)
+    cluster.kill_node(learner)
+    cluster.run_until(lambda: log.membership.is_sealed)
+    operations.set_drained(drained, False)
+    cluster.run_until(cluster.is_healthy)
+    cluster.kill_node(follower)
+    cluster.run_for(1.0)
+    cluster.commit_command()

@@ -5,8 +5,9 @@ from typing import Final
 
 from cellvpp.consensus.directory import Directory
 from cellvpp.consensus.leader import Leader
+from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.peers import Peers
-from cellvpp.consensus.reconfiguration import list_steps
+from cellvpp.consensus.reconfiguration import count_spare_voters, list_steps
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.timing import ConsensusTiming
 
@@ -16,6 +17,8 @@ ADD_NODE_INTERVAL_TICKS: Final = 10
 # Replicas learn of a common outage, and of its end, at different times. That must move no head.
 # Nodes notice one silent gateway up to 0.78 s apart: its keepalive interval, and three polls.
 DECLINE_DELAY_TICKS: Final = 17
+# A group with a spare voter survives a restart unsealed, so a short outage costs no node its vote.
+SPARE_VOTER_SEAL_FACTOR: Final = 5
 
 
 class Maintenance:
@@ -119,7 +122,7 @@ class Maintenance:
         target = self._directory.targets[replica.group]
         reachable_nodes = set(filter(peers.is_reachable, [*target, *membership.nodes]))
         followers = leader.list_current_followers()
-        down_nodes = list(filter(self._may_demote, membership.nodes))
+        down_nodes = self._list_down_nodes(membership)
         steps = list_steps(
             membership, target, peers.identity.node, followers, reachable_nodes, down_nodes
         )
@@ -131,6 +134,14 @@ class Maintenance:
                 return
             self._next_addition_tick = peers.tick_count + ADD_NODE_INTERVAL_TICKS
         leader.change_membership(step)
+
+    def _list_down_nodes(self, membership: Membership) -> list[int]:
+        """Return the nodes without which the group should be sealed."""
+        nodes = list(filter(self._may_demote, membership.nodes))
+        if count_spare_voters(membership, nodes) <= 0:
+            return nodes
+        timeout_s = SPARE_VOTER_SEAL_FACTOR * self._timing.seal_after_s
+        return [node for node in nodes if self._peers.get_state_age_s(node) >= timeout_s]
 
     def _may_demote(self, node: int) -> bool:
         """A lost site is demoted at once: a restart before the seal would wait for its return."""

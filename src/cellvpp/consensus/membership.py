@@ -20,8 +20,8 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     Every node in `nodes` receives the log. One whose present incarnation is not in `voters` is a
     learner. `is_unanimous` marks the first configuration after a re-formation.
 
-    In a configuration that `is_sealed`, every commit needs every voter, and the voters cannot
-    change. No quorum can then exist without them, so their nodes may re-form without the learners.
+    The voters of a configuration that `is_sealed` cannot change. Every commit is then on at least
+    one undamaged disk of theirs, so their nodes may re-form without the learners.
     """
 
     nodes: tuple[int, ...] = ()
@@ -52,7 +52,7 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
         The second bound keeps an entry on 3 of 5 disks while two restarted voters are replaced.
         """
         voter_count = len(self.voters)
-        if self.is_unanimous or self.is_sealed:
+        if self.is_unanimous:
             return voter_count
         return max(voter_count // 2 + 1, min((len(self.nodes) + 1) // 2, voter_count))
 

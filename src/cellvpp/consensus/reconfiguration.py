@@ -5,7 +5,7 @@ intersect. A restarted node therefore takes two steps: its old incarnation leave
 new one joins. Swapping them in one step would let a deposed leader commit with the new one alone.
 
 Sealing and unsealing are steps of their own, which change no voter. So a sealed configuration in
-any log proves that its voters were committed, and all of them store its end before another joins.
+any log proves that its voters were committed, and a quorum stores its end before they change.
 """
 
 from collections.abc import Collection, Iterator, Sequence
@@ -25,31 +25,30 @@ def list_steps(
 ) -> Iterator[Membership]:
     """Yield the configurations that may follow `membership`, the most urgent first.
 
-    `down_nodes` have been unreachable for `seal_after_s`.
+    `down_nodes` have been unreachable for long enough to lose their votes.
     """
-    for step in _list_moves(membership, target, leader, current_followers, reachable_nodes):
+    moves = _list_moves(membership, target, leader, current_followers, reachable_nodes)
+    may_seal = bool(down_nodes) and count_spare_voters(membership, down_nodes) >= 0
+    demotions = [
+        Membership(membership.nodes, _remove_voter(membership.voters, node))
+        for node, _ in membership.voters
+        if may_seal and node in down_nodes
+    ]
+    for step in (*moves, *demotions):
         if not membership.is_sealed:
             yield step
         elif step.voters == membership.voters:
             yield replace(step, is_sealed=True)
         else:
             yield replace(membership, is_sealed=False)
-    if down_nodes and not membership.is_sealed:
-        yield from _list_sealing_steps(membership, down_nodes)
-
-
-def _list_sealing_steps(
-    membership: Membership, down_nodes: Collection[int]
-) -> Iterator[Membership]:
-    """If the other voters are the smallest majority, demote `down_nodes` and then seal."""
-    nodes, voters = membership.nodes, membership.voters
-    down_voters = [node for node, _ in voters if node in down_nodes]
-    if len(voters) - len(down_voters) != len(nodes) // 2 + 1:
-        return
-    for node in down_voters:
-        yield Membership(nodes, _remove_voter(voters, node))
-    if not down_voters:
+    if may_seal and not (demotions or membership.is_sealed):
         yield replace(membership, is_sealed=True)
+
+
+def count_spare_voters(membership: Membership, down_nodes: Collection[int]) -> int:
+    """Return by how many the voters outside `down_nodes` exceed the smallest majority of nodes."""
+    voter_count = sum(node not in down_nodes for node, _ in membership.voters)
+    return voter_count - (len(membership.nodes) // 2 + 1)
 
 
 def _list_moves(
