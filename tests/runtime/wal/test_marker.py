@@ -94,3 +94,18 @@ def test_symbolic_link_or_missing_directory_gives_no_marker(tmp_path):
         with open_marker(tmp_path / name) as marker:
             assert marker is None
     assert not (tmp_path / "target").exists()
+
+
+class FullMemory(BytesIO):
+    def write(self, data):
+        raise OSError("No space left on device")
+
+
+def test_full_shared_memory_costs_only_the_next_incarnation():
+    disk, memory = VirtualDisk(), BytesIO()
+    write_batches(start_store(disk, memory, 1)[0], 1)
+    full_memory = FullMemory(memory.getvalue())
+    for boot_id, expected_incarnation in ((2, 1), (3, 3)):
+        store, incarnation = start_store(disk, full_memory, boot_id)
+        write_batches(store, 1)
+        assert incarnation == expected_incarnation

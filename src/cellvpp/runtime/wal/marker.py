@@ -55,9 +55,10 @@ class LogMarker:
     def choose_incarnation(self, boot_id: int) -> int:
         """Return the previous incarnation if the recovered log is complete, and else `boot_id`."""
         record = _read_record(self._file)
-        self._incarnation = record.incarnation if record and self._matches_log(record) else boot_id
+        incarnation = record.incarnation if record and self._matches_log(record) else boot_id
+        self._incarnation = incarnation
         self._store_record()
-        return self._incarnation
+        return incarnation
 
     def clear_record(self) -> None:
         self._incarnation = None
@@ -75,7 +76,11 @@ class LogMarker:
             checksum = sum(self._checksums.values()) % _CHECKSUM_MODULUS
             record = _Record(self._incarnation, self._first_segment, checksum, time.time_ns())
             self._file.seek(0)
-            self._file.write(_FORMAT.pack(*record))
+            try:
+                self._file.write(_FORMAT.pack(*record))
+            except OSError as error:
+                self.clear_record()  # an outdated record would match an old copy of the log
+                _logger.warning("no log marker", extra={"reason": repr(error)})
 
 
 def _read_record(file: BinaryIO) -> _Record | None:
