@@ -201,3 +201,31 @@ def test_decision_of_an_empty_survivor_also_delays_nodes_that_return_empty():
     for node in (1, 2):
         cluster.restart_node(node, VirtualDisk())
     assert cluster.run_until(cluster.is_served, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S
+
+
+def test_status_tells_an_old_log_from_a_missing_one():
+    cluster = start_cluster()
+    cluster.call_host(0, lambda host: host.report_lost_logs(1))
+    cluster.run_for(2.0)
+    assert describe_group(cluster, 0).detail.startswith("the logs may be old copies")
+    cluster.restart_node(2, VirtualDisk())
+    cluster.run_for(2.0)
+    assert describe_group(cluster, 0).detail.startswith("node 2 came back without its log")
+
+
+def test_restarted_node_reports_that_a_moved_group_waits_for_dead_nodes():
+    cluster = start_cluster(head_return_s=0.1)
+    for _ in range(3):
+        cluster.add_node()
+    cluster.run_for(1.0)
+    for node in range(3):
+        cluster.processes[3].operations.set_drained(node, True)
+    cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
+    cluster.run_for(1.0)
+    for node in range(3, 6):
+        cluster.kill_node(node)
+    cluster.restart_node(0)
+    cluster.run_for(3.0)
+    health = describe_group(cluster, 0)
+    assert health.state == "waiting"
+    assert "start or reconnect node 3, node 4, node 5" in health.detail

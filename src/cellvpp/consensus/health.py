@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from typing import Final, Literal, NamedTuple
 
 from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.log import ORIGIN
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import LogSummary
 from cellvpp.consensus.peers import Peers
@@ -75,6 +76,11 @@ def describe_cluster(
                 state,
                 detail,
             )
+        elif not (term or replica) and recovery.get_served_term(group):
+            cause = (
+                "no reachable node reports a replica, and this one knows only the first placement"
+            )
+            state, detail = "waiting", _format_wait(cause, peers)
         groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)
     head_counts = Counter(directory.serving_nodes.values())
     replica_counts = Counter(node for health in groups.values() for node in health.replicas)
@@ -124,11 +130,18 @@ def _describe_loss(
     if missing_nodes:
         return "waiting", _format_missing_nodes(missing_nodes)
     cause = "no reachable node has its newest entries"
-    if blank_nodes := recovery.list_blank_nodes(group, membership):
-        cause = f"{_format_nodes(blank_nodes)} came back without its log, so entries may be lost"
+    blank_logs = recovery.find_blank_logs(group, membership)
+    if empty_nodes := [node for node, blank_log in blank_logs.items() if blank_log.last == ORIGIN]:
+        cause = f"{_format_nodes(empty_nodes)} came back without its log, so entries may be lost"
+    elif blank_logs:
+        cause = "the logs may be old copies, because the cluster has used later epochs"
+    return "waiting", _format_wait(cause, peers)
+
+
+def _format_wait(cause: str, peers: Peers) -> str:
     down_nodes = [node for node in peers.by_node if not peers.is_reachable(node)]
     remedy = f"start or reconnect {_format_nodes(down_nodes)}; " if down_nodes else ""
-    return "waiting", f"{cause}; {remedy}{_RECOVERY_ADVICE}"
+    return f"{cause}; {remedy}{_RECOVERY_ADVICE}"
 
 
 def _format_missing_nodes(nodes: Iterable[int]) -> str:

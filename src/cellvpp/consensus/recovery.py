@@ -112,19 +112,19 @@ class Recovery:
         live_nodes = set(self._peers.list_live_voters(membership))
         return len(live_nodes - suspended_nodes) >= membership.quorum_size
 
-    def list_blank_nodes(self, group: int, membership: Membership) -> list[int]:
-        """Return the nodes that a re-formation needs, and that have come back without the log."""
-        return [
-            node
+    def find_blank_logs(self, group: int, membership: Membership) -> dict[int, LogSummary]:
+        """Return the logs that a re-formation needs and that may have lost any entry, by node."""
+        return {
+            node: survey.logs[group]
             for node, survey in self._list_surveys()
             if node in membership.reformation_nodes
             and group in survey.logs
             and survey.logs[group].is_blank
-        ]
+        }
 
     def may_lack_entries(self, group: int, last: Position, membership: Membership) -> bool:
         """Return whether all nodes of `membership` cannot show that `last` covers every commit."""
-        blank_count = len(self.list_blank_nodes(group, membership))
+        blank_count = len(self.find_blank_logs(group, membership))
         return membership.may_lack_entries(last.term, self.get_served_term(group), blank_count)
 
     def find_witness(self, node: int) -> int | None:
