@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.consensus import reconfiguration
-from cellvpp.consensus.membership import Membership
+from cellvpp.consensus.membership import Member, Membership, create_unanimous_membership
 from checks.harness.consensus import ViolationError
 from tests.consensus.model_check import Bounds, Model
 
@@ -47,6 +47,23 @@ def test_reformation_by_a_majority_is_unsafe(monkeypatch):
 
 def test_sealing_and_unsealing_are_safe_in_every_state():
     assert Model(UNSEALING._replace(is_sealed=False)).count_states() > 5_000
+
+
+def test_sealing_with_a_spare_voter_is_safe_in_every_state():
+    assert Model(Bounds(4, 1, 1, 1, down_nodes=(3,), max_log_length=3)).count_states() > 5_000
+
+
+def test_sealed_voter_that_continues_with_a_learner_is_unsafe(monkeypatch):
+    create_electorate = Model.create_electorate
+
+    def replace_voter(model, membership, members):
+        if membership.is_sealed and members[0] in membership.voters:  # it has never restarted
+            return create_unanimous_membership([members[0], Member(2, 0)])
+        return create_electorate(model, membership, members)
+
+    monkeypatch.setattr(Model, "create_electorate", replace_voter)
+    with pytest.raises(ViolationError, match="'restart'"):
+        Model(UNSEALING._replace(campaign_count=2)).count_states()
 
 
 def seal_while_demoting(membership, step, followers):

@@ -133,3 +133,27 @@ def test_group_resumes_after_a_long_pause_of_two_replicas_beside_a_dead_one():
     cluster.run_for(MAX_PAUSE_S + 30.0)
 
     assert cluster.is_served()
+
+
+def test_two_resumed_voters_beside_a_dead_one_cannot_elect_a_lagging_replica():
+    cluster = start_cluster(node_count=5, replica_count=5)
+    leader, first, second, lagging, dead = cluster.placement[0]
+    cluster.kill_node(dead, closes_connections=True)
+    cluster.run_for(15.0)
+    cluster.isolate_node(lagging)
+    cluster.run_for(0.5)
+    machines = {node: copy_machine(cluster, node) for node in (first, second)}
+    cluster.commit_command()
+    for node in (leader, first, second):
+        cluster.kill_node(node, closes_connections=True)
+    cluster.run_for(10.0)
+    cluster.cut_links = {(first, second), (second, first)}  # each would expose the other
+    for node, machine in machines.items():
+        resume_machine(cluster, node, machine, 0.0)
+    cluster.run_for(30.0)
+    assert not cluster.list_servers()
+    for node in (leader, first, second):
+        cluster.restart_node(node)
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_served)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
