@@ -120,7 +120,6 @@ def test_unsafe_commands_are_refused():
         operations.force_recovery([1])
 
 
-@mark_known_issue("each restart resets the node's downtime, although it never catches up")
 def test_node_that_restarts_in_a_loop_is_replaced():
     def fail_write(batch):
         raise OSError("no space left on device")
@@ -134,6 +133,45 @@ def test_node_that_restarts_in_a_loop_is_replaced():
         cluster.fsync_s[node] = 0.2  # the process sends heartbeats before its first write fails
         cluster.run_for(2.0)
     assert describe_nodes(cluster, *cluster.list_servers())[node].replica_count == 0
+
+
+def restart_periodically(cluster, node, count, period_s):
+    for _ in range(count):
+        cluster.restart_node(node)
+        cluster.run_for(period_s)
+
+
+def test_replicas_return_once_a_restart_loop_has_ended():
+    cluster = start_cluster(0, 4, replace_after_s=5.0)
+    observer, node, _ = cluster.placement[0]
+    initial_count = describe_nodes(cluster, observer)[node].replica_count
+    restart_periodically(cluster, node, 4, 3.0)
+    for _ in range(5):
+        assert describe_nodes(cluster, observer)[node].replica_count == 0
+        restart_periodically(cluster, node, 1, 3.0)
+    cluster.run_until(
+        lambda: describe_nodes(cluster, observer)[node].replica_count == initial_count
+    )
+
+
+@pytest.mark.parametrize(("count", "period_s"), [(3, 1.5), (4, 8.0)])
+def test_brief_or_infrequent_restarts_move_no_replica(count, period_s):
+    cluster = start_cluster(0, 4, replace_after_s=5.0)
+    [spare] = {0, 1, 2, 3}.difference(cluster.placement[0])
+    restart_periodically(cluster, cluster.placement[0][1], count, period_s)
+    for _ in range(10):
+        assert 0 not in cluster.get_host(spare).replicas
+        cluster.run_for(1.0)
+
+
+def test_drained_node_does_not_replace_a_dead_one():
+    cluster = start_cluster(0, 4, shard_count=4, replace_after_s=2.0)
+    cluster.processes[0].operations.set_drained(1, True)
+    cluster.run_until(lambda: describe_nodes(cluster)[1].state == "drained")
+    cluster.kill_node(3)
+    cluster.run_for(10.0)
+    assert cluster.is_served()
+    assert cluster.get_host(1).replicas == {}
 
 
 def test_moved_group_starts_empty_after_it_loses_every_replica():

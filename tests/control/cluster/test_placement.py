@@ -114,3 +114,13 @@ def test_heads_stay_in_their_sites_through_growth():
 def test_impossible_counts_are_refused(node_count, replica_count, message):
     with pytest.raises(InputError, match=message):
         place_groups(SHARDS, create_nodes(node_count), replica_count)
+
+
+def test_sites_that_leave_a_majority_in_one_are_refused():
+    nodes = [NodeInfo(node, site, f"host{node}", "") for node, site in enumerate("aaabc")]
+    with pytest.raises(InputError, match="site 'a' would hold a majority of 5 replicas"):
+        place_groups(SHARDS, nodes, 5)
+    for replica_count, extra_nodes in ((3, []), (5, [NodeInfo(5, "b", "host5", "")])):
+        sites = [node.site for node in (*nodes, *extra_nodes)]
+        for members in place_groups(SHARDS, [*nodes, *extra_nodes], replica_count).values():
+            assert max(Counter(sites[node] for node in members).values()) == replica_count // 2

@@ -1,6 +1,7 @@
 """A cluster that has lost committed entries reuses no epoch and no sequence."""
 
 from datetime import UTC, datetime
+from functools import partial
 
 import pytest
 
@@ -179,13 +180,34 @@ def test_drain_flag_that_no_other_node_can_store_is_not_confirmed():
     assert response.reason == "outcome_unknown"
 
 
-@mark_known_issue("each node checks only the drain flags that it has received")
 def test_concurrent_drains_leave_enough_nodes_for_the_replicas():
     cluster, responses = start_cluster(nodes=4), []
     for node_id in (0, 1):
         cluster.submit_request(node_id, DrainNode(node_id), responses.append)
     cluster.wait_until(lambda: len(responses) == 2)
     assert any(isinstance(response, Refusal) for response in responses)
+
+
+@pytest.mark.parametrize(("node_count", "drain_count"), [(4, 2), (4, 4), (5, 2), (5, 3), (6, 4)])
+def test_as_many_concurrent_drains_succeed_as_the_replicas_allow(node_count, drain_count):
+    cluster, responses = start_cluster(nodes=node_count), {}
+    cluster.nodes[-1].fsync_s = 0.1
+    for node_id in range(drain_count):
+        cluster.submit_request(node_id, DrainNode(node_id), partial(responses.__setitem__, node_id))
+    cluster.wait_until(lambda: len(responses) == drain_count)
+    accepted = {node_id for node_id, response in responses.items() if isinstance(response, bytes)}
+    assert len(accepted) == node_count - 3
+    assert all(responses[node_id].reason == "conflict" for node_id in responses.keys() - accepted)
+    expected_states = ["drained" if each in accepted else "up" for each in range(node_count)]
+    cluster.wait_until(
+        lambda: [each.state for each in cluster.get_status().nodes] == expected_states
+    )
+
+
+def test_drain_is_confirmed_although_another_node_cannot_store_its_flag():
+    cluster = start_cluster(nodes=5)
+    cluster.nodes[3].fsync_s = 8.0
+    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=0), Status)
 
 
 def test_old_copies_on_every_disk_reuse_no_sequence():

@@ -1,10 +1,8 @@
 """One node's view of the cluster's nodes, and the operator requests that it answers by itself."""
 
-from functools import partial
-from typing import Final
-
 from cellvpp.consensus.health import NodeHealth
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cluster.drains import PendingDrain
 from cellvpp.control.cluster.operations import ClusterOperations, UnknownNodeError
 from cellvpp.control.host.context import Respond
 from cellvpp.control.host.scheduler import Scheduler
@@ -14,8 +12,6 @@ from cellvpp.errors import InputError
 from cellvpp.model.topology import DISPATCHER_GROUP, get_role
 from cellvpp.protocol.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
 from cellvpp.protocol.views import GroupStatus, NodeStatus, Status
-
-_DRAIN_POLL_INTERVAL_S: Final = 0.01
 
 
 class Cluster:
@@ -32,10 +28,16 @@ class Cluster:
     def handle_request(self, request: OperatorRequest, respond: Respond) -> None:
         try:
             match request:
-                case DrainNode(node_id, is_drained):
-                    self.operations.set_drained(node_id, is_drained)
-                    deadline_s = self._scheduler.now_s + self._settings.timing.request_timeout_s
-                    self._answer_drain(request, respond, deadline_s)
+                case DrainNode():
+                    PendingDrain(
+                        self.operations,
+                        self._replicas.peers,
+                        self._scheduler,
+                        self.get_status,
+                        request,
+                        respond,
+                        self._settings.timing.request_timeout_s,
+                    ).start_request()
                 case RecoverGroups(lost_nodes):
                     self.operations.force_recovery(list(lost_nodes))
                     respond(self.get_status())
@@ -67,17 +69,3 @@ class Cluster:
         return NodeStatus(
             id=node_id, pid=info.pid, url=info.url, site=info.site, **health._asdict()
         )
-
-    def _answer_drain(self, request: DrainNode, respond: Respond, deadline_s: float) -> None:
-        """Respond once the flag survives the loss of this node, or at `deadline_s`."""
-        now_s, flag = self._scheduler.now_s, f"the drain flag of node {request.id}"
-        if self._replicas.peers.is_drained(request.id) != request.is_drained:
-            respond(Refusal("outcome_unknown", f"another request has since changed {flag}"))
-        elif self.operations.is_drain_flag_durable(request.id):
-            respond(self.get_status())
-        elif now_s >= deadline_s:
-            message = f"too few nodes have stored {flag}; send the same request again"
-            respond(Refusal("outcome_unknown", message))
-        else:
-            retry = partial(self._answer_drain, request, respond, deadline_s)
-            self._scheduler.call_at(now_s + _DRAIN_POLL_INTERVAL_S, None, retry)

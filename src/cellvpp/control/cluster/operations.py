@@ -8,6 +8,7 @@ from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group
+from cellvpp.control.cluster.restart_loops import RestartLoops
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.errors import InputError
 from cellvpp.model.counters import compute_version_bound
@@ -34,6 +35,7 @@ class ClusterOperations:
         self._replica_count = max(map(len, settings.placement.values()))
         self._reviewed_nodes: tuple[list[int], list[int]] | None = None
         self._lost_site_nodes: set[int] = set()  # unreachable since the loss of their whole site
+        self._restart_loops = RestartLoops(self._peers, settings.consensus_timing.replace_after_s)
         self._next_review_s = float("-inf")
         for node in settings.nodes:
             self.register_node(node)
@@ -50,6 +52,7 @@ class ClusterOperations:
             return
         self._next_review_s = now_s + REVIEW_INTERVAL_S
         self._update_lost_sites()
+        self._restart_loops.record_restarts(now_s)
         eligible_nodes = self._list_eligible_nodes()
         down_nodes = [
             node
@@ -60,7 +63,7 @@ class ClusterOperations:
             self._reviewed_nodes = eligible_nodes, down_nodes
             settings, nodes = self._settings, [self.nodes[node] for node in eligible_nodes]
             targets = adapt_placement(
-                settings.placement, settings.topology.shards, nodes, settings.head_sites
+                settings.placement, settings.topology.shards, nodes, settings.head_sites, down_nodes
             )
             targets[DISPATCHER_GROUP] = extend_dispatcher_group(
                 targets[DISPATCHER_GROUP], nodes, [self.nodes[node] for node in down_nodes]
@@ -72,19 +75,39 @@ class ClusterOperations:
         if not is_drained and self._peers.drain_counts.get(node) == REVOKED_DRAIN_COUNT:
             raise InputError(f"node {node} is revoked, so it cannot hold replicas again")
         self._check_node(node)
-        remaining_count = sum(
-            other != node and self._peers.is_reachable(other)
-            for other in self._list_eligible_nodes()
-        )
-        if is_drained and remaining_count < self._replica_count:
-            raise InputError(
-                f"draining node {node} would leave {remaining_count} reachable nodes for "
-                f"{self._replica_count} replicas; add a node first"
-            )
+        if is_drained and (shortage := self.describe_node_shortage(node)):
+            raise InputError(shortage)
         self._replicas.set_drained(node, is_drained)
         # The count also rises with the clock, to override older requests that have not arrived.
         time_ms = int(1000 * self._settings.read_wall_clock().timestamp())
         self._peers.merge_drain_counts({node: 2 * time_ms + is_drained})
+
+    def describe_node_shortage(self, node: int) -> str | None:
+        """Return why `node` cannot be drained, if too few nodes would remain."""
+        remaining_count = len(self._list_remaining_nodes(node))
+        if remaining_count >= self._replica_count:
+            return None
+        return (
+            f"draining node {node} would leave {remaining_count} reachable nodes for "
+            f"{self._replica_count} replicas; add a node first"
+        )
+
+    def has_heard_earlier_drains(self, node: int) -> bool:
+        """Return whether each remaining node has announced the flag of `node`, with its others."""
+        count, by_node = self._peers.drain_counts[node], self._peers.by_node
+        return all(
+            (by_node[other].stored_drain_counts or {}).get(node) == count
+            for other in by_node.keys() & self._list_remaining_nodes(node)
+        )
+
+    def is_newest_drain(self, node: int) -> bool:
+        """Return whether no later request has drained another node. A tie goes by the node's id."""
+        counts = self._peers.drain_counts
+        return all(
+            (count, other) <= (counts[node], node)
+            for other, count in counts.items()
+            if self._peers.is_drained(other) and count != REVOKED_DRAIN_COUNT
+        )
 
     def is_drain_flag_durable(self, node: int) -> bool:
         """Return whether the drain flag of `node` is on as many disks as a committed entry."""
@@ -149,12 +172,16 @@ class ClusterOperations:
         if node not in nodes:
             raise UnknownNodeError(f"there is no node {node}: the nodes are {nodes}")
 
+    def _list_remaining_nodes(self, drained_node: int) -> list[int]:
+        nodes = filter(self._peers.is_reachable, self._list_eligible_nodes())
+        return [node for node in nodes if node != drained_node]
+
     def _list_eligible_nodes(self) -> list[int]:
         peers, timeout_s = self._peers, self._settings.consensus_timing.replace_after_s
         return [
             node
             for node in sorted(self.nodes.keys() - self._lost_site_nodes)
-            if not peers.is_drained(node)
+            if not (peers.is_drained(node) or self._restart_loops.is_looping(node))
             and (peers.is_reachable(node) or peers.get_state_age_s(node) < timeout_s)
         ]
 

@@ -100,6 +100,7 @@ def place_groups(
         raise InputError(f"replicas must be 3 or 5, not {replica_count}")
     if len(nodes) < replica_count:
         raise InputError(f"{replica_count} replicas need {replica_count} nodes, not {len(nodes)}")
+    _check_sites(nodes, replica_count)
     balancer, weights = _Balancer(nodes), _get_weights(shards)
     sites = dict(enumerate(head_sites))
     heads = {
@@ -134,10 +135,11 @@ def adapt_placement(
     shards: Sequence[Shard],
     nodes: Sequence[Location],
     head_sites: Sequence[str] = (),
+    down_nodes: Sequence[int] = (),
 ) -> Placement:
     """Return `initial` with few changes: off the nodes not in `nodes`, and on to the new ones.
 
-    A group keeps an absent node only if `nodes` has no replacement for it.
+    A group that `nodes` cannot fill takes `down_nodes`, and only then keeps a drained node.
     """
     balancer, weights = _Balancer(nodes), _get_weights(shards)
     members = {
@@ -156,7 +158,10 @@ def adapt_placement(
         for group, weight in [*weights.items()] * 2:  # the second pass corrects the first's order
             balancer.move_head(members[group], weight, sites.get(group))
     for group, chosen in members.items():
-        absent_nodes = [node for node in initial[group] if node not in chosen]
+        absent_nodes = sorted(
+            (node for node in dict.fromkeys([*initial[group], *down_nodes]) if node not in chosen),
+            key=lambda node: node not in down_nodes,
+        )
         chosen += absent_nodes[: len(initial[group]) - len(chosen)]
     separate_heads = initial[shards[0].feeder_group][0] != initial[shards[0].cell_group][0]
     return _add_feeder_groups(members, shards, separate_heads)
@@ -177,6 +182,17 @@ def extend_dispatcher_group(
             kept = [node for node in members if node in live_nodes.sites]
             return tuple(all_nodes.choose_nodes(live_nodes.choose_nodes(kept, count, 0), count, 0))
     return tuple(members)
+
+
+def _check_sites(nodes: Sequence[Location], replica_count: int) -> None:
+    site_counts = Counter(node.site for node in nodes)
+    capacity = sum(min(count, replica_count // 2) for count in site_counts.values())
+    if len(site_counts) >= 3 and capacity < replica_count:
+        [(site, _)] = site_counts.most_common(1)
+        raise InputError(
+            f"site {site!r} would hold a majority of {replica_count} replicas; "
+            "add a node in another site, or set replicas = 3"
+        )
 
 
 def _get_weights(shards: Sequence[Shard]) -> dict[int, int]:
