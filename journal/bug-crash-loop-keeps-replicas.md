@@ -1,9 +1,16 @@
-# A node in a crash loop keeps its replicas
+# A node in a crash loop kept its replicas
 
-**Found by** an independent test of the log. A node that restarts in a loop keeps its replicas.
+**Found by** an independent test of the log. A node with a full disk restarted every 4 s. After 150 s all five groups still
+counted on it, and another node's failure stopped two of them.
 
-**Cause,** as its test states it: each restart resets the node's downtime, although it never catches up.
+**Cause.** Each process connected before its first write failed, which reset the node's downtime.
 
-**Open.** No fix has landed, so there is no cost.
+**Fix.** A node also counts as lost once three or more restarts span `replace_after_s`, until one of its processes lasts that long
+(`control/cluster/restart_loops.py`). Whether it has caught up is no criterion: a node without replicas always has, so they would
+move back and forth.
 
-**Expected failure:** `test_node_that_restarts_in_a_loop_is_replaced`.
+**Cost.** A repaired node waits 60 s for its replicas. With a restart every 4 s on the consensus harness, they have moved after 68 s.
+A head that restarts counts again from zero, as it does for downtime.
+
+**Tests.** `test_node_that_restarts_in_a_loop_is_replaced`, `test_replicas_return_once_a_restart_loop_has_ended` and
+`test_brief_or_infrequent_restarts_move_no_replica`.

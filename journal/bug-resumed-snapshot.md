@@ -28,11 +28,11 @@ assumptions of leases. On the consensus harness, the time from the end of a 10 s
 | one node | 0 s | 0 s |
 | two or all three | 0 s | 0.09 s |
 | one follower, while the head dies | 0 s | until the head returns, or `recover` |
-| two followers of five, while a third is dead | 0 s | until that one returns, or `recover` |
+| two followers of five, while a third is dead | 0 s | 0.98 s if it had been down for 10 s; else until it returns, or `recover` |
 
 The third row is the execution that loses the entry, and the same wait follows a follower's restart. An independent test found the
-last row on real processes. The old head is alive there, but the three others may have elected a successor and forgotten it. It is the
-expected failure `test_group_resumes_after_a_long_pause_of_two_replicas_beside_a_dead_one`.
+last row on real processes. The old head is alive there, but the three others may have elected a successor and forgotten it,
+unless the group is [sealed without the dead one](bug-pause-beside-dead-replica.md).
 
 **Remains.** Nothing shows a resume within 5 s that no running peer has heard, or one whose process restarts with its marker
 before it hears a peer.

@@ -53,8 +53,8 @@ the old incarnation, and then one with the new. The voters never fall below half
 4. It commits the return to majority quorums, and serves.
 
 **No voter to spare.** When only the smallest majority has been reachable for 2 s, or as soon as a site
-is lost, the head demotes the others to learners and *seals* the group. Every commit is then on every
-voter, so the voters' nodes re-form without the learners, after a crash, a power loss or a lost disk.
+is lost, the head demotes the others to learners and *seals* the group. [With a spare voter](bug-pause-beside-dead-replica.md) it
+does so after 10 s. Every commit is then on an undamaged voter, so the voters' nodes re-form without the learners, after a crash, a power loss or a lost disk.
 When a learner returns, the head unseals the group and then promotes it.
 
 Two limits remain. A group waits for a lost site if a second node was already down for 2 s, or loses its marker

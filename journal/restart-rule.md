@@ -83,6 +83,10 @@ With sealing and the log marker added, the search finds no violation within thes
 | `three-marker` | 3 | 2 | 2 | 1 | an intact disk may keep its incarnation | 525,858 |
 | `three-marker-unsynced` | 3 | 2 | 1 | 0 | the same; a command; the head's fsync is its own step | 732,357 |
 | `three-marker-sealing` | 3 | 1 | 2 | 1 | an intact disk may keep its incarnation; the group is sealed | 349,334 |
+| `four-sealing` | 4 | 1 | 2 | 1 | the group is sealed with a spare voter | 1,345,084 |
+| `four-unsealing` | 4 | 1 | 2 | 1 | from such a group | 550,545 |
+| `four-campaigns` | 4 | 2 | 1 | 1 | from such a group | 2,653,098 |
+| `five-spare-sealing` | 5 | 1 | 1 | 1 | the group is sealed with a spare voter | 550,810 |
 | `five-sealing` | 5 | 1 | 1 | 1 | the group is sealed | 4,157,628 |
 | `five-unsealing` | 5 | 1 | 2 | 2 | from a sealed group | 10,056,835 |
 | `five-one` | 5 | 1 | 1 | 1 | | 72,052 |

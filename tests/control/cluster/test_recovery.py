@@ -204,6 +204,23 @@ def test_as_many_concurrent_drains_succeed_as_the_replicas_allow(node_count, dra
     )
 
 
+@mark_known_issue("a drain needs no majority of the nodes, so it can miss another")
+def test_drains_in_both_halves_of_a_partition_leave_enough_nodes():
+    cluster = start_cluster(nodes=6)
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            {packet.source, packet.destination} <= set(range(6))
+            and packet.source // 3 != packet.destination // 3
+        )
+    )
+    cluster.run_for(2)
+    responses = [
+        cluster.send_request(DrainNode(drained), Status, node_id)
+        for drained, node_id in ((3, 0), (4, 0), (0, 3), (1, 3))
+    ]
+    assert any(isinstance(response, Refusal) for response in responses)
+
+
 def test_drain_is_confirmed_although_another_node_cannot_store_its_flag():
     cluster = start_cluster(nodes=5)
     cluster.nodes[3].fsync_s = 8.0
