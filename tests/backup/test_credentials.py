@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from cellvpp.backup.layout import BackupDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import get_host_directory
 from checks.harness.processes import run_cli
 from tests.backup.support import create_operator, run_restore, write_backup
@@ -71,6 +72,27 @@ def test_directory_restored_from_an_older_copy_does_not_undo_a_newer_backup(tmp_
     first = run_restore(older, tmp_path / "first")
     second = run_restore(newer, tmp_path / "second", "--data-dir", first.path)
     check_credentials(second, read_credentials(operator))
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize("is_backup_later", [False, True])
+def test_backup_from_a_copy_of_the_operators_directory_undoes_no_change(
+    tmp_path, is_backup_later, copy_function
+):
+    operator = create_operator(tmp_path)
+    options = ["--data-dir", operator.path]
+    assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
+    copy = ClusterDirectory(tmp_path / "copy")
+    shutil.copytree(operator.path, copy.path, copy_function=copy_function)
+    backup = None if is_backup_later else write_backup(copy, tmp_path / "backup")
+    change_credentials(operator, tmp_path)
+    assert run_cli("token", "revoke", "ann", *options) == 0
+    assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
+    backup = backup or write_backup(copy, tmp_path / "backup")
+
+    restored = run_restore(backup, tmp_path / "restored", *options)
+
+    check_credentials(restored, read_credentials(operator))
 
 
 def test_repeat_of_an_interrupted_revocation_reaches_the_backup(tmp_path):

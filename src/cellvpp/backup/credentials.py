@@ -123,9 +123,16 @@ def _list_sources(
     backup: BackupDirectory, survivor: ClusterDirectory | None
 ) -> list[ClusterDirectory]:
     """Return the newest first, but the lineages of `survivor` and `backup` before any other."""
+
+    def get_change_time(source: ClusterDirectory) -> datetime:
+        registry = _load_registry(source)
+        return (
+            _update_change_time(source, registry) if source is survivor else registry
+        ).changed_at
+
     sources = [survivor] if survivor else []
     sources += [*_list_updates(backup), backup.operator]
-    sources.sort(key=lambda source: _load_registry(source).changed_at, reverse=True)  # stable
+    sources.sort(key=get_change_time, reverse=True)  # stable
     lineage_ids = {_load_registry(each).lineage_id for each in (survivor, backup.operator) if each}
     sources.sort(key=lambda source: _load_registry(source).lineage_id not in lineage_ids)
     return sources
@@ -173,10 +180,18 @@ def _update_backup(operator: ClusterDirectory, backup: BackupDirectory) -> None:
         _save_registry(latest, registry)
 
 
+def _update_change_time(operator: ClusterDirectory, registry: _Registry) -> _Registry:
+    """Date an unrecorded change by its files, because `operator` may be an outdated copy."""
+    if (digest := _compute_digest(operator)) == registry.digest:
+        return registry
+    modified_s = max(path.stat().st_mtime for path in (operator.cluster_file, operator.tokens_file))
+    earliest = registry.changed_at + timedelta(microseconds=1)
+    changed_at = max(datetime.fromtimestamp(modified_s, UTC), earliest)
+    return replace(registry, digest=digest, changed_at=changed_at)
+
+
 def _record_change(operator: ClusterDirectory, registry: _Registry) -> None:
-    if (digest := _compute_digest(operator)) != registry.digest:
-        changed_at = max(datetime.now(UTC), registry.changed_at + timedelta(microseconds=1))
-        registry = replace(registry, digest=digest, changed_at=changed_at)
+    registry = _update_change_time(operator, registry)
     token_digests = list_token_digests(operator.load_tokens())
     replaced_digests = {*registry.replaced_token_digests, *registry.token_digests} - token_digests
     registry = replace(
