@@ -5,8 +5,6 @@ import signal
 import time
 from typing import Final
 
-import typer
-
 from cellvpp.cli.host_options import FieldScenario, HostPath, StartAt, load_field_plan
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
@@ -16,7 +14,6 @@ from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.simulator.field_plan import write_field_plan
 
 RESTART_INTERVAL_S: Final = 1.0
-_BAD_INPUT_STATUS: Final = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -43,18 +40,18 @@ def run_command(
 def _supervise_processes(
     supervisor: Supervisor, directory: ClusterDirectory, peers: list[Peer]
 ) -> None:
-    for peer in peers:
-        _start_process(supervisor, directory, peer)
+    """Restart a process whatever its status: even bad input, such as a busy port, can be brief."""
     while True:
-        time.sleep(RESTART_INTERVAL_S)
         for peer in peers:
-            status = supervisor.processes[peer.name].poll()
-            if status == _BAD_INPUT_STATUS:  # the child printed the cause, which a restart keeps
-                supervisor.stop()
-                raise typer.Exit(status)
-            if status is not None:
+            if process := supervisor.processes.get(peer.name):
+                if (status := process.poll()) is None:
+                    continue
                 _logger.error("process exited", extra={"child": peer.name, "status": status})
+            try:
                 _start_process(supervisor, directory, peer)
+            except OSError as error:
+                _logger.error("cannot start", extra={"child": peer.name, "reason": repr(error)})
+        time.sleep(RESTART_INTERVAL_S)
 
 
 def _start_process(supervisor: Supervisor, directory: ClusterDirectory, peer: Peer) -> None:

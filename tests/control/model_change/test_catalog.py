@@ -57,3 +57,9 @@ def test_error_of_a_load_is_raised_on_the_polling_thread(added_node, monkeypatch
     monkeypatch.setattr(model_catalog, "load_shard_model", lambda *_: 1 / 0)
     with pytest.raises(InputError, match="version 1: division by zero"):
         block_until(lambda: send_probe(added_node, CELL_GROUP))
+
+
+def test_load_that_runs_out_of_memory_is_not_bad_input(added_node, monkeypatch):
+    monkeypatch.setattr(model_catalog, "load_shard_model", lambda *_: bytearray(1 << 62))
+    with pytest.raises(MemoryError):
+        block_until(lambda: send_probe(added_node, CELL_GROUP))

@@ -121,7 +121,9 @@ class ModelActivator:
         self.unready_groups = [
             group for group in self._role_replicas if not self.poll_group(self.newest, group)
         ]
-        if error := self._catalog.find_error(self.newest):
+        if error := self._catalog.find_exception(self.newest):
+            if isinstance(error, MemoryError | OSError):  # no bad input: a restart may succeed
+                raise error
             raise InputError(f"cannot load model version {self.newest.version}: {error}")
         is_busy = bool(self.unready_groups) or self._adopted != self.newest
         for group, replica in self._role_replicas.items():

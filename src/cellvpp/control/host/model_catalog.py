@@ -68,10 +68,14 @@ class ModelCatalog:
 
     def find_error(self, model: ModelId) -> str | None:
         """Return why an intact file of `model` could not be loaded, if one could not."""
+        error = self.find_exception(model)
+        return (str(error) or type(error).__name__) if error else None
+
+    def find_exception(self, model: ModelId) -> BaseException | None:
         for (part_model, _), part in self._parts.items():
             error = part.exception() if part_model == model and part.done() else None
             if error and not isinstance(error, MissingObjectError):
-                return str(error) or type(error).__name__
+                return error
         return None
 
     def wait_for_loads(self) -> None:
