@@ -22,8 +22,9 @@ import msgspec
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import Table, encode_toml, read_toml_file
-from cellvpp.deployment.files import write_file_atomically
+from cellvpp.deployment.files import sync_tree, write_file_atomically
 from cellvpp.errors import InputError
+from cellvpp.runtime.wal.file_system import LocalFileSystem
 from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, decode_frames
 
 
@@ -78,6 +79,7 @@ def create_output_directory(path: Path) -> Iterator[Path]:
     if os.path.lexists(path):
         raise InputError(f"cannot create {path}: File exists")
     staging = ClusterDirectory(path.with_name(f".{path.name}.incomplete"))
+    new_parent_count = sum(not parent.exists() for parent in staging.path.parents)
     with staging.lock("output"):
         staging.path.chmod(0o700)
         content_path = staging.path / "content"
@@ -85,11 +87,12 @@ def create_output_directory(path: Path) -> Iterator[Path]:
         try:
             content_path.mkdir(0o700)
             yield content_path
-            os.sync()
+            sync_tree(content_path)
             content_path.rename(path)
         finally:
             shutil.rmtree(staging.path)
-        os.sync()
+        for parent in staging.path.parents[: 1 + new_parent_count]:
+            LocalFileSystem().sync_directory(parent)
 
 
 def _compute_digest(path: Path) -> str:

@@ -9,7 +9,7 @@ from cellvpp.backup.credentials import register_backup
 from cellvpp.backup.download import download_backup
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.cli.host_options import OperatorPath
-from cellvpp.cli.output import print_warning
+from cellvpp.cli.output import print_warning, report_disk_error
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
 
@@ -20,9 +20,10 @@ def run_command(
 ) -> None:
     """Copy a running cluster's reports, model, limits, derates, operator log and history."""
     operator = ClusterDirectory(operator_path)
-    run_with_client(
-        operator_path, lambda client: download_backup(client, operator, output_directory)
-    )
+    with report_disk_error(output_directory):
+        run_with_client(
+            operator_path, lambda client: download_backup(client, operator, output_directory)
+        )
     try:
         register_backup(operator, output_directory)
     except (InputError, OSError) as error:  # the backup itself is complete

@@ -1,6 +1,8 @@
 """Terminal output that several commands share."""
 
 import shlex
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
@@ -49,3 +51,13 @@ def print_next_command(*arguments: object) -> None:
 def print_next_step(output_path: Path, *next_arguments: object) -> None:
     typer.echo(f"\nOutput: {output_path}")
     print_next_command(*next_arguments)
+
+
+@contextmanager
+def report_disk_error(output_path: Path) -> Iterator[None]:
+    """Exit with status 1 and one line if the block that writes `output_path` raises `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        typer.echo(f"error: writing {output_path} failed: {error}", err=True)
+        raise typer.Exit(1) from None

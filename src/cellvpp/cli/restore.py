@@ -10,7 +10,7 @@ from cellvpp.backup.credentials import is_operator_directory
 from cellvpp.backup.layout import BackupDirectory
 from cellvpp.backup.restore import restore_cluster
 from cellvpp.cli.host_options import print_hosts
-from cellvpp.cli.output import print_next_command, print_warning
+from cellvpp.cli.output import print_next_command, print_warning, report_disk_error
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import list_host_names
 from cellvpp.errors import InputError
@@ -42,7 +42,8 @@ def run_command(
                 f"in {backup_path}"
             )
         survivor = None
-    index = restore_cluster(backup, output_directory, datetime.now(UTC), survivor)
+    with report_disk_error(output_directory):
+        index = restore_cluster(backup, output_directory, datetime.now(UTC), survivor)
     typer.echo(
         f"Wrote {output_directory}, with model version {index.version}. Make sure that no node of "
         f"the lost cluster runs.\nOnce all nodes are up, they wait "

@@ -1,6 +1,7 @@
 """Deletes the model files that no replica can need again."""
 
 import asyncio
+import logging
 import time
 from contextlib import suppress
 from typing import Final
@@ -17,6 +18,8 @@ from cellvpp.runtime.process.node_runtime import NodeRuntime
 MIN_AGE_S: Final = 86_400.0  # protects an upload, and a change that the caller has not heard of
 _CLEANUP_INTERVAL_S: Final = 3600.0
 
+_logger = logging.getLogger(__name__)
+
 
 async def clean_model_store(runtime: NodeRuntime, store: DirectoryStore, first_digest: str) -> None:
     while True:
@@ -26,7 +29,10 @@ async def clean_model_store(runtime: NodeRuntime, store: DirectoryStore, first_d
             digests = {first_digest, view.digest, runtime.node.settings.topology.index.digest}
             if view.change and view.change.stage != "aborted":
                 digests.add(view.change.digest)
-            await asyncio.to_thread(delete_unused_files, store, digests)
+            try:
+                await asyncio.to_thread(delete_unused_files, store, digests)
+            except OSError as error:
+                _logger.warning("model cleanup failed", extra={"reason": repr(error)})
 
 
 def delete_unused_files(store: DirectoryStore, index_digests: set[str]) -> None:

@@ -1,5 +1,6 @@
 """An imported grid as a NumPy archive, which can be compiled without the file or its library."""
 
+import os
 import tempfile
 import zlib
 from functools import cached_property
@@ -92,9 +93,13 @@ class StoredGrid:
         directory.mkdir(parents=True, exist_ok=True)
         path = directory / f"network-{self.fingerprint}{ARCHIVE_SUFFIX}"
         # The temporary file has mode 0600, which the archive needs because it names the homes.
-        with tempfile.NamedTemporaryFile(dir=directory, suffix=".partial", delete=False) as file:
-            np.savez_compressed(file, allow_pickle=False, **self._collect_arrays())
-        return Path(file.name).replace(path)
+        descriptor, draft_name = tempfile.mkstemp(dir=directory, suffix=".partial")
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                np.savez_compressed(file, allow_pickle=False, **self._collect_arrays())
+            return Path(draft_name).replace(path)
+        finally:
+            Path(draft_name).unlink(missing_ok=True)
 
     def build(self, feeders: range) -> Grid:
         return select_feeders(self.grid, feeders)
