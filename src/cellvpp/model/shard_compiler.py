@@ -17,6 +17,13 @@ from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
 from cellvpp.model.physics_digest import compute_physics_digests
 from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 from cellvpp.numerics.arrays import Int32Array
+from cellvpp.protocol.gateway_frames import (
+    MAX_FRAME_BYTES,
+    Axis,
+    HomeRegister,
+    Telemetry,
+    compute_max_array_bytes,
+)
 
 
 class ShardJob(NamedTuple):
@@ -44,6 +51,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
     grid = job.grid if isinstance(job.grid, Grid) else job.grid()
     contracts = grid.get_contracts()._replace(gateway=_assign_gateways(grid, job))
     grid = grid._replace(names=_compact_names(grid), contracts=contracts)
+    _check_frame_sizes(grid, job)
     input_digest = compute_digest(encode_container((COMPILER_VERSION, grid, job.planning)))
     if job.previous and job.previous.input_digest == input_digest:
         bundle_digest = job.previous.bundle_digest
@@ -66,6 +74,33 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         create_name_table(grid.ids.homes, grid.names.homes),
         int(np.count_nonzero(contracts.lease_class == POLLED_CLASS)),
     )
+
+
+def _check_frame_sizes(grid: Grid, job: ShardJob) -> None:
+    """Refuse a shard whose frames to or from one gateway could exceed `MAX_FRAME_BYTES`."""
+    homes, contracts = grid.homes, grid.get_contracts()
+    device_counts = np.count_nonzero([homes.solar_w, homes.battery_w, homes.ev_charger_w], axis=0)
+    name_lengths = np.strings.str_len(grid.list_names("homes"))
+    for gateway_id in np.unique(contracts.gateway).tolist():
+        is_served = contracts.gateway == gateway_id
+        has_polled_homes = POLLED_CLASS in contracts.lease_class[is_served]
+        lengths: dict[Axis, int] = {
+            "cells": grid.cell_count,
+            "homes": int(is_served.sum()),
+            "devices": int(device_counts[is_served].sum()),
+        }
+        size_bytes = compute_max_array_bytes(HomeRegister, lengths, has_polled_homes)
+        size_bytes += int(name_lengths[is_served].sum())
+        if not job.is_simulated:  # a simulated fleet sends narrow arrays
+            size_bytes = max(
+                size_bytes, compute_max_array_bytes(Telemetry, lengths, has_polled_homes)
+            )
+        if size_bytes > MAX_FRAME_BYTES:
+            raise InputError(
+                f"gateway {gateway_id} has {lengths['homes']:,} homes in shard {job.shard_id}, so "
+                f"one frame could have {size_bytes:,} bytes, above the limit of "
+                f"{MAX_FRAME_BYTES:,}; divide them among more gateways, or lower cells_per_group"
+            )
 
 
 def _find_physics_digests(grid: Grid, job: ShardJob) -> tuple[str, ...]:

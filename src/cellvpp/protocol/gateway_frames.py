@@ -27,6 +27,8 @@ from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseClass, LeaseId, Token
 from cellvpp.numerics.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
 
+MAX_FRAME_BYTES: Final = 32 << 20  # also between nodes
+
 # Values of `Telemetry.status`.
 OFFLINE: Final = 0  # did not answer; its other values are ignored
 LAPSED: Final = 1  # holds no lease and follows its default
@@ -217,6 +219,10 @@ ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
     }
     for frame_type in get_args(HeadFrame | FieldFrame)
 }
+_POLLED_TELEMETRY: Final = (
+    *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
+    *("generation_cap_w", "load_cap_w", "preferred_age_ms"),
+)
 
 
 def iterate_arrays(frame: GatewayFrame) -> Iterator[tuple[str, Axis, NDArray[Any]]]:
@@ -224,6 +230,18 @@ def iterate_arrays(frame: GatewayFrame) -> Iterator[tuple[str, Axis, NDArray[Any
     for name, axis in ARRAY_AXES[type(frame)].items():
         if (values := getattr(frame, name)) is not None:
             yield name, axis, values
+
+
+def compute_max_array_bytes(
+    frame_type: type[GatewayFrame], lengths: Mapping[Axis, int], has_polled_homes: bool
+) -> int:
+    """Return the size of a frame's arrays if it has every one that applies, and none is narrow."""
+    types = get_type_hints(frame_type)
+    return sum(
+        lengths[axis] * (1 if UInt8Array in (types[name], *get_args(types[name])) else 4)
+        for name, axis in ARRAY_AXES[frame_type].items()
+        if has_polled_homes or name not in _POLLED_TELEMETRY
+    )
 
 
 def check_lengths(frame: GatewayFrame, lengths: Mapping[str, int]) -> None:

@@ -108,3 +108,16 @@ def test_connection_ends_with_the_certificate_of_its_peer(year_offset, is_closed
     peer.establish(Mock(), Mock(), None)
     peer.check_liveness()
     assert socket_transport.abort.called == is_closed
+
+
+@run_async
+async def test_oversized_message_is_dropped_and_the_connection_carries_the_others(port, caplog):
+    messages = [Blob(b"first"), Blob(bytes(connection.MAX_FRAME_BYTES)), Blob(b"last")]
+    async with create_server(port) as server, create_client(port) as node:
+        await wait_until(lambda: len(node.lanes) == 2)
+        node.transport.send_messages(SERVER, messages)
+        await wait_until(
+            lambda: len(server.messages) == 2 or server.transport.counters.protocol_errors
+        )
+    assert [message for _, message in server.messages] == messages[::2]
+    assert [each.type for each in caplog.records if "oversized" in each.msg] == ["Blob"]

@@ -1,6 +1,7 @@
 """One framed TCP connection with a bounded send queue, a keepalive and a receive rate limit."""
 
 import asyncio
+import logging
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -8,12 +9,8 @@ from dataclasses import dataclass
 from typing import Any, Final, cast
 
 from cellvpp.errors import ProtocolError
-from cellvpp.runtime.transport.framing import (
-    KEEPALIVE_FRAME,
-    MAX_FRAME_BYTES,
-    FrameReader,
-    encode_frames,
-)
+from cellvpp.protocol.gateway_frames import MAX_FRAME_BYTES
+from cellvpp.runtime.transport.framing import HEADER, KEEPALIVE_FRAME, FrameReader, encode_frames
 from cellvpp.runtime.transport.handshake import MAX_HELLO_BYTES
 from cellvpp.runtime.transport.rate_limiter import RateLimiter
 
@@ -26,6 +23,8 @@ THROTTLE_TIMEOUT_S: Final = 3.0
 # `ANSWERS_PER_FRAME` times its own cost, so the limit rises with the dispatch rate and shard size.
 BYTES_PER_TOKEN: Final = 128 << 10
 ANSWERS_PER_FRAME: Final = 20
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -98,7 +97,7 @@ class Connection(asyncio.BufferedProtocol):
         ):
             self._counters.dropped_batches += 1
             return
-        frames = encode_frames(messages) or KEEPALIVE_FRAME
+        frames = _encode_valid_frames(messages) or KEEPALIVE_FRAME
         transport.write(memoryview(frames))  # uvloop would copy the unsent part of a bytearray
         self._counters.sent_bytes += len(frames)
         self._idle_s = 0.0
@@ -192,3 +191,15 @@ class Connection(asyncio.BufferedProtocol):
         self._is_throttled = False
         if self._handle_frames() and self._transport:
             self._transport.resume_reading()
+
+
+def _encode_valid_frames(messages: Sequence[object]) -> bytearray:
+    """Omit each oversized message, for which the peer would close the connection of all shards."""
+    frames = encode_frames(messages)
+    if len(frames) <= HEADER.size + MAX_FRAME_BYTES:
+        return frames
+    if len(messages) > 1:
+        return bytearray().join(_encode_valid_frames([message]) for message in messages)
+    fields = {"type": type(messages[0]).__name__, "size_bytes": len(frames) - HEADER.size}
+    _logger.error("oversized frame dropped", extra=fields | {"limit_bytes": MAX_FRAME_BYTES})
+    return bytearray()

@@ -12,9 +12,8 @@ import numpy as np
 
 from cellvpp.codec import ENCODER, NARROWING_ENCODER
 from cellvpp.errors import ProtocolError
-from cellvpp.protocol.gateway_frames import GatewayFrame
+from cellvpp.protocol.gateway_frames import MAX_FRAME_BYTES, GatewayFrame
 
-MAX_FRAME_BYTES: Final = 32 << 20
 HEADER: Final = struct.Struct(">I")
 KEEPALIVE_FRAME: Final = HEADER.pack(0)
 
