@@ -17,7 +17,7 @@ from cellvpp.protocol.requests import (
     Refusal,
     SetLimit,
 )
-from cellvpp.protocol.views import FeederView, Report, Status
+from cellvpp.protocol.views import FeederView, HomeView, Report, Status
 from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import hold_packets
 
@@ -130,6 +130,24 @@ def test_new_head_does_not_take_an_unpolled_home_for_disconnected():
     cluster.network.drop_rules.clear()
     cluster.wait_until(lambda: responses)
     assert "home 3 is online" in responses[0].message
+
+
+def test_home_of_a_gateway_that_is_slow_to_answer_a_new_head_is_not_disconnected():
+    cluster, responses = start_cluster(), []
+    cell_group = cluster.topology.shards[0].cell_group
+    hold_messages(cluster, Telemetry)
+    cluster.kill_node(cluster.find_head_node(cell_group))
+    node_id = cluster.find_head_node(cell_group)
+    cluster.run_for(3)
+    cluster.submit_request(node_id, ConfirmDisconnection(3), responses.append)
+    cluster.run_for(1)
+    cluster.network.drop_rules.clear()
+    cluster.wait_until(lambda: responses)
+    assert isinstance(responses[0], Refusal)
+
+    hold_messages(cluster, Telemetry)
+    cluster.run_for(20)
+    assert isinstance(cluster.send_request(ConfirmDisconnection(3), HomeView), HomeView)
 
 
 def test_delayed_drain_does_not_undo_a_newer_request_that_changed_nothing():

@@ -67,7 +67,8 @@ class CellHead:
         self.context = context
         self.state = state
         self.model = model
-        self._first_polls_due_s = context.now_s + context.timing.report_cutoff_s
+        # Any head takes a silent gateway's homes for offline only after this time.
+        self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
         gateways = locate_gateways(
             Gateway, shard.id, model.version, model.devices, model.register.gateway
         )
