@@ -49,6 +49,8 @@ class LeaseProbe:
         outage = self._outages.get(shard.id)
         if not outage or outage.offered_s != self._offers.offered_s[feeders.start]:
             return
+        if gateway_id not in shard.gateway_ids or frame.status.size > len(shard.homes):
+            return  # no cell head has validated this frame
         if outage.lease_id is None or frame.lease_id > outage.lease_id:
             outage.lease_id = frame.lease_id
             outage.renewed_after_s, outage.renewed_before_s = outage.answered_s, now_s
