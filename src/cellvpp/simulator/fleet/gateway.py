@@ -125,7 +125,8 @@ class ShardGateway:
 
         # A delivery that is merged with later ones must not let the previous lease lapse.
         is_urgent = self._scheduler.now_s + self.link.max_merged_delivery_s > self._expiry_s
-        self._expiry_s = frame.token.time_s + frame.duration_s.min() - 2 * self.link.max_delay_s
+        duration_s = float(frame.duration_s.min())  # a float32 sum has steps of 2 s after 194 days
+        self._expiry_s = frame.token.time_s + duration_s - 2 * self.link.max_delay_s
         exchange = Exchange(deliver, lambda *_: None, self._every_home, 0.0, is_urgent)
         self.link.create_transfer(exchange).start()
         self._homes.schedule_worst_case_check(self.link.max_delivery_s)
