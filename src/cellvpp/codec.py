@@ -21,7 +21,9 @@ _CODE_BY_DTYPE: Final = {dtype: code for code, dtype in _DTYPE_BY_CODE.items()}
 _NARROW_CODE: Final = 8
 
 
-def _encode_array(array: NDArray[Any]) -> object:
+def _encode_array(array: NDArray[Any] | np.generic) -> object:
+    if isinstance(array, np.generic):  # a type checker takes `np.float64` for a `float`
+        return array.item()
     payload = msgspec.msgpack.Ext(_CODE_BY_DTYPE[array.dtype], array.ravel().view(np.uint8).data)
     return payload if array.ndim == 1 else (array.shape, payload)
 

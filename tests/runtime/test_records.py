@@ -103,3 +103,13 @@ def test_records_are_synced_on_another_thread_once_the_interval_has_passed(tmp_p
 def test_other_users_cannot_read_the_records(tmp_path):
     RecordWriter(tmp_path / "records", "gateway-0").close()
     assert (tmp_path / "records").stat().st_mode & 0o077 == 0
+
+
+def test_stray_file_beside_the_segments_is_ignored(tmp_path):
+    write_values(tmp_path, [1])
+    (tmp_path / "node-1.copy.records").write_bytes(b"kept")
+
+    write_values(tmp_path, [2])
+
+    assert read_values(RecordReader(tmp_path, "node-1", int)) == [1, 2]
+    assert (tmp_path / "node-1.copy.records").read_bytes() == b"kept"

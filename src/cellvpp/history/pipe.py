@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Final, cast
 
 from cellvpp.codec import create_decoder
+from cellvpp.errors import ProtocolError
 from cellvpp.protocol.history import HistoryAddress, HistoryMessage
-from cellvpp.runtime.transport.framing import HEADER, encode_frames
+from cellvpp.runtime.transport.framing import HEADER, decode_payload, encode_frames
 
 _MAX_QUEUED_BYTES: Final = 128 << 20
 _RESTART_DELAY_S: Final = 1.0
@@ -22,9 +23,11 @@ _logger = logging.getLogger(__name__)
 
 
 async def read_message(reader: asyncio.StreamReader) -> HistoryMessage:
-    """Raises `EOFError` once the other process has exited."""
+    """Raises `EOFError` once the other process has exited, and `ProtocolError` for other output."""
     (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
-    message: HistoryMessage = _DECODER.decode(await reader.readexactly(length))
+    if length > _MAX_QUEUED_BYTES:  # as for any text that a library prints
+        raise ProtocolError(f"message of {length} bytes exceeds the limit of {_MAX_QUEUED_BYTES}")
+    message: HistoryMessage = decode_payload(_DECODER, await reader.readexactly(length))
     return message
 
 
@@ -53,7 +56,8 @@ class HistoryPipe:
             frame = await self._pop_frame()
             try:
                 await self._run_process(frame)
-            except* (OSError, EOFError, RuntimeError) as errors:  # uvloop's for a closed pipe
+            # uvloop raises `RuntimeError` for a closed pipe.
+            except* (OSError, EOFError, ProtocolError, RuntimeError) as errors:
                 _logger.error("history process failed", extra={"reason": repr(errors.exceptions)})
             await asyncio.sleep(_RESTART_DELAY_S)
 

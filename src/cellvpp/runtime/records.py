@@ -7,8 +7,10 @@ frame can only be a segment's last.
 
 import logging
 import os
+import re
 import threading
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from io import FileIO
 from pathlib import Path
 from typing import Any, Final
@@ -23,8 +25,15 @@ MAX_RECORD_BYTES: Final = 1 << 30  # per process
 SYNC_INTERVAL_S: Final = 5.0
 
 _MAGIC: Final = b"cellvpp records 1\n"
+_SEGMENT_NAME: Final = re.compile(r"(.+)\.[0-9]+\.records")
 
 _logger = logging.getLogger(__name__)
+
+
+def _get_process_name(path: Path) -> str | None:
+    """Return None for a file that is not a segment, such as an operator's copy of one."""
+    match = _SEGMENT_NAME.fullmatch(path.name)
+    return match[1] if match else None
 
 
 def _get_segment_index(path: Path) -> int:
@@ -32,12 +41,13 @@ def _get_segment_index(path: Path) -> int:
 
 
 def _list_segments(directory: Path, name: str) -> list[Path]:
-    return sorted(directory.glob(f"{name}.*.records"), key=_get_segment_index)
+    paths = (path for path in directory.glob("*.records") if _get_process_name(path) == name)
+    return sorted(paths, key=_get_segment_index)
 
 
 def list_record_names(directory: Path) -> list[str]:
     """Return the names of the processes that have records in `directory`."""
-    return sorted({path.name.rsplit(".", 2)[0] for path in directory.glob("*.*.records")})
+    return sorted(set(filter(None, map(_get_process_name, directory.glob("*.records")))))
 
 
 def _start_sync(segment: FileIO) -> threading.Thread:
@@ -95,12 +105,13 @@ class RecordWriter:
                 self.close()
         except OSError as error:
             _logger.error("audit records lost", extra={"reason": repr(error)})
-            self.close()
+            with suppress(OSError):
+                self.close()
 
     def close(self) -> None:
-        if self._segment is not None:
-            self._segment.close()
-            self._segment = None
+        segment, self._segment = self._segment, None
+        if segment is not None:
+            segment.close()
 
     def _open_segment(self) -> FileIO:
         paths = _list_segments(self._directory, self._name)

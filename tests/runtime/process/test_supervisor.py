@@ -73,3 +73,24 @@ def test_log_above_the_limit_is_rotated_while_its_child_writes(tmp_path):
         child.communicate(b"7")
     assert backup_file.stat().st_size == MAX_LOG_BYTES + 1
     assert log_file.read_bytes() == b"7\n"
+
+
+def test_only_the_owner_can_read_new_old_and_rotated_logs(tmp_path):
+    for name in ("old.log", "old.log.1"):
+        (tmp_path / name).touch()
+        (tmp_path / name).chmod(0o644)
+    with Supervisor(tmp_path) as supervisor:
+        for name in ("old", "new"):
+            supervisor.start(name, BLOCKING_MODULE)
+        os.truncate(tmp_path / "new.log", MAX_LOG_BYTES + 1)
+        supervisor.rotate_logs()
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("*.log*")] == [0o600] * 4
+
+
+def test_log_is_truncated_even_if_its_copy_cannot_be_written(tmp_path):
+    with Supervisor(tmp_path) as supervisor:
+        supervisor.start("node", BLOCKING_MODULE)
+        (tmp_path / "node.log.1").symlink_to(tmp_path / "absent/file")
+        os.truncate(tmp_path / "node.log", MAX_LOG_BYTES + 1)
+        supervisor.rotate_logs()
+    assert (tmp_path / "node.log").stat().st_size < MAX_LOG_BYTES

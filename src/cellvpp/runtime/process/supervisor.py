@@ -96,7 +96,8 @@ class Supervisor:
         for name in self.processes:
             path = self._log_directory / f"{name}.log"
             if path.exists() and path.stat().st_size > MAX_LOG_BYTES:
-                shutil.copyfile(path, f"{path}.1")
+                with suppress(OSError):  # a full disk loses the content, and regains its space
+                    shutil.copy(path, f"{path}.1")
                 os.truncate(path, 0)
 
     def _open_log(self, name: str) -> int:
@@ -104,4 +105,7 @@ class Supervisor:
             return os.dup(sys.stderr.fileno())
         self._log_directory.mkdir(parents=True, exist_ok=True)
         path = self._log_directory / f"{name}.log"
-        return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        path.touch(0o600)
+        for log_path in self._log_directory.glob(f"{name}.log*"):
+            log_path.chmod(0o600)  # releases up to 0.4.0 let everyone read them
+        return os.open(path, os.O_WRONLY | os.O_APPEND)

@@ -18,6 +18,8 @@ ACCEPT_RETRY_DELAY_S: Final = 0.1
 # A node has three pools that need no credential: each port's handshakes, and API connections.
 _DESCRIPTOR_FRACTION_PER_POOL: Final = 1 / 8
 
+Handshake = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -27,10 +29,7 @@ def limit_pool_size(max_count: int) -> int:
     return min(max_count, int(soft_limit * _DESCRIPTOR_FRACTION_PER_POOL))
 
 
-async def accept_connections(
-    listener: socket.socket,
-    run_handshake: Callable[[socket.socket, str], Coroutine[Any, Any, None]],
-) -> None:
+async def accept_connections(listener: socket.socket, run_handshake: Handshake) -> None:
     """Call `run_handshake(socket, remote_address)` for each connection, until cancelled.
 
     `run_handshake` must end within `HANDSHAKE_TIMEOUT_S`, and close its socket if it is cancelled.
@@ -53,6 +52,15 @@ async def accept_connections(
                 oldest = next(iter(pending))
                 del pending[oldest]
                 oldest.cancel()
-            task = tasks.create_task(run_handshake(accepted, address[0]))
+            task = tasks.create_task(_log_failure(run_handshake, accepted, address[0]))
             pending[task] = None
             task.add_done_callback(lambda done: pending.pop(done, None))
+
+
+async def _log_failure(run_handshake: Handshake, accepted: socket.socket, address: str) -> None:
+    """A handshake holds no replicated state, so its failure ends only its own connection."""
+    try:
+        await run_handshake(accepted, address)
+    except Exception:
+        _logger.exception("handshake failed", extra={"peer": address})
+        accepted.close()
