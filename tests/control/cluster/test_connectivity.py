@@ -1,6 +1,7 @@
 import msgspec
 import pytest
 
+from cellvpp.consensus.messages import VoteRequest
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.model.topology import DISPATCHER_GROUP, GatewayRange, Topology
@@ -8,7 +9,6 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.support import start_cluster
-from tests.known_issues import mark_known_issue
 
 
 def cut_link(cluster, *addresses):
@@ -245,7 +245,6 @@ def test_cell_head_leaves_a_node_that_loses_a_gateway_with_earlier_outages(outag
     check_full_delivery(cluster)
 
 
-@mark_known_issue("a held-down link and one that keeps resetting have the same cost")
 def test_cell_head_stays_off_a_node_whose_gateway_link_keeps_resetting():
     cluster = start_cluster()
     for is_connected, duration_s in ((False, 2), (True, 5)) * 4:
@@ -262,7 +261,6 @@ def test_cell_head_stays_off_a_node_whose_gateway_link_keeps_resetting():
     assert faulty_node not in head_nodes[20:]
 
 
-@mark_known_issue("no head checks that it reaches its shard's other head")
 @pytest.mark.parametrize("separate_heads", [True, False], ids=["one link", "expired certificate"])
 def test_shard_keeps_its_leases_without_the_link_between_its_heads(separate_heads):
     cluster = start_cluster(separate_heads=separate_heads)
@@ -279,3 +277,92 @@ def test_shard_keeps_its_leases_without_the_link_between_its_heads(separate_head
         report_gateway_connection(cluster, first_node, False)
     cluster.run_for(55)
     assert cluster.send_request(GetCapacity(), Capacity).leased_home_count == 1800
+
+
+def cut_gateway(cluster, node_id):
+    cut_link(cluster, node_id, GATEWAY)
+    report_gateway_connection(cluster, node_id, False)
+
+
+def list_epochs(cluster):
+    """Return the highest term of each group, which a failed election also raises."""
+    tables = [process.machine.replicas.replicas for process in cluster.list_running_processes()]
+    groups = range(cluster.topology.group_count)
+    return [max(table[group].term for table in tables if group in table) for group in groups]
+
+
+def check_stable_heads(cluster, duration_s=20):
+    initial_epochs = list_epochs(cluster)
+    cluster.run_for(duration_s)
+    assert list_epochs(cluster) == initial_epochs
+
+
+def test_dispatcher_head_leaves_a_node_that_reaches_no_replica_of_a_shard():
+    cluster = start_cluster(nodes=7)
+    placement, initial_heads = cluster.settings.placement, list_heads(cluster)
+    dispatcher_node = initial_heads[DISPATCHER_GROUP]
+    shard_nodes = next(
+        nodes
+        for nodes in placement.values()
+        if dispatcher_node not in nodes and len({*nodes} & {*placement[DISPATCHER_GROUP]}) < 2
+    )
+    for node_id in shard_nodes:
+        cut_link(cluster, dispatcher_node, node_id)
+    cluster.run_for(7)
+    check_full_delivery(cluster)
+    check_stable_heads(cluster)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(15)
+    assert list_heads(cluster) == initial_heads
+
+
+def test_dispatcher_head_stays_when_a_shard_loses_its_majority():
+    cluster = start_cluster(nodes=7)
+    placement, initial_epoch = cluster.settings.placement, list_epochs(cluster)[DISPATCHER_GROUP]
+    other_nodes = ({*nodes} - {*placement[DISPATCHER_GROUP]} for nodes in placement.values())
+    for node_id in list(max(other_nodes, key=len))[:2]:
+        cluster.kill_node(node_id)
+    cluster.run_for(15)
+    assert not all(map(cluster.list_heads, placement))
+    assert list_epochs(cluster)[DISPATCHER_GROUP] == initial_epoch
+
+
+def test_cell_head_prefers_its_gateway_to_the_dispatcher_which_then_follows_it():
+    cluster = start_cluster()
+    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
+    connected_node, other_node = {0, 1, 2} - {dispatcher_node}
+    cut_link(cluster, dispatcher_node, connected_node)
+    cluster.run_for(3)
+    for node_id in (dispatcher_node, other_node):
+        cut_gateway(cluster, node_id)
+    cluster.run_for(10)
+    check_full_delivery(cluster)
+    check_stable_heads(cluster)
+
+
+def test_cell_head_leaves_a_node_without_its_gateway_while_the_dispatcher_has_no_head():
+    cluster = start_cluster()
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            isinstance(packet.message, VoteRequest) and packet.message.group == DISPATCHER_GROUP
+        )
+    )
+    process = cluster.nodes[cluster.find_head_node(DISPATCHER_GROUP)].process
+    process.run_step(lambda _: process.machine.replicas.step_down(DISPATCHER_GROUP, 0))
+    cluster.run_for(2)
+    group = cluster.topology.shards[0].cell_group
+    isolated_node = cluster.find_head_node(group)
+    cut_gateway(cluster, isolated_node)
+    cluster.run_for(2)
+    assert not cluster.list_heads(DISPATCHER_GROUP)
+    assert cluster.find_head_node(group) != isolated_node
+
+
+def test_no_head_is_handed_to_a_node_that_reaches_too_few_voters_to_be_elected():
+    cluster = start_cluster(nodes=5, replicas=5)
+    preferred_node, _, *other_nodes = cluster.settings.placement[DISPATCHER_GROUP]
+    for node_id in other_nodes:
+        cut_link(cluster, preferred_node, node_id)
+    cluster.run_for(10)
+    check_stable_heads(cluster)
+    check_full_delivery(cluster)

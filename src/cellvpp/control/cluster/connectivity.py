@@ -1,87 +1,61 @@
 """Finds the groups that this node could lead with a quorum, but could not serve.
 
-Raft keeps a leader for as long as it reaches a majority of its own group. A shard's heads must
-also reach the dispatcher's head, and a cell head must reach the shard's gateways. Both need
+Raft keeps a leader for as long as it reaches a majority of its own group. A cell head must also
+reach the shard's gateways, a feeder head its cell head, and both the dispatcher's head. Both need
 enough processor time to renew their leases. Every head needs a quorum without slow links.
+
+Costs add up, so a fault that all replicas share hides no other. Only one end of a failed link
+moves: a feeder head follows its cell head, and the dispatcher's head waits for the shards' heads.
 
 A takeover is itself work. So a node that is only overloaded, or whose gateway is connected but
 silent, keeps its head unless another replica has spare capacity.
 """
 
 import math
-from collections import defaultdict
-from dataclasses import dataclass
+from collections import Counter, defaultdict
 from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.messages import NodeLoad
+from cellvpp.control.cluster.gateway_link import GatewayLink, LinkState
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.host.shedding import LOAD_WINDOW_S
-from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
+from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 
 REVIEW_INTERVAL_S: Final = 0.05
 # A node without the head cannot tell whether it has recovered, so the head returns after this.
 DECLINE_DURATION_S: Final = 60.0
 
-_STABLE_AFTER_S: Final = 10.0
-_MAX_FLAP_DURATION_S: Final = 5.0  # leaves time for a takeover before the shortest lease lapses
-_HOLD_DOWN_S: Final = (0.0, 30.0, 300.0, 3600.0)  # by flap count
+_SHARD_HANDOVER_S: Final = 3.0  # for a shard's heads to notice a failed link, and to move twice
 # The cost of one cell to a head:
-_FLAPPING_COST: Final = 1
-_SLOW_QUORUM_COST: Final = 1
-_UNSERVED_COST: Final = 2
-
-
-@dataclass
-class _GatewayLink:
-    """Flap damping: a link that keeps failing counts as down for longer each time.
-
-    A faulty gateway may lose its connection to whichever node is the head. Every replica then
-    soon holds it down, so that all cost the same and the head stops moving.
-    """
-
-    is_connected: bool = True
-    is_silent: bool = False  # the gateway may only be slow, so this is no flap
-    changed_s: float = -math.inf
-    previous_outage_s: float = 0.0
-    flap_count: int = 0
-
-    def record_change(self, is_connected: bool, now_s: float) -> None:
-        if is_connected == self.is_connected:
-            return
-        elapsed_s = now_s - self.changed_s
-        if is_connected:
-            self.previous_outage_s = elapsed_s
-        elif elapsed_s > _STABLE_AFTER_S + 2 * _HOLD_DOWN_S[self.flap_count]:
-            self.flap_count = 0
-        else:
-            self.flap_count = min(self.flap_count + 1, len(_HOLD_DOWN_S) - 1)
-        self.is_connected, self.changed_s = is_connected, now_s
-
-    def compute_cost(self, now_s: float, counts_silence: bool) -> int:
-        """An unusually long outage costs more than a flap, so a head still escapes from it."""
-        elapsed_s = now_s - self.changed_s
-        if self.is_connected and self.is_silent and counts_silence:
-            return _UNSERVED_COST
-        if self.is_connected:
-            return _FLAPPING_COST if elapsed_s < _HOLD_DOWN_S[self.flap_count] else 0
-        flap_duration_s = min(2 * self.previous_outage_s, _MAX_FLAP_DURATION_S)
-        is_flapping = self.flap_count and elapsed_s < flap_duration_s
-        return _FLAPPING_COST if is_flapping else _UNSERVED_COST
+_SLOW_QUORUM_COST: Final = 2
+_OVERLOAD_COST: Final = 4
+_NO_DISPATCH_COST: Final = 5
+_NO_LEASE_COST: Final = 8
+_LINK_COSTS: Final[dict[LinkState, int]] = {
+    "up": 0,
+    "held_down": 1,
+    "flapping": 2,
+    "down": _NO_LEASE_COST,
+}
+_INELIGIBLE_COST: Final = 32  # above any sum of the others
 
 
 class Connectivity:
     """Declines such groups, so that their heads move to the replica that serves the most cells."""
 
     def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
-        self._links: defaultdict[int, _GatewayLink] = defaultdict(_GatewayLink)
+        self._links: defaultdict[int, GatewayLink] = defaultdict(GatewayLink)
         self._replicas = replicas
         self._scheduler = scheduler
         # A group is overloaded once one of its tasks has used half the time that a renewal has.
         slack_s = settings.timing.envelope_lease_s - settings.timing.renewal_s
         self._task_timeout_s = slack_s / 2 + settings.consensus_timing.stall_allowance_s
         self._declined_s: dict[int, float] = {}  # when each group was last found overloaded
+        self._handover_timeout_s = _SHARD_HANDOVER_S + settings.consensus_timing.stall_allowance_s
+        self._unreachable_since_s: dict[int, float] = {}  # by group, while the dispatcher is here
+        self._led_groups: set[int] = set()
         self.set_topology(settings.topology)
         self._next_review_s = float("-inf")
 
@@ -104,19 +78,49 @@ class Connectivity:
             # A large takeover counts before its load is measured, so heads return one at a time.
             has_spare_capacity = load.has_spare_capacity and peers.takeover_ticks <= 1
             peers.announce_load(NodeLoad(has_spare_capacity, load.shed_count), load.longest_stall_s)
-            costs = self._find_unserved_groups(now_s)
-            for group in self._find_slow_groups():
-                is_dispatcher = group == DISPATCHER_GROUP
-                cell_count = 1 if is_dispatcher else len(self._topology.get_shard(group).cells)
-                costs[group] = max(costs.get(group, 0), _SLOW_QUORUM_COST * cell_count)
-            for group in self._find_overloaded_groups(now_s):
-                # Both heads move, because a new cell head cannot renew without a new grant.
-                shard = self._topology.get_shard(group)
-                cost = _UNSERVED_COST * len(shard.cells)
-                costs[shard.feeder_group] = costs[shard.cell_group] = cost
-            for group in groups_without_model:
-                costs[group] = _UNSERVED_COST * (len(self._topology.index.ids.cells) + 1)
-            self._replicas.decline_groups(costs)
+            self._record_takeovers()
+            self._replicas.decline_groups(self._compute_costs(now_s, groups_without_model))
+
+    def _record_takeovers(self) -> None:
+        replicas = self._replicas.replicas
+        led_groups = {group for group, replica in replicas.items() if replica.leader}
+        for group in led_groups - self._led_groups:
+            if get_role(group) == "cell":
+                for gateway_id in self._cell_counts[get_shard_id(group)]:
+                    self._links[gateway_id].has_new_head = True
+        self._led_groups = led_groups
+
+    def _compute_costs(self, now_s: float, groups_without_model: list[int]) -> dict[int, int]:
+        """Return the cost of each group that this node cannot fully serve."""
+        replicas, costs = self._replicas, Counter[int]()
+        for group in replicas.replicas:
+            if cost := self._compute_link_cost(group, now_s):
+                # Among equals, the one that reaches more replicas may reach one that can serve.
+                nodes = replicas.list_nodes(group)
+                costs[group] = cost + sum(not replicas.peers.is_reachable(node) for node in nodes)
+        for group in self._find_slow_groups():
+            costs[group] += _SLOW_QUORUM_COST * self._count_cells(group)
+        # Both heads move, because a new cell head cannot renew without a new grant.
+        for shard_id in set(map(get_shard_id, self._find_overloaded_groups(now_s))):
+            shard = self._topology.shards[shard_id]
+            for group in (shard.feeder_group, shard.cell_group):
+                costs[group] += _OVERLOAD_COST * len(shard.cells)
+        for group in (*groups_without_model, *self._find_groups_without_quorum()):
+            costs[group] = _INELIGIBLE_COST * (self._count_cells(DISPATCHER_GROUP) + 1)
+        return dict(costs)
+
+    def _count_cells(self, group: int) -> int:
+        if group == DISPATCHER_GROUP:
+            return len(self._topology.index.ids.cells)
+        return len(self._topology.get_shard(group).cells)
+
+    def _find_groups_without_quorum(self) -> list[int]:
+        """A head may reach this node although too few other voters do, and could elect it."""
+        peers = self._replicas.peers
+        if all(map(peers.is_reachable, peers.neighbours)):
+            return []
+        replicas = self._replicas.replicas.items()
+        return [group for group, each in replicas if not peers.has_quorum(each.log.membership)]
 
     def _find_slow_groups(self) -> list[int]:
         peers = self._replicas.peers
@@ -146,26 +150,33 @@ class Connectivity:
             if node != peers.identity.node
         )
 
-    def _find_unserved_groups(self, now_s: float) -> dict[int, int]:
-        """Return the cost of each group that has unserved cells."""
-        has_dispatcher = self._replicas.get_leader(DISPATCHER_GROUP) is not None
-        link_costs = (
-            link.compute_cost(now_s, counts_silence=True) for link in self._links.values()
-        )
-        if has_dispatcher and not any(link_costs):
-            return {}
-        groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
-        costs = {group: self._compute_cost(group, has_dispatcher, now_s) for group in groups}
-        return {group: cost for group, cost in costs.items() if cost}
+    def _compute_link_cost(self, group: int, now_s: float) -> int:
+        """Return the cost of the heads and gateways that `group` needs, and cannot reach here."""
+        if group == DISPATCHER_GROUP:
+            groups = self._find_unreachable_groups(now_s)
+            return _NO_DISPATCH_COST * sum(map(self._count_cells, groups))
+        shard, get_leader = self._topology.get_shard(group), self._replicas.get_leader
+        cost = _NO_DISPATCH_COST * len(shard.cells) if get_leader(DISPATCHER_GROUP) is None else 0
+        if group == shard.feeder_group:
+            has_cell_head = get_leader(shard.cell_group) is not None
+            return cost if has_cell_head else cost + _NO_LEASE_COST * len(shard.cells)
+        for gateway_id, cell_count in self._cell_counts[shard.id].items():
+            link = self._links[gateway_id]
+            counts_silence = link.is_silent and self._may_decline(group)
+            cost += cell_count * _LINK_COSTS[link.get_state(now_s, counts_silence)]
+        return cost
 
-    def _compute_cost(self, group: int, has_dispatcher: bool, now_s: float) -> int:
-        shard = self._topology.get_shard(group)
-        if not has_dispatcher:
-            return _UNSERVED_COST * len(shard.cells)
-        if get_role(group) != "cell":
-            return 0
-        counts_silence = self._may_decline(group)
-        return sum(
-            cell_count * self._links[gateway_id].compute_cost(now_s, counts_silence)
-            for gateway_id, cell_count in self._cell_counts[shard.id].items()
-        )
+    def _find_unreachable_groups(self, now_s: float) -> list[int]:
+        """Return the groups without a reachable head.
+
+        The dispatcher's head omits those that may still move to a node that it reaches. The other
+        replicas do not, so one that is only slower to notice a dead node does not look better.
+        """
+        get_leader, since_s = self._replicas.get_leader, self._unreachable_since_s
+        shard_groups = range(DISPATCHER_GROUP + 1, self._topology.group_count)
+        groups = [group for group in shard_groups if get_leader(group) is None]
+        if DISPATCHER_GROUP not in self._led_groups:
+            since_s.clear()
+            return groups
+        self._unreachable_since_s = since_s = {group: since_s.get(group, now_s) for group in groups}
+        return [group for group in groups if now_s >= since_s[group] + self._handover_timeout_s]
