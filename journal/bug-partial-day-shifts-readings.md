@@ -6,7 +6,7 @@ All times were read as starts, and the peak's import limit was 66 kW instead of 
 **Cause.** The reader looked for that layout only if the file's last row was a midnight.
 
 **Fix.** It looks at each series alone, in either order of rows. Full timestamps from 00:30 to the middle of a day can be either, so they
-stay starts, as documented, and that assumption is printed.
+are [refused](bug-meter-columns-understate-load.md).
 
 **The same mistake elsewhere.** `18:00-18:30` was read as a UTC offset, and is now refused. A column of units was ignored unless titled `unit`, and
 so were `Quality Code` and the unit in `UsageKWh`; each halved or zeroed a load.

@@ -27,6 +27,7 @@ _CHANNEL_PATTERNS: Final = {
     "solar": re.compile("solar|generation|(^|_)pv(_|$)"),
     "load": re.compile(r"^e\w$|import|consumption|load|usage|demand|^((energy|power)_)?from_grid"),
 }
+_GRID_IMPORT: Final = re.compile(r"^e\w$|import|from_grid")  # net of the home's own solar power
 # A title that has only the words of a quantity, and so names no meter.
 _SITE_TITLE: Final = re.compile(
     r"((export(s|ed)?|feed_?in|solar|generation|pv|import(s|ed)?|consumption|load|usage|demand"
@@ -163,7 +164,10 @@ def _select_channels(
             _check_summands(path, chosen)
             selected.append(chosen)
             is_exporting = any((series.power_w > 0).any() for series in by_kind["export"])
-            if is_exporting and not (is_solar and by_kind["solar"]):
+            is_self_supplied = any((each.power_w > 0).any() for each in by_kind["solar"]) and any(
+                _GRID_IMPORT.search(series.channel) for series in chosen
+            )
+            if (is_exporting or is_self_supplied) and not (is_solar and by_kind["solar"]):
                 net_names.add(chosen[0].name)
         else:
             statement = f"warning: no channel of {'solar power' if is_solar else 'load'}"
@@ -174,6 +178,11 @@ def _select_channels(
 def _check_summands(path: Path, channels: list[Series]) -> None:
     """Only registers, such as E1 and E2, are certain to measure different circuits."""
     labels = [series.channel for series in channels]
+    if "received" in labels:
+        raise InputError(
+            f"{path}: the channel received of {channels[0].title} could be import or export; "
+            "name it one of those"
+        )
     if labels[1:] and max(map(len, labels)) > 2:
         raise InputError(
             f"{path}: {channels[0].title} has the channels {' and '.join(labels)}, which may "

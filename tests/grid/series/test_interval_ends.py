@@ -44,10 +44,14 @@ def test_meter_without_its_first_row_keeps_interval_starts(tmp_path, order):
     assert [get_power_kw(file, "b", time_h) for time_h in (0, 18)] == [0, 18]
 
 
-def test_starts_that_could_be_ends_are_a_printed_assumption(tmp_path):
-    file = read_rows(tmp_path, list_rows("a", range(24))[1:40])
+def test_starts_that_could_be_ends_are_refused_until_the_title_decides(tmp_path):
+    with pytest.raises(InputError, match="could be the starts or the ends"):
+        read_rows(tmp_path, list_rows("a", range(24))[1:40])
 
-    assert any("times are the starts" in line for line in file.findings.format_lines(1))
+    text = (path := tmp_path / "loads.csv").read_text()
+    for title, expected_kw in ("interval start", 5), ("interval end", 6):
+        path.write_text(text.replace("time", title))
+        assert get_power_kw(read_series(path), "a", 5) == expected_kw
 
 
 def test_ranges_of_times_are_refused(tmp_path):

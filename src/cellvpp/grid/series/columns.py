@@ -78,6 +78,7 @@ _OTHER_QUANTITY: Final = re.compile(
 )
 _POWER_UNIT: Final = re.compile(r"(?i)(?<![a-z/])(?<!per )[km]?wh?(?![a-z])")  # not c/kWh
 _ASCII_BRACKETS: Final = str.maketrans("\uff08\uff09\uff3b\uff3d", "()[]")  # from full width
+_SPREADSHEET_MIDNIGHT: Final = re.compile(r"(0?1/0?1/1900|1900-01-01) 0?0:00(:00)?")  # was 24:00
 _QUALIFIER: Final = re.compile(r"[(\[].*")
 
 
@@ -114,6 +115,7 @@ def _split_zone(title: str) -> tuple[str, str]:
 
 
 def interpret_title(position: int, title: str) -> Column:
+    title = "24:00" if _SPREADSHEET_MIDNIGHT.fullmatch(title) else title
     title = normalise_units(title.translate(_ASCII_BRACKETS))
     title = _FINAL_WATT.sub(" (W)", _JOINED_UNIT.sub(r"\1 \2", title))
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:

@@ -22,6 +22,7 @@ from cellvpp.grid.series.columns import (
     find_column,
     normalise_units,
 )
+from cellvpp.grid.series.context import check_unread_columns
 from cellvpp.grid.series.readings import (
     DAY_S,
     HOUR_S,
@@ -90,6 +91,7 @@ def read_series_table(cells: Cells) -> SeriesFile:
         )
     _apply_quality_flags(cells, columns, values)
     _check_assumed_unit(cells, columns, values, groups)
+    check_unread_columns(cells, columns)
     series = []
     for column, column_values in zip(columns, values, strict=True):
         for (meter, channel, unit), rows in groups:
@@ -169,9 +171,10 @@ def _read_clock_axis(
         if is_interval_end:
             findings.add("assumed: times are the ends of intervals, since the last is a midnight")
         elif lacks_first_midnight:
-            findings.add(
-                "assumed: times are the starts of intervals, although the first is one interval "
-                "after midnight; otherwise title the column 'interval end'"
+            raise InputError(
+                f"{cells.path}: {column.title} could be the starts or the ends of intervals, "
+                "because the first is one interval after midnight and the last is no midnight; "
+                "title the column 'interval start' or 'interval end'"
             )
     return _Axis(
         times_s, is_interval_end, has_dates and not (origin.tzinfo or is_utc), is_utc, has_dates
