@@ -15,9 +15,10 @@ before it retransmits, so one lost packet can outlast five heartbeats, and more 
 The client also copied model files one at a time, each from a random node: 15 MB/s, or 3 minutes for 2.7 GB.
 With eight at a time, storing two copies of that takes 42 s.
 
-Unresolved: a partition between two sites, which both still reach the third, disturbs about six intervals,
+A partition between two sites, which both still reach the third, disturbs about six intervals,
 three times as many as the loss of a whole site. It recurs when the partition heals.
+[One cause](bug-site-partition-moves-replicas.md) is fixed.
 
-Also unresolved: without faults, 2.2 million leases in 80 of 120 shards lapsed within 20 s of the activation.
+Unresolved: without faults, 2.2 million leases in 80 of 120 shards lapsed within 20 s of the activation.
 A rehearsal with 30,000 homes on loopback had no unforced lapse. Every head restarts at once, and a slow home's
 token is already several seconds old, so the gap between two rounds is the first suspect. It was not measured.

@@ -221,7 +221,7 @@ class ReplicaHost:
 
     def allow_rebalancing(self, is_allowed: bool) -> None:
         """While it is not allowed, only a stopping node or a declined group hands off its head."""
-        self._maintenance.may_rebalance = is_allowed
+        self._maintenance.succession.may_rebalance = is_allowed
 
     def raise_lease_expiry(self, lease_expiry_s: float) -> None:
         self.recovery.own_lease_expiry_s = max(self.recovery.own_lease_expiry_s, lease_expiry_s)
@@ -229,6 +229,7 @@ class ReplicaHost:
     def set_targets(self, targets: Mapping[int, Sequence[int]]) -> None:
         """Move the groups that this node leads, step by step, to their nodes in `targets`."""
         self._directory.targets = targets
+        self._maintenance.succession.update_ranks()
         self._maintenance.unsettled_groups.update(self.replicas)
 
     def set_drained(self, node: int, is_drained: bool) -> None:
@@ -256,6 +257,7 @@ class ReplicaHost:
         if self.peers.tick_count % DISTANT_PERIOD_TICKS == 0:
             self.peers.neighbours = self._table.find_neighbours()
             self.recovery.update_survey()
+            self._maintenance.succession.update_ranks()
         self._table.handle_tick()
         self.peers.handle_tick()
         self._pauses.handle_tick()

@@ -9,14 +9,12 @@ from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.reconfiguration import count_spare_voters, list_steps
 from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.succession import Succession
 from cellvpp.consensus.timing import ConsensusTiming
 
 # These bound the catch-up work, and so the delay to a dispatch, that one tick can start.
 RESUMES_PER_PEER_PER_TICK: Final = 4
 ADD_NODE_INTERVAL_TICKS: Final = 10
-# Replicas learn of a common outage, and of its end, at different times. That must move no head.
-# Nodes notice one silent gateway up to 0.78 s apart: its keepalive interval, and three polls.
-DECLINE_DELAY_TICKS: Final = 17
 # A group with a spare voter survives a restart unsealed, so a short outage costs no node its vote.
 SPARE_VOTER_SEAL_FACTOR: Final = 5
 
@@ -33,14 +31,12 @@ class Maintenance:
     ) -> None:
         self.replicating_groups: set[int] = set()  # where a follower may lack entries
         self.unsettled_groups: set[int] = set()  # which may differ from their target
-        self.may_rebalance = True  # whether a working head may move to its preferred node now
+        self.succession = Succession(peers, directory, timing)
         self._replicas = replicas
         self._peers = peers
         self._directory = directory
         self._timing = timing
         self._ticks_without_quorum: Counter[int] = Counter()
-        self._declined_ticks: Counter[int] = Counter()  # in a row, while a voter costs less
-        self._next_move_tick = 0
         self._next_addition_tick = 0
 
     def handle_peer_change(self, node: int) -> None:
@@ -63,7 +59,8 @@ class Maintenance:
             replica = self._replicas.get(group)
             if replica is None or replica.leader is None or self._is_settled(replica):
                 self.unsettled_groups.remove(group)
-                del self._ticks_without_quorum[group], self._declined_ticks[group]
+                del self._ticks_without_quorum[group]
+                self.succession.discard_group(group)
             elif self._has_quorum(replica) and replica.leader.is_membership_committed:
                 self._approach_target(replica, replica.leader)
 
@@ -113,10 +110,8 @@ class Maintenance:
 
     def _approach_target(self, replica: Replica, leader: Leader) -> None:
         peers, membership = self._peers, replica.log.membership
-        successor = self._choose_successor(replica, leader)
+        successor = self.succession.choose_successor(replica, leader)
         if successor is not None:
-            interval_ticks = self._timing.count_ticks(self._timing.head_move_interval_s)
-            self._next_move_tick = peers.tick_count + interval_ticks
             replica.transfer_leadership(successor)
             return
         target = self._directory.targets[replica.group]
@@ -148,46 +143,3 @@ class Maintenance:
         peers = self._peers
         is_overdue = peers.get_state_age_s(node) >= self._timing.seal_after_s
         return not peers.is_reachable(node) and (is_overdue or peers.is_site_suspected(node))
-
-    def _choose_successor(self, replica: Replica, leader: Leader) -> int | None:
-        """Return the voter that should lead instead of this node, if it is time to hand off."""
-        peers, log, group = self._peers, replica.log, replica.group
-        voters = self._list_other_voters(replica, leader)
-        costs = {node: peers.get_head_cost(node, group) for node in voters}
-        own_cost = peers.get_head_cost(peers.identity.node, group)
-        cheapest = min(
-            costs,
-            key=lambda node: (costs[node], not peers.get_load(node).has_spare_capacity),
-            default=None,
-        )
-        if peers.is_stopping:
-            return cheapest
-        if cheapest is not None and costs[cheapest] < own_cost:
-            self._declined_ticks[group] += 1
-            return cheapest if self._declined_ticks[group] > DECLINE_DELAY_TICKS else None
-        del self._declined_ticks[group]
-        if peers.tick_count < self._next_move_tick or not self.may_rebalance:
-            return None
-        target = self._directory.targets[group]
-        for node in target:
-            if node == peers.identity.node:
-                break
-            if (
-                node in costs
-                and costs[node] <= own_cost
-                and (peers.get_load(node).has_spare_capacity or peers.identity.node not in target)
-                and leader.followers[node].match_index >= log.commit_index
-                and peers.get_state_age_s(node) >= self._timing.head_return_s
-            ):
-                return node
-        return None
-
-    def _list_other_voters(self, replica: Replica, leader: Leader) -> list[int]:
-        """Return the voters that are current and not stopping, in the order of the target."""
-        voters = [
-            member.node
-            for member in leader.list_current_followers()
-            if member in replica.log.membership.voters and self._peers.accepts_heads(member.node)
-        ]
-        preferred = dict.fromkeys([*self._directory.targets[replica.group], *voters])
-        return [node for node in preferred if node in voters]

@@ -130,6 +130,17 @@ class Survey(msgspec.Struct, frozen=True, array_like=True):
     lease_expiry_s: float  # the longest of the models that it knows
 
 
+class HeadRank(NamedTuple):
+    """How many nodes precede a node in its own target of a group.
+
+    A restarted node's target still has the nodes that the others have replaced. It has not heard
+    those, so `heard_count` compares first.
+    """
+
+    heard_count: int
+    node_count: int
+
+
 class Announcement(msgspec.Struct, frozen=True, array_like=True):
     """All that a node tells the cluster. It replaces the node's lower versions.
 
@@ -144,6 +155,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
     declined_groups: dict[int, int] = {}  # costs; a replica with a lower one should lead instead
     load: NodeLoad = NodeLoad()
     survey: Survey | None = None
+    head_ranks: dict[int, HeadRank] = {}  # by group
 
 
 class ProgressBound(NamedTuple):

@@ -11,6 +11,7 @@ from cellvpp.consensus.membership import Member, Membership
 from cellvpp.consensus.messages import (
     Announcement,
     Claim,
+    HeadRank,
     Heartbeat,
     NodeLoad,
     ProgressBound,
@@ -47,6 +48,7 @@ class Peer:
     progress_bound: ProgressBound | None = None
     is_stopping: bool = False
     declined_groups: dict[int, int] = field(default_factory=dict)
+    head_ranks: dict[int, HeadRank] = field(default_factory=dict)
     load: NodeLoad = field(default_factory=NodeLoad)
     stored_drain_counts: dict[int, int] | None = None
     survey: Survey | None = None
@@ -78,6 +80,7 @@ class Peers:
         self.high_water = HighWaterTracker(outbox, recovered.high_water_marks)
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
+        self.head_ranks: dict[int, HeadRank] = {}
         self.survey: Survey | None = None
         self._load = NodeLoad()
         self._stall_ticks = 0
@@ -200,6 +203,7 @@ class Peers:
             self.declined_groups,
             self._load,
             self.survey,
+            self.head_ranks,
         )
         self.is_announcement_stale = False
         for node, peer in self.by_node.items():
@@ -286,7 +290,7 @@ class Peers:
         peer.declined_groups, peer.load = announcement.declined_groups, announcement.load
         peer.stored_drain_counts = announcement.drain_counts
         self.merge_drain_counts(announcement.drain_counts)
-        peer.survey = announcement.survey
+        peer.survey, peer.head_ranks = announcement.survey, announcement.head_ranks
         if peer.survey:
             self._add_members(peer.survey)
         return announcement

@@ -366,3 +366,14 @@ def test_no_head_is_handed_to_a_node_that_reaches_too_few_voters_to_be_elected()
     cluster.run_for(10)
     check_stable_heads(cluster)
     check_full_delivery(cluster)
+
+
+def test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gateway():
+    cluster = start_cluster()
+    group = cluster.topology.shards[0].cell_group
+    isolated_node, *other_nodes = cluster.settings.placement[group]
+    cut_gateway(cluster, isolated_node)
+    cluster.run_for(5)
+    for node_id in other_nodes:
+        report_gateway_connection(cluster, node_id, False)
+    check_stable_heads(cluster, duration_s=10)

@@ -6,7 +6,6 @@ from cellvpp.errors import InputError
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 
@@ -194,7 +193,6 @@ def test_moved_group_starts_empty_after_it_loses_every_replica():
     assert cluster.list_servers(group)
 
 
-@mark_known_issue("each node computes the placement from its own failure detector")
 def test_heads_of_a_grown_cluster_are_stable_while_one_link_is_down():
     cluster = start_cluster(replace_after_s=5.0, head_return_s=1.0)
     for _ in range(2):
@@ -205,3 +203,25 @@ def test_heads_of_a_grown_cluster_are_stable_while_one_link_is_down():
     initial_count = cluster.count_elections()
     cluster.run_for(10.0)
     assert cluster.count_elections() - initial_count == 0
+
+
+def test_head_returns_to_a_restarted_node_that_has_not_yet_replaced_a_dead_one():
+    cluster = start_cluster(0, 4, replace_after_s=20.0, head_return_s=1.0)
+    dead_node, next_node, _ = cluster.placement[0]
+    cluster.kill_node(dead_node)
+    cluster.run_for(25.0)
+    cluster.restart_node(next_node)
+    cluster.run_for(5.0)
+    assert cluster.list_servers() == [next_node]
+
+
+def test_partition_between_two_of_three_sites_moves_no_replica():
+    def list_replicas():
+        groups = cluster.get_host(2).describe_cluster().groups
+        return [sorted(health.replicas) for health in groups.values()]
+
+    cluster = start_cluster(0, 6, shard_count=6, site_count=3)
+    initial_replicas = list_replicas()
+    cluster.cut_links = {(a, b) for a in range(6) for b in range(6) if {a % 3, b % 3} == {0, 1}}
+    cluster.run_for(15.0)
+    assert list_replicas() == initial_replicas
