@@ -60,6 +60,7 @@ def main() -> None:
             options.nodes,
         )
         write_record(options.output, settings)
+        gc.collect()  # frees the record, of which the checks decode a copy
     has_passed = check_record(options.output / RECORD_NAME)
     print(f"Output: {options.output}")
     sys.exit(0 if has_passed else 1)

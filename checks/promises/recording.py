@@ -21,6 +21,7 @@ from checks.promises.record import Record
 START_TIMEOUT_S = 300  # includes the first compilation of the kernels
 SILENCE_S = 13  # longer than a target's validity
 BURST_SIZE = 40  # more than the dispatcher queues
+HISTORY_READER_COUNT = 8  # the record grows for as long as the final reads take
 
 
 async def record_run(deployment: Deployment, record: Record) -> None:
@@ -113,8 +114,13 @@ async def read_final_state(desk: Desk, record: Record, counts: dict[str, int]) -
     await probe_routes(desk, counts)
     for path in {each.path for each in record.exchanges if each.path.endswith("/derate")}:
         await desk.send_request(path.removesuffix("/derate"), expected_status=200)
-    for feeder in range(counts["feeders"]):
-        await desk.send_request(desk.format_history_path("feeders", feeder), expected_status=200)
+    paths = (desk.format_history_path("feeders", feeder) for feeder in range(counts["feeders"]))
+
+    async def read_histories() -> None:
+        for path in paths:
+            await desk.send_request(path, expected_status=200)
+
+    await asyncio.gather(*(read_histories() for _ in range(HISTORY_READER_COUNT)))
     await desk.send_request("/v1/limits", expected_status=200)
     record.operations = await desk.list_items("operations")
     record.history = await desk.list_items("dispatches")
