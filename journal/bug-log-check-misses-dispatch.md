@@ -2,9 +2,10 @@
 
 **Found by** seed 15000384: "sent caps that no dispatch has logged". Dispatch 15 was committed, with those caps.
 
-**Cause,** by tracing the head and reading the checker. The checker samples a replica's newest shares, and dispatch 16, which has no caps, was
-apparently applied in the same step.
+**Cause.** The checker sampled a replica's newest shares after each step, and dispatch 16, which has no caps, was applied in the same step.
 
-**Open.** No fix was tried, so there is no cost.
+**Fix.** Before it reports, the checker looks on the disks for a dispatch with caps that a replica has applied. That dispatch must still be on a majority.
 
-**Expected failure:** `test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor`.
+**Cost.** None: caps with no such dispatch still fail.
+
+**Test:** `test_caps_need_a_logged_dispatch_even_if_it_commits_with_its_successor`, which has both cases.

@@ -1,5 +1,7 @@
 """Each checker must fail when its promise is broken."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -159,6 +161,22 @@ def test_share_that_is_not_durable_breaks_p3(monkeypatch):
     monkeypatch.setattr(VirtualDisk, "sync_file", lambda disk, path: None)
     with pytest.raises(SafetyError, match=r"P3: .* on 0 disks"):
         cluster.post_target(-0.01)
+
+
+@pytest.mark.parametrize("cap_fraction", [0.0, -0.5])
+def test_caps_need_a_logged_dispatch_even_if_it_commits_with_its_successor(cap_fraction):
+    cluster = start_cluster()
+    frame = capture_frame(cluster, Envelopes)
+    head = cluster.list_heads(CELL_GROUP)[0]
+    shares, sequence = head.state.shares, head.state.last_sequence
+    for offset, fraction in (1, cap_fraction), (2, 0.0):
+        terms = shares.terms._replace(cap_fraction=fraction)
+        head.context.commit(replace(shares, sequence=sequence + offset, terms=terms), lambda: None)
+    cluster.wait_until(lambda: head.state.last_sequence == sequence + 2)
+    capped = replace(frame, generation_cap_w=frame.export_limit_w)
+
+    with nullcontext() if cap_fraction else pytest.raises(SafetyError, match="no dispatch has"):
+        cluster.network.send_packet(Packet(cluster.find_head_node(CELL_GROUP), GATEWAY, capped))
 
 
 def test_replica_that_loses_an_accepted_share_breaks_p3():

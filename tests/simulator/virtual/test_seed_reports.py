@@ -60,6 +60,5 @@ def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
 
 
-@mark_known_issue("the checker sees only the last dispatch that one step applies", is_strict=False)
 def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
     assert run_seed(15000384).failures == []

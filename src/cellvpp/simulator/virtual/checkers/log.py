@@ -56,9 +56,30 @@ class LogChecker:
         has_caps = frame.generation_cap_w is not None or frame.load_cap_w is not None
         if frame.shard == self._shard_id and has_caps:
             self._check_history(packet.source, None)
+            self._cap_sequence = self._cap_sequence or self._find_applied_cap_sequence()
             if not self._cap_sequence:
                 raise SafetyError(f"P3: group {self._group} sent caps that no dispatch has logged")
             self._check_majority(self._cap_sequence)
+
+    def _find_applied_cap_sequence(self) -> int:
+        """`_check_history` sees the terms of only the last dispatch that one step applies."""
+        return max(
+            (
+                entry.sequence
+                for node in self._cluster.nodes
+                for entry in self._read_entries(node)
+                if isinstance(entry, AcceptedShares)
+                and entry.terms.cap_fraction
+                and (entry.sequence, int(entry.share_w.sum())) in self._accepted
+            ),
+            default=0,
+        )
+
+    def _read_entries(self, node: VirtualNode) -> list[CellEntry]:
+        stored = node.read_durable_state().groups.get(self._group)
+        return (
+            [_ENTRY_DECODER.decode(data) for *_, data in stored.list_commands()] if stored else []
+        )
 
     def _check_majority(self, sequence: int) -> None:
         cluster = self._cluster
@@ -86,13 +107,9 @@ class LogChecker:
 
     def _could_have_logged_revision(self, node: VirtualNode, key: tuple[int, int]) -> bool:
         """A snapshot that includes the dispatch may have replaced its revisions."""
-        stored = node.read_durable_state().groups.get(self._group)
-        entries = (
-            [_ENTRY_DECODER.decode(data) for *_, data in stored.list_commands()] if stored else []
-        )
         keys = {
             (entry.sequence, getattr(entry, "revision", 0))
-            for entry in entries
+            for entry in self._read_entries(node)
             if isinstance(entry, AcceptedShares | AcceptedRevision)
         }
         if (key[0], 0) in keys and not node.has_lost_disk:
