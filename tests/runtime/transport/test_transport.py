@@ -64,6 +64,22 @@ async def test_client_drops_messages_while_disconnected_and_redials(port):
 
 
 @run_async
+async def test_client_connects_over_a_link_with_a_round_trip_of_over_half_a_second(
+    port, monkeypatch
+):
+    loop_type = type(asyncio.get_running_loop())
+    sock_connect = loop_type.sock_connect
+
+    async def connect_late(*arguments):
+        await asyncio.sleep(0.6)
+        await sock_connect(*arguments)
+
+    monkeypatch.setattr(loop_type, "sock_connect", connect_late)
+    async with create_server(port), create_client(port, GATEWAY) as client:
+        await wait_until(lambda: len(client.lanes) == 2)
+
+
+@run_async
 async def test_gateways_learn_of_a_node_whether_they_connect_before_or_after_it(port):
     added = NodeAddress(NODE.id, LOOPBACK_ADDRESS, port)
     hello = replace(create_hello(NODE), listener=added)

@@ -1,6 +1,7 @@
 """Dials peers, and takes dialled and accepted connections through TLS and the handshake."""
 
 import asyncio
+import itertools
 import logging
 import socket
 import ssl
@@ -27,6 +28,9 @@ from cellvpp.runtime.transport.handshake import (
 from cellvpp.runtime.transport.resolver import HostResolver
 from cellvpp.runtime.transport.sockets import connect_socket
 
+# Attempts alternate. The first timeout skips a dead address quickly. The second allows any round
+# trip that a handshake does, and ends before the kernel's SYN retransmissions are over 1 s apart.
+CONNECT_TIMEOUTS_S: Final = (0.5, 2.0)
 REDIAL_DELAY_S: Final = 0.1
 REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
 
@@ -66,18 +70,19 @@ class Connector:
 
     async def maintain_connection(self, peer: Peer, lane: Lane) -> None:
         logged_reason = None  # a peer that stays unreachable for one reason is logged once
+        timeouts_s = itertools.cycle(CONNECT_TIMEOUTS_S)
         while True:
             delay_s, node = REDIAL_DELAY_S, self.dial_addresses[peer]
             try:
                 ip_addresses = await self._get_resolver(node.address).resolve_addresses()
-                connected = await connect_socket(ip_addresses, node.port)
+                connected = await connect_socket(ip_addresses, node.port, next(timeouts_s))
             except OSError as error:
                 if lane == "urgent" and repr(error) != logged_reason:
                     logged_reason = repr(error)
                     fields = {"peer": peer.name, "address": node.address, "port": node.port}
                     _logger.warning("cannot connect", extra=fields | {"reason": logged_reason})
             else:
-                logged_reason = None
+                logged_reason, timeouts_s = None, itertools.cycle(CONNECT_TIMEOUTS_S)
                 connection = await self._start_handshake(connected, peer, lane)
                 if connection.is_established:
                     await connection.closed.wait()

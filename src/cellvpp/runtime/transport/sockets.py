@@ -12,7 +12,6 @@ import msgspec
 from cellvpp.errors import InputError
 
 LOOPBACK_ADDRESS: Final = "127.0.0.1"
-CONNECT_TIMEOUT_S: Final = 0.5  # shorter than the kernel's first SYN retransmission
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
@@ -71,19 +70,19 @@ def reserve_port(port: int = 0) -> socket.socket:
     return bind_socket("0.0.0.0", port)
 
 
-async def connect_socket(ip_addresses: Sequence[str], port: int) -> socket.socket:
+async def connect_socket(ip_addresses: Sequence[str], port: int, timeout_s: float) -> socket.socket:
     """Connect to the first of `ip_addresses` that accepts, or raise the last one's `OSError`."""
     for ip_address in ip_addresses[:-1]:
         with suppress(OSError):
-            return await _connect_address(ip_address, port)
-    return await _connect_address(ip_addresses[-1], port)
+            return await _connect_address(ip_address, port, timeout_s)
+    return await _connect_address(ip_addresses[-1], port, timeout_s)
 
 
-async def _connect_address(ip_address: str, port: int) -> socket.socket:
+async def _connect_address(ip_address: str, port: int, timeout_s: float) -> socket.socket:
     with ExitStack() as cleanup:
         client = cleanup.enter_context(socket.socket(_get_family(ip_address)))
         client.setblocking(False)
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             await asyncio.get_running_loop().sock_connect(client, (ip_address, port))
         cleanup.pop_all()
         return client
