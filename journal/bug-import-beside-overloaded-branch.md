@@ -11,7 +11,17 @@ cell's transformer went from 119% to 121% of its rating.
 With chargers in the healthy cell, 99% of their energy is withheld, against 2% before.
 The short scorecard's evening and heat wave rows are unchanged.
 
-**Not covered.** No row does the same for an MV branch. Seed 9650604, with volt-var response disabled, once gave 118.5% for 117.4%.
-`test_import_in_another_cell_adds_no_current_to_an_overloaded_mv_branch` is expected to fail, with 120.7% for 118.3%.
-
 **Test.** `test_import_in_another_cell_adds_no_current_to_an_overloaded_branch`.
+
+## The same on an MV branch
+
+**Found by** reading that fix. Import in another cell took an MV spur from 118.3% to 120.7% of its rating.
+
+**Fix.** A full MV branch bounds the voltage drop at the bus above it. Its own flow rows already stop import below it. Below another
+overloaded branch, the bound goes above that one. Without that step, a trunk at 108% left 978 kW of the 3,115 kW of export that relieve it.
+The bound uses the model's ratings, not derated ones.
+
+**Cost.** With converged limits for 2,000 generated homes on one feeder, a spur at 120% leaves 265 kW of import instead of 4,195, or on three
+phases 283 instead of 1,166. At 97% it leaves 2,616 of 4,195 kW, and on three phases all of it. Export falls by at most 2.2%.
+
+**Tests.** `test_import_in_another_cell_adds_no_current_to_an_overloaded_mv_branch`, `test_overloaded_trunk_leaves_the_export_that_relieves_it`.

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
-from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.rows import FeederRows
 from cellvpp.envelopes.safety.sweeps import FLOW
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.grid.support import build_whole_grid
 
 
@@ -35,3 +35,21 @@ def test_export_has_no_room_on_a_phase_that_relieves_no_overload(loadings, expec
     room = FeederRows(tiers, state, rating_factor, floor, total_w).compute_room(1.0)
 
     assert (room[FLOW, 0, :, EXPORT] > 0).tolist() == expected
+
+
+def test_overloaded_trunk_leaves_the_export_that_relieves_it():
+    grid = build_whole_grid(seed=1, homes=2000, cells=20, feeders=1, phases=3)
+    tiers, load_w = Tiers(grid, Planning()), np.full(2000, 1200, np.int32)
+    state = estimate_state(tiers, Readings.from_load(tiers, load_w)).feeders
+    load_va = np.hypot(state.flow_w, state.flow_var)[tiers.mv_buses, :, IMPORT].max(axis=1)
+    is_trunk = load_va > load_va[0] / 2
+    mv = grid.mv._replace(rating_va=np.where(is_trunk, load_va[0] / 1.08, grid.mv.rating_va))
+    tiers, request_w = Tiers(grid._replace(mv=mv), Planning()), np.full((2, 2000), 5000, np.int32)
+    state = estimate_state(tiers, Readings.from_load(tiers, load_w))
+    demand = Demand(request_w // 2, request_w)
+
+    allocation = converge_limits(tiers, state, demand, 0 * request_w, request_w)
+
+    export_w, import_w = allocation.rows.reach.compute_power_w(allocation.limits_w).sum(axis=1)
+    assert export_w > load_w.sum()
+    assert import_w == 0

@@ -10,6 +10,7 @@ import numpy as np
 
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.estimation import TierState
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
 
 # Of its rating, what a study may add to a branch that the assumed load may overload.
@@ -26,6 +27,30 @@ def compute_lease_room_pu(
     highest_pu = planning.voltage_max_pu - tier.voltage_room_pu[..., EXPORT]
     least_loading = np.float32(_OVERLOADED_ROOM) * (needed_pu > highest_pu)
     return _compute_room_pu(tier, needed_pu, least_loading, planning)
+
+
+def compute_feeder_room_pu(tiers: Tiers, state: TierState) -> Float32Array:
+    """Return how far each MV voltage may fall, for the branches that the bus supplies.
+
+    A branch's flow rows already stop import below it, and export there relieves it. So its bound
+    goes to the bus above it, or above the highest branch on its path that load may overload.
+    """
+    planning, parents = tiers.planning, tiers.feeders.trees.branches["parent"]
+    state = state._replace(voltage_room_pu=state.voltage_room_pu + tiers.feeder_margin_pu)
+    room_pu = compute_lease_room_pu(state, tiers.feeder_current_rating_va, planning)
+    lowest_pu = planning.voltage_min_pu + state.voltage_room_pu[..., IMPORT]
+    loading = np.hypot(state.flow_w.clip(0), state.flow_var) / tiers.feeder_current_rating_va
+    is_overloaded = loading[..., IMPORT] >= lowest_pu
+    max_room_pu = np.full_like(room_pu, np.inf)
+    for bus, phase in np.argwhere(np.isfinite(room_pu[..., IMPORT])).tolist():
+        highest = ancestor = bus
+        while parents[ancestor] != ancestor:
+            ancestor = parents[ancestor]
+            highest = ancestor if is_overloaded[ancestor, phase] else highest
+        if parents[highest] != highest:
+            row = parents[highest], phase, IMPORT
+            max_room_pu[row] = min(max_room_pu[row], room_pu[bus, phase, IMPORT])
+    return max_room_pu
 
 
 def compute_study_room_pu(

@@ -12,7 +12,7 @@ from cellvpp.envelopes.safety.box import (
 )
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import calibrate_gains
-from cellvpp.envelopes.safety.full_branches import compute_lease_room_pu
+from cellvpp.envelopes.safety.full_branches import compute_feeder_room_pu, compute_lease_room_pu
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.sweeps import (
@@ -109,6 +109,7 @@ class CellRows:
         self._flow_room_w[..., EXPORT] /= tiers.cell_export_va_per_w
         self._underated_room_w = self._flow_room_w
         self._band_rooms_pu = self._signed_room_pu, self._voltage_room_pu
+        self.max_feeder_room_pu: float | None = None  # for the `FeederRows` of a plan
         self.limit_voltage_room(compute_lease_room_pu(state.cells, tiers.cell_rating_va, planning))
 
     def limit_voltage_room(self, max_room_pu: Float32Array | float) -> None:
@@ -305,8 +306,12 @@ class FeederRows:
         floor: Grant,
         default_total_w: Int32Array,
         base_w: Float32Array | None = None,
+        max_room_pu: Float32Array | float | None = None,
     ) -> None:
-        """No rating or derate goes below the budgets of `floor`, or below `default_total_w`."""
+        """No rating or derate goes below the budgets of `floor`, or below `default_total_w`.
+
+        `max_room_pu` replaces the ceiling that full branches put on the voltage rows.
+        """
         self._default_total_w = default_total_w
         self.tiers, self.state, self.floor = tiers, state, floor
         self.trees = add_absorption(tiers.feeders.trees, base_w)
@@ -325,7 +330,9 @@ class FeederRows:
         room_w = np.minimum(room_w, floor_flow_w + self._total_room[FLOW] - total_flow_w)
         is_violated = _mark_violated_rows(tiers, state.voltage_room_pu, METER_ERROR_PU)
         least_pu = LEAST_ROOM_PU * compute_least_share(state.voltage_room_pu) * is_violated
-        voltage_room_pu = np.maximum(state.voltage_room_pu, least_pu)
+        if max_room_pu is None:
+            max_room_pu = compute_feeder_room_pu(tiers, state)
+        voltage_room_pu = np.minimum(np.maximum(state.voltage_room_pu, least_pu), max_room_pu)
         self._room: Float32Array = np.stack([voltage_room_pu, np.maximum(room_w, floor_flow_w)])
 
     def compute_room(self, allowance_pu: Float32Array | float) -> Float32Array:

@@ -159,6 +159,10 @@ class Tiers:
             self.cell_rating_va = np.float32(UNLIMITED)
         rating_va = np.full_like(self.feeder_prior_pu, UNLIMITED)
         rating_va[self.mv_buses] = compute_phase_rating_va(grid.mv)[:, None, None]
+        # The current that an MV branch carries, as power at 1 pu, of shape (buses, 1, 1).
+        self.feeder_current_rating_va: Any = rating_va[:, :1, :1].copy()
+        if not planning.thermal_limits:
+            self.feeder_current_rating_va = np.float32(UNLIMITED)
         # A cell's rating limits its port only during a derate.
         ports = self.port_buses[exits.cells]
         rating_va[ports] = exits.cell_rating_va[:, None, None]

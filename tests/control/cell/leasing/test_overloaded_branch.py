@@ -9,7 +9,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
-from tests.known_issues import mark_known_issue
 
 TABLES = {
     "buses": "name,voltage_kv,source_voltage_pu\nsubstation,11,1.0\ntee,11,\na,0.415,\nb,0.415,\n",
@@ -39,10 +38,7 @@ def test_import_in_another_cell_adds_no_current_to_an_overloaded_branch(tmp_path
     assert audit_heat_wave(tmp_path, TABLES, target_mw) == []
 
 
-@pytest.mark.parametrize(
-    "target_mw",
-    [0, pytest.param(-1, marks=mark_known_issue("no row bounds an MV branch's voltage drop"))],
-)
+@pytest.mark.parametrize("target_mw", [0, -1])
 def test_import_in_another_cell_adds_no_current_to_an_overloaded_mv_branch(tmp_path, target_mw):
     branches = TABLES["branches"].replace(
         "small,tee,a,0.01,0.03,55", "spur,tee,pole,0.5,0.3,55\nsmall,pole,a,0.004,0.013,500"
