@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from checks.harness.processes import run_cli
-from tests.known_issues import mark_known_issue
 
 NETWORK = Path(__file__).parents[3] / "examples" / "network"
 SCENARIO = f"""
@@ -50,7 +49,6 @@ def test_offline_cell_leaves_the_export_of_its_neighbour(tmp_path):
     assert after_kw > 0.8 * before_kw > 0
 
 
-@mark_known_issue("a new head does not inherit the voltage correction of an offline cell")
 def test_failover_beside_an_offline_cell_leaves_the_export_of_its_neighbour(tmp_path):
     before_kw, after_kw = simulate_online_export_kw(tmp_path, FAILOVER)
     assert after_kw > 0.8 * before_kw > 0
