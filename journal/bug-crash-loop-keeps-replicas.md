@@ -5,12 +5,15 @@ counted on it, and another node's failure stopped two of them.
 
 **Cause.** Each process connected before its first write failed, which reset the node's downtime.
 
-**Fix.** A node also counts as lost once three or more restarts span `replace_after_s`, until one of its processes lasts that long
-(`control/cluster/restart_loops.py`). Whether it has caught up is no criterion: a node without replicas always has, so they would
-move back and forth.
+**Fix.** A node also counts as lost once three restarts span `replace_after_s`, or two add up to that much downtime, until one of its
+processes lasts that long (`control/cluster/restart_loops.py`). Whether it has caught up is no criterion: a node without replicas
+always has, so they would move back and forth.
+
+**Failed attempt.** With the first condition alone, one of five groups still had the replica after 150 s on real processes. A process
+that fails early connects to only some peers, so a head can see few restarts.
 
 **Cost.** A repaired node waits 60 s for its replicas. With a restart every 4 s on the consensus harness, they have moved after 68 s.
 A head that restarts counts again from zero, as it does for downtime.
 
-**Tests.** `test_node_that_restarts_in_a_loop_is_replaced`, `test_replicas_return_once_a_restart_loop_has_ended` and
-`test_brief_or_infrequent_restarts_move_no_replica`.
+**Tests.** `test_node_that_restarts_in_a_loop_is_replaced`, `test_replicas_return_once_a_restart_loop_has_ended`,
+`test_looping_node_that_seldom_connects_is_replaced` and `test_brief_or_infrequent_restarts_move_no_replica`.

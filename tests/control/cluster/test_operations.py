@@ -153,6 +153,19 @@ def test_replicas_return_once_a_restart_loop_has_ended():
     )
 
 
+def test_looping_node_that_seldom_connects_is_replaced():
+    cluster = start_cluster(0, 4, replace_after_s=10.0)
+    observer, node, _ = cluster.placement[0]
+    for _ in range(2):
+        cluster.kill_node(node)
+        cluster.run_for(8.0)
+        cluster.start_node(node)
+        cluster.run_for(0.2)
+    cluster.kill_node(node)
+    cluster.run_for(4.0)
+    assert describe_nodes(cluster, observer)[node].replica_count == 0
+
+
 @pytest.mark.parametrize(("count", "period_s"), [(3, 1.5), (4, 8.0)])
 def test_brief_or_infrequent_restarts_move_no_replica(count, period_s):
     cluster = start_cluster(0, 4, replace_after_s=5.0)

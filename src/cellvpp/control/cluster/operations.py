@@ -52,7 +52,7 @@ class ClusterOperations:
             return
         self._next_review_s = now_s + REVIEW_INTERVAL_S
         self._update_lost_sites()
-        self._restart_loops.record_restarts(now_s)
+        self._restart_loops.record_restarts(now_s, REVIEW_INTERVAL_S)
         eligible_nodes = self._list_eligible_nodes()
         down_nodes = [
             node

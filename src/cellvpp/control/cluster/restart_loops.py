@@ -1,11 +1,8 @@
 """Finds the nodes that keep restarting, and so are never down for long enough to be replaced."""
 
 from dataclasses import dataclass
-from typing import Final
 
 from cellvpp.consensus.peers import Peers
-
-MIN_RESTART_COUNT: Final = 3
 
 
 @dataclass(slots=True)
@@ -14,33 +11,41 @@ class _Restarts:
 
     boot_id: int
     count: int = 0
-    first_s: float = 0.0
-    last_s: float = 0.0
+    first_s: float = float("-inf")
+    last_s: float = float("-inf")
+    downtime_s: float = 0.0
 
 
 class RestartLoops:
-    """A loop counts once its restarts span `timeout_s`, and ends when a process lasts as long."""
+    """A loop ends when one process has lasted for `timeout_s`."""
 
     def __init__(self, peers: Peers, timeout_s: float) -> None:
         self._peers = peers
         self._timeout_s = timeout_s
         self._restarts: dict[int, _Restarts] = {}
 
-    def record_restarts(self, now_s: float) -> None:
+    def record_restarts(self, now_s: float, interval_s: float) -> None:
+        """Call this every `interval_s`. A stall of this process adds no downtime."""
         for node, peer in self._peers.by_node.items():
             if peer.incarnation is None:
                 continue
             restarts = self._restarts.setdefault(node, _Restarts(peer.boot_id))
             if peer.boot_id != restarts.boot_id:
-                first_s = restarts.first_s if restarts.count else now_s
-                self._restarts[node] = _Restarts(peer.boot_id, restarts.count + 1, first_s, now_s)
-            elif peer.is_reachable and now_s - restarts.last_s >= self._timeout_s:
-                restarts.count = 0
+                restarts.first_s = restarts.first_s if restarts.count else now_s
+                restarts.boot_id, restarts.last_s = peer.boot_id, now_s
+                restarts.count += 1
+            if not peer.is_reachable:
+                restarts.downtime_s += interval_s
+            elif now_s - restarts.last_s >= self._timeout_s:
+                restarts.count, restarts.downtime_s = 0, 0.0
 
     def is_looping(self, node: int) -> bool:
-        restarts = self._restarts.get(node)
-        return (
-            restarts is not None
-            and restarts.count >= MIN_RESTART_COUNT
-            and restarts.last_s - restarts.first_s >= self._timeout_s
-        )
+        """Return whether three restarts span the timeout, or two add up to as much downtime.
+
+        A process that fails early connects to only some peers, so a peer can miss most restarts.
+        """
+        if (restarts := self._restarts.get(node)) is None:
+            return False
+        if restarts.count >= 3 and restarts.last_s - restarts.first_s >= self._timeout_s:
+            return True
+        return restarts.count >= 2 and restarts.downtime_s >= self._timeout_s
