@@ -377,3 +377,22 @@ def test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gat
     for node_id in other_nodes:
         report_gateway_connection(cluster, node_id, False)
     check_stable_heads(cluster, duration_s=10)
+
+
+def test_heads_stay_off_a_node_whose_link_to_the_dispatcher_keeps_failing():
+    def flap_link():
+        cut_link(cluster, dispatcher_node, faulty_node)
+        cluster.run_for(2)
+        cluster.network.drop_rules.clear()
+        cluster.run_for(2)
+
+    cluster = start_cluster()
+    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
+    placement = cluster.settings.placement.values()
+    faulty_node = next(nodes[0] for nodes in placement if nodes[-1] == dispatcher_node)
+    for _ in range(2):
+        flap_link()
+    initial_epochs = list_epochs(cluster)
+    for _ in range(5):
+        flap_link()
+    assert list_epochs(cluster) == initial_epochs
