@@ -77,17 +77,19 @@ With sealing and the log marker added, the search finds no violation within thes
 | `three-unsynced` | 3 | 1 | 1 | 1 | a command; the head's fsync is its own step | 50,150 |
 | `three-first-boot` | 3 | 2 | 1 | 1 | from empty disks | 10,092 |
 | `three-moving` | 3 | 1 | 1 | 1 | a replica moves to a fourth node | 377,010 |
-| `three-sealing` | 3 | 2 | 1 | 1 | the group is sealed | 121,710 |
+| `three-sealing` | 3 | 2 | 1 | 1 | the group is sealed | 132,830 |
 | `three-unsealing` | 3 | 2 | 2 | 1 | from a sealed group | 815,793 |
 | `three-seal-cycle` | 3 | 1 | 2 | 1 | sealed and unsealed, up to 8 entries | 705,281 |
 | `three-marker` | 3 | 2 | 2 | 1 | an intact disk may keep its incarnation | 525,858 |
 | `three-marker-unsynced` | 3 | 2 | 1 | 0 | the same; a command; the head's fsync is its own step | 732,357 |
 | `three-marker-sealing` | 3 | 1 | 2 | 1 | an intact disk may keep its incarnation; the group is sealed | 349,334 |
+| `three-moving-sealing` | 3 | 1 | 1 | 1 | a replica moves, and the group is sealed without its new node | 1,380,197 |
 | `four-sealing` | 4 | 1 | 2 | 1 | the group is sealed with a spare voter | 1,345,084 |
 | `four-unsealing` | 4 | 1 | 2 | 1 | from such a group | 550,545 |
 | `four-campaigns` | 4 | 2 | 1 | 1 | from such a group | 2,653,098 |
 | `five-spare-sealing` | 5 | 1 | 1 | 1 | the group is sealed with a spare voter | 550,810 |
-| `five-sealing` | 5 | 1 | 1 | 1 | the group is sealed | 4,157,628 |
+| `five-spare-unsealing` | 5 | 1 | 2 | 2 | from such a group | 6,863,625 |
+| `five-sealing` | 5 | 1 | 1 | 1 | the group is sealed | 4,295,844 |
 | `five-unsealing` | 5 | 1 | 2 | 2 | from a sealed group | 10,056,835 |
 | `five-one` | 5 | 1 | 1 | 1 | | 72,052 |
 | `five-minority` | 5 | 1 | 2 | 2 | restarts come first | 809,614 |

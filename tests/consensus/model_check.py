@@ -60,6 +60,9 @@ CONFIGURATIONS = {
     "three-marker": Bounds(3, 2, 2, 1, has_marker=True),
     "three-marker-unsynced": Bounds(3, 2, 1, 0, 1, defers_sync=True, has_marker=True),
     "three-marker-sealing": Bounds(3, 1, 2, 1, down_nodes=(2,), max_log_length=6, has_marker=True),
+    "three-moving-sealing": Bounds(
+        3, 1, 1, 1, moves_replica=True, down_nodes=(3,), max_log_length=6
+    ),
     "four-sealing": Bounds(4, 1, 2, 1, down_nodes=(3,), max_log_length=5),
     "four-unsealing": Bounds(4, 1, 2, 1, down_nodes=(3,), max_log_length=6, is_sealed=True),
     "four-campaigns": Bounds(4, 2, 1, 1, down_nodes=(3,), max_log_length=6, is_sealed=True),

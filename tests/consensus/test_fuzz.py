@@ -2,7 +2,12 @@ from collections import Counter
 
 import pytest
 
-from tests.consensus.fuzz import FIRST_MARKER_SEED, FIRST_THREE_SITE_SEED, run_seed
+from tests.consensus.fuzz import (
+    FIRST_LONG_PAUSE_SEED,
+    FIRST_MARKER_SEED,
+    FIRST_THREE_SITE_SEED,
+    run_seed,
+)
 
 
 @pytest.mark.parametrize("first_seed", [0, 16, 32])
@@ -19,4 +24,9 @@ def test_groups_in_three_sites_stay_safe_and_then_heal(seed):
 
 @pytest.mark.parametrize("seed", range(FIRST_MARKER_SEED, FIRST_MARKER_SEED + 8))
 def test_groups_whose_nodes_keep_their_incarnations_stay_safe_and_then_heal(seed):
+    assert run_seed(seed).is_healthy()
+
+
+@pytest.mark.parametrize("seed", range(FIRST_LONG_PAUSE_SEED, FIRST_LONG_PAUSE_SEED + 4))
+def test_groups_stay_safe_through_long_pauses_and_then_heal(seed):
     assert run_seed(seed).is_healthy()
