@@ -299,8 +299,7 @@ class Peers:
         """Deduct both nodes' stalls, and the period for which `peer` held the echoed heartbeat."""
         stall_ticks = (self._stall_ticks + peer_stall_ticks) / _STALL_TIMEOUT_FACTOR
         elapsed_s -= (stall_ticks + peer.promised_period_ticks) * self._timing.heartbeat_s
-        is_overloaded = bool(self._load.shed_count or peer.load.shed_count)
-        peer.latency.record_round_trip(elapsed_s, self.now_s, is_overloaded)
+        peer.latency.record_round_trip(elapsed_s, self.now_s, self._load, peer.load)
 
     def _add_members(self, survey: Survey) -> None:
         """A log can name a node that is in no cluster file of this host, and has not connected."""
