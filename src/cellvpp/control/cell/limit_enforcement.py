@@ -89,14 +89,19 @@ class LimitEnforcer:
     def is_limiting(self) -> bool:
         return bool(self._usages)
 
-    def handle_command(self, command: LimitCommand, on_new_table: Callable[[], None]) -> None:
+    def handle_command(self, command: LimitCommand, request_round: Callable[[], None]) -> None:
         context, table = self._context, command.table
+
+        def apply_table() -> None:
+            if self._list_covering_versions() != self._usages.keys():
+                request_round()
+
         if command.other_load_w:  # a command with a table has none
             self._other_load_w = command.other_load_w
             self._other_load_expiry_s = context.now_s + context.timing.envelope_lease_s
         if table and table.version > self._proposed_version:
             self._proposed_version = table.version
-            context.commit(table, on_new_table)
+            context.commit(table, apply_table)
         elif table or command.version < self._state.limit_table.version:
             # The dispatcher dates a usage by its arrival. Without a grant there is no newer round.
             is_current = context.now_s <= self._measured_s + context.timing.renewal_s
@@ -162,6 +167,16 @@ class LimitEnforcer:
         if table.version:
             self._send_progress(self._state.limit_table.version, has_usages=True)
         return caps
+
+    def _list_covering_versions(self) -> set[int]:
+        """Return the versions of the logged limits that cover a home of this shard."""
+        index, shard = self._context.topology.index, self._model.shard
+        return {
+            version
+            for version, limit in self._state.limit_table.limits.items()
+            if version in self._usages
+            or (version not in self._parts and len(select_homes(limit, index, shard)))
+        }
 
     def _locate_limit(self, limit: OperatorLimit) -> _ShardLimit:
         index, shard = self._context.topology.index, self._model.shard

@@ -22,7 +22,7 @@ from cellvpp.leases.image import is_empty
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import Int64Array, UInt8Array
-from cellvpp.protocol.entries import AbortModel, PrepareModel
+from cellvpp.protocol.entries import AbortModel, LimitTable, PrepareModel
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress
 from cellvpp.protocol.model_change import NO_MOVED_HOMES
@@ -40,7 +40,7 @@ class ModelPreparation:
         self._next_models: dict[int, NextModel] = {}
         self._limit_transitions: dict[int, LimitTransition] = {}
         self._assessments: dict[int, Assessment] = {}
-        self._limit_versions: dict[int, int] = {}
+        self._fitted_tables: dict[int, LimitTable] = {}
 
     def handle_command(self, command: PrepareCommand | AbortCommand) -> None:
         pending = self._state.model.pending
@@ -82,7 +82,7 @@ class ModelPreparation:
             self._state.limit_table.limits, desired, describe_homes(), neighbours.departures
         )
         if fits_limits:
-            self._limit_versions = {pending.change_id: self._state.limit_table.version}
+            self._fitted_tables = {pending.change_id: self._state.limit_table}
         assessment = yield from next_model.assess_charges(
             image,
             desired,
@@ -118,6 +118,21 @@ class ModelPreparation:
             departures = pending.arrivals or command.departures
             return Neighbours(departures, command.requested_defaults, command.rating_factor)
         return Neighbours(pending.arrivals or NO_MOVED_HOMES, NO_MOVED_HOMES, pending.rating_factor)
+
+    def _find_fitted_version(self, pending: PrepareModel) -> int:
+        """Return the version of the newest limit table whose next parts the charges fit.
+
+        If every new limit awaited a round, frequent ones would delay the change without end.
+        """
+        fitted, table = self._fitted_tables.get(pending.change_id), self._state.limit_table
+        transition = self._limit_transitions.get(pending.change_id)
+        if fitted is None or transition is None:
+            return 0
+        is_fitting = all(
+            version in fitted.limits or transition.is_unaffected(version, limit)
+            for version, limit in table.limits.items()
+        )
+        return table.version if is_fitting else fitted.version
 
     def _is_losing_derate(self, pending: PrepareModel) -> bool:
         """A new feeder head can accept such a derate before it has learned of the change."""
@@ -156,6 +171,6 @@ class ModelPreparation:
                     next_model.requested_defaults if next_model else NO_MOVED_HOMES,
                     assessment.blocking_home_count if assessment else 0,
                     assessment.blocking_homes if assessment else [],
-                    self._limit_versions.get(pending.change_id, 0),
+                    self._find_fitted_version(pending),
                 )
             )

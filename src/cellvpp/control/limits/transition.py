@@ -48,6 +48,7 @@ class _NextPart(NamedTuple):
     fractions: Float64Array  # (2,)
     is_shrinking: BoolArray  # (2,)
     entering_load: _EnteringLoad
+    has_arrivals: bool  # it covers a home that this shard gains
 
 
 class _Budget(NamedTuple):
@@ -75,6 +76,8 @@ class LimitTransition:
         self._index, self._next_index, self._shard = index, next_index, shard
         self._next_homes = next_index.shards[shard.id].homes
         self._is_staying = self._next_homes.find_positions(np.asarray(shard.homes)) != ABSENT
+        next_ids = np.asarray(self._next_homes)
+        self._arriving_ids = next_ids[shard.homes.find_positions(next_ids) == ABSENT]
         self._parts: dict[int, _NextPart] = {}  # by the version of each limit
         self._budgets: list[_Budget] = []  # of the newest round
 
@@ -142,6 +145,15 @@ class LimitTransition:
                 array_w[at] = np.minimum(array_w[at], cap_w)
         return caps
 
+    def is_unaffected(self, version: int, limit: OperatorLimit) -> bool:
+        """Return whether any charges fit this shard's next part of `limit`, so no round is due."""
+        if version not in self._parts:
+            self._parts[version] = self._locate_limit(limit)
+        part = self._parts[version]
+        is_tighter = part.is_shrinking.any() or part.has_arrivals
+        is_tighter |= len(part.entering_load.homes) > 0 or part.entering_load.other_bound_w > 0
+        return not (part.is_entering.any() or (is_tighter and part.is_kept.any()))
+
     def list_next_homes(self) -> dict[int, Int64Array]:
         """Return, by version, the positions of the homes under each limit in the next model."""
         return {
@@ -164,6 +176,7 @@ class LimitTransition:
             next_fractions,
             next_fractions < fractions,
             self._locate_entering_load(limit),
+            bool(mark_covered_ids(limit, self._next_index, self._arriving_ids).any()),
         )
 
     def _locate_entering_load(self, limit: OperatorLimit) -> _EnteringLoad:
