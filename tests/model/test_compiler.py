@@ -1,3 +1,5 @@
+import os
+
 import numpy as np
 import pytest
 
@@ -238,3 +240,8 @@ def test_later_compiler_recompiles_the_grid_and_an_earlier_one_refuses_it(villag
 def test_polled_home_gets_the_default_timing_of_its_class(village, tmp_path):
     source = import_tables(tmp_path, lease_class={"ash": "polled"})
     assert compile_change(*village, source).timing.polled == LeaseClass()
+
+
+def test_workers_yield_the_processor_to_the_nodes_of_their_host(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    assert map_in_processes(os.nice, [0, 0]) == [min(os.nice(0) + 10, 19)] * 2

@@ -15,6 +15,7 @@ from cellvpp.protocol.timing import Timing
 
 # By phase count: a grid with fewer homes compiles in less time than workers take to start.
 _MIN_PARALLEL_HOME_COUNT: Final = {1: 4_000_000, 3: 10_000}
+_WORKER_NICENESS: Final = 10  # `model apply` may share its host with running nodes
 
 
 def choose_job_mapper(layout: Layout, phase_count: int) -> JobMapper:
@@ -32,5 +33,6 @@ def map_in_processes(
     worker_count = min(len(jobs), len(os.sched_getaffinity(0)))
     if worker_count == 1:
         return list(map(function, jobs))
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool:
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(worker_count, context, os.nice, (_WORKER_NICENESS,)) as pool:
         return list(pool.map(function, jobs))
