@@ -16,4 +16,7 @@ an interval above 30 s counts for 10 s.
 
 **Cost.** The lapses above, from one run each. Where heads stall for over 30 s, rows are still `partial`.
 
-**Test.** `test_twice_the_capacity_leaves_no_gap_in_history`.
+**Slow rounds.** Only a round starts a sample, so rounds 16 s apart still gave samples 32 s apart. The 8 s now shrink by the time that
+the last round was late. That costs a sample in every round once rounds are over 12 s apart.
+
+**Tests.** `test_twice_the_capacity_leaves_no_gap_in_history`, `test_rounds_that_are_16_seconds_apart_leave_no_gap_in_history`.

@@ -66,12 +66,16 @@ class HistoryRecorder:
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
         self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
-        self._due_s = context.now_s
+        self._due_s = self._round_s = context.now_s
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
 
     def record_round(self) -> None:
         context, telemetry = self._context, self._telemetry
         self._limits.record_round(context.now_s)
+        # Only a round starts a sample. If rounds are slow, the next one may be too late for it.
+        is_shed = context.is_shed(Priority.HISTORY_AND_VIEWS)
+        lateness_s = is_shed * max(context.now_s - self._round_s - context.timing.renewal_s, 0)
+        self._round_s = context.now_s
         is_starting = (
             not self._limits.has_sent_round and context.now_s < self._first_round_deadline_s
         )
@@ -79,8 +83,8 @@ class HistoryRecorder:
             return
         readings = telemetry.measured_w, telemetry.net_export_w
         is_ready = any((power_w != UNKNOWN).any() for power_w in readings)
-        is_ready &= not context.is_shed(Priority.HISTORY_AND_VIEWS)
-        if context.now_s >= self._due_s + _MAX_DELAY_S:
+        is_ready &= not is_shed
+        if context.now_s >= self._due_s + max(_MAX_DELAY_S - lateness_s, 0):
             self._due_s, self._task = math.inf, self._task or self._publish_sample()
             context.start_task(self._task, Priority.RENEWAL)
         elif self._task is None and context.now_s >= self._due_s:
