@@ -10,7 +10,10 @@ the node.
 goes to another node. The write may still complete, so the command is logged as refused. A failed deletion is only logged: the log ignores
 a repeated record.
 
-**Cost.** A command takes 2 s longer for each such node that it tries. It is refused if every node needs over 2 s to write one file.
+**Measured** on three real nodes, with `fsync` blocked on the first. Before, the first three of six `limit set` failed after 4 s. After, all six
+succeeded, in at most 2.4 s.
+
+**Cost.** A command takes 2 s longer for each such node that it tries, and each attempt is in the operator log. It is refused if every node needs over 2 s to write one file.
 
 **Tests.** `test_command_leaves_a_node_whose_disk_hangs_and_is_logged_as_refused`,
 `test_record_that_cannot_be_deleted_fails_neither_command_nor_node`.

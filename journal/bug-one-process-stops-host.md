@@ -11,6 +11,9 @@ when it starts. A node whose model load raises `MemoryError` or `OSError` exits 
 
 Classifying each startup error was rejected: a half-copied file cannot be told from an invalid one.
 
+**Measured** on real processes, with a killed node's API port held for 6 s after its first failed start. Before, `host` exited with 2 and
+stopped its fleet. After, the fleet kept running, and the cluster became healthy again.
+
 **Cost.** A node that can never start, such as one in another node's directory, prints its error at each restart instead of ending `host`.
 
 **Tests.** `tests/cli/test_host.py`, `test_load_that_runs_out_of_memory_is_not_bad_input`.
