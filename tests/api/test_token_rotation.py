@@ -19,6 +19,7 @@ from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.protocol.requests import Refusal
 from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.tokens import MAX_PREVIOUS_COUNT
 from checks.harness.api import TOKENS, start_fake_cluster
 from checks.harness.processes import run_async, run_cli
 from tests.runtime.support import run_init
@@ -206,3 +207,27 @@ def test_personal_token_names_its_owner_until_it_is_revoked(operator, capsys):
     assert run_token("revoke", "operator 1") == 0
     assert host.load_tokens().identify_caller(token) == ([], None)
     assert run_token("revoke", "operator 1") == 2
+
+
+def test_no_number_of_rotations_ends_an_overlap_early(operator):
+    first_token = operator.load_tokens().operate
+    for _ in range(MAX_PREVIOUS_COUNT + 2):
+        tokens = run_rekey(operator, "--tokens")
+
+    assert tokens.identify_caller(first_token).permissions
+    run_rekey(operator, "--tokens", "--overlap-s", 0)
+    assert len(operator.load_tokens().previous) == MAX_PREVIOUS_COUNT
+
+
+def test_list_has_each_personal_token_until_it_expires(operator, capsys):
+    def list_tokens():
+        capsys.readouterr()
+        assert run_cli("token", "list", *options) == 0
+        return capsys.readouterr().out
+
+    options = ["--data-dir", operator.path]
+    assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
+    expires_at = run_rekey(operator, "--tokens").previous[0].expires_at
+    assert list_tokens() == f"operate  ann (until {expires_at:%Y-%m-%dT%H:%M:%SZ})\n"
+    run_rekey(operator, "--tokens", "--overlap-s", 0)
+    assert list_tokens() == ""

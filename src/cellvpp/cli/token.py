@@ -50,9 +50,14 @@ def revoke_token(name: Name, operator_path: OperatorPath) -> None:
 
 @app.command("list")
 def list_tokens(operator_path: OperatorPath) -> None:
-    """Print the permission and the name of each personal token."""
-    for person in ClusterDirectory(operator_path).load_tokens().people:
+    """Print the permission and the name of each valid personal token."""
+    tokens = ClusterDirectory(operator_path).load_tokens()
+    for person in tokens.people:
         typer.echo(f"{person.permission:<9}{person.name}")
+    for previous in tokens.list_unexpired():
+        expiry = f"until {previous.expires_at:%Y-%m-%dT%H:%M:%SZ}"
+        for person in previous.people:
+            typer.echo(f"{person.permission:<9}{person.name} ({expiry})")
 
 
 def _print_next_step(verb: str) -> None:

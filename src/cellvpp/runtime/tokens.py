@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from cellvpp.errors import InputError
 
 TOKENS_FILE: Final = "secrets/tokens.toml"  # relative to a data directory
-MAX_PREVIOUS_COUNT: Final = 8
+MAX_PREVIOUS_COUNT: Final = 8  # unless more are unexpired
 MAX_NAME_LENGTH: Final = 64
 
 Permission = Literal["read", "dispatch", "operate"]
@@ -121,7 +121,9 @@ def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequenc
         PreviousTokens(current.read, current.dispatch, current.operate, expires_at, current.people),
         *(replace(old, expires_at=min(old.expires_at, expires_at)) for old in current.previous),
     )
-    return replace(generate_tokens(revoked_node_ids), previous=previous[:MAX_PREVIOUS_COUNT])
+    valid_count = sum(old.expires_at > datetime.now(UTC) for old in previous)  # they come first
+    kept = previous[: max(valid_count, MAX_PREVIOUS_COUNT)]
+    return replace(generate_tokens(revoked_node_ids), previous=kept)
 
 
 def list_token_digests(tokens: Tokens | PreviousTokens) -> set[str]:
