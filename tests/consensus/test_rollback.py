@@ -157,3 +157,19 @@ def test_two_resumed_voters_beside_a_dead_one_cannot_elect_a_lagging_replica():
     cluster.cut_links.clear()
     cluster.run_until(cluster.is_served)
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+def test_group_recovers_if_only_a_paused_node_has_the_newest_configuration():
+    cluster = start_cluster()
+    leader, _, follower = cluster.placement[0]
+    log = cluster.get_host(leader).replicas[0].log
+    cluster.restart_node(follower)
+    cluster.run_until(lambda: len(log.membership.voters) == 2)
+    cluster.run_for(0.01)
+    cluster.isolate_node(leader)
+    cluster.run_for(1.0)
+    assert len(log.membership.voters) == 3
+    cluster.pause_node(leader, 2 * MAX_PAUSE_S)
+    cluster.run_for(2 * MAX_PAUSE_S)
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 5.0)

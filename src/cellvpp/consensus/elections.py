@@ -155,7 +155,7 @@ class Elections:
             electorate = None  # its log lacks a committed entry
         elif not self._recovery.can_elect(replica.group, membership):
             electorate = self._plan_reformation(replica)
-        elif peers.identity not in membership.voters:
+        elif replica.is_suspended or peers.identity not in membership.voters:
             # The voters should elect one of themselves, but only this log may know that they can.
             if timer.waited_ticks < LEARNER_TIMEOUT_FACTOR * self._timeout_ticks:
                 return
