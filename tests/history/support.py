@@ -83,8 +83,8 @@ class HistoryCluster:
     def start_writers(self):
         self._tasks += [asyncio.create_task(writer.run()) for writer in self.writers]
 
-    async def render_body(self, home, since_s, until_s, body_format, node_ids=(0, 1, 2)):
-        node_ids, query = set(node_ids), Query("homes", home, since_s, until_s)
+    async def render_body(self, home, since_s, until_s, body_format, node_ids=(0, 1, 2), **terms):
+        node_ids, query = set(node_ids), Query("homes", home, since_s, until_s, **terms)
         request = RenderView(query, body_format, node_ids, node_ids, {0, 1, 2} - node_ids)
         return await self._roles[min(node_ids), "reader"].answer_request(request)
 

@@ -199,3 +199,44 @@ async def test_manifest_without_its_rows_is_no_gap(tmp_path):
     sum_samples(cluster.roots[0], create_chain([0, *range(5, 316, 10)]))
     shutil.rmtree(cluster.roots[0] / "homes")
     assert (await cluster.read_view(1, 0, 300)).rows[0].status == "pending"
+
+
+@pytest.mark.parametrize(("newest_s", "expected"), [(330, "pending"), (420, "complete")])
+@run_async
+async def test_old_samples_of_a_returning_node_do_not_reopen_a_complete_row(
+    tmp_path, newest_s, expected
+):
+    cluster = HistoryCluster(tmp_path)
+    for root in cluster.roots[:2]:
+        write_rows(root, 0, [1])
+    for node_id, times_s in (0, [newest_s - 20, newest_s]), (2, [0, 20, 40]):
+        for sample in create_chain(times_s):
+            await cluster.writers[node_id].store_sample(sample)
+
+    assert await read_csv_column(cluster, "status", 300) == [expected]
+
+
+@run_async
+async def test_period_after_the_newest_sample_is_pending_and_an_earlier_one_is_a_gap(tmp_path):
+    cluster = HistoryCluster(tmp_path)
+    await cluster.writers[0].store_sample(create_sample(400))
+
+    assert await read_csv_column(cluster, "status", 900) == ["gap", "pending", "pending"]
+    assert not (await cluster.read_view(1, 600, 900)).is_complete
+
+
+@pytest.mark.parametrize(
+    ("is_clipped", "newest_s", "expected"),
+    [(True, 640, False), (True, 590, True), (False, 640, True)],
+)
+@run_async
+async def test_view_that_a_slow_clock_has_cut_short_is_not_complete(
+    tmp_path, is_clipped, newest_s, expected
+):
+    cluster = HistoryCluster(tmp_path)
+    write_rows(cluster.roots[0], 0, [1])
+    await cluster.writers[0].store_sample(create_sample(newest_s))
+
+    view = await cluster.read_view(1, 0, 300, is_clipped=is_clipped)
+
+    assert view.is_complete == expected

@@ -31,6 +31,7 @@ class Query(msgspec.Struct, frozen=True):
     element_id: int
     since_s: int
     until_s: int
+    is_clipped: bool = False  # the client's `until` is later, but is ahead of this node's clock
 
     @property
     def starts_s(self) -> range:
@@ -43,6 +44,7 @@ class StoredRows(msgspec.Struct, frozen=True):
     table: bytes  # in the Arrow IPC format
     damaged_spans_s: list[tuple[int, int]]
     pending_periods: set[tuple[int, int]]  # (shard, start_s) whose rows may still change
+    newest_sample_times_s: dict[int, int]  # by shard; a majority of clocks has dated them
 
 
 class Assignment(msgspec.Struct, frozen=True):

@@ -15,7 +15,7 @@ import polars as pl
 from cellvpp.history.calls import AnyRequest, Caller, CallError, ReadRows, RenderView, StoredRows
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.rows import SCHEMA
-from cellvpp.history.spool import list_pending_periods
+from cellvpp.history.spool import find_newest_sample_times_s, list_pending_periods
 from cellvpp.history.store import HistoryStore, get_directory
 from cellvpp.history.views import render_view
 
@@ -44,6 +44,7 @@ class HistoryReader:
             raise CallError(f"the read was queued for over {_QUEUE_TIMEOUT_S:g} s")
         query, files = request.query, self._files
         pending_periods = list_pending_periods(files)  # first, as the writer may finish one
+        newest_sample_times_s = find_newest_sample_times_s(files)
         table = self._store.read_rows(
             query.axis, query.element_id, query.starts_s, request.doubtful_starts_s
         )
@@ -52,6 +53,7 @@ class HistoryReader:
             table.rechunk().write_ipc(None, compression="lz4").getvalue(),
             [(file.start_s, file.end_s) for file in damaged],
             pending_periods,
+            newest_sample_times_s,
         )
 
     async def _render_view(self, request: RenderView) -> bytes | None:

@@ -74,6 +74,16 @@ def list_pending_periods(files: HistoryFiles) -> set[tuple[int, int]]:
     return pending
 
 
+def find_newest_sample_times_s(files: HistoryFiles) -> dict[int, int]:
+    """Return the time of the newest sample by shard."""
+    times_s: dict[int, int] = {}
+    for directory in files.list_directories([SAMPLE_KIND]):
+        samples = [file for file in files.list_files(directory) if file.path.endswith(".sample")]
+        if samples:
+            times_s[_get_shard_id(directory)] = max(file.end_s for file in samples)
+    return times_s
+
+
 def _get_shard_id(directory: str) -> int:
     return int(directory.partition("/")[2])
 

@@ -5,6 +5,7 @@ import polars as pl
 
 from cellvpp.history.calls import RenderView, StoredRows
 from cellvpp.history.rows import SCHEMA, add_rows, convert_to_start, deduplicate_rows, round_rows
+from cellvpp.history.spool import IDLE_TIMEOUT_S
 from cellvpp.protocol.history import PERIOD_S, HistoryRow, HistoryView
 from cellvpp.spreadsheets import escape_formula
 
@@ -18,13 +19,21 @@ def render_view(
     if request.format == "csv":
         names = pl.col("^.*_operator_limit$").map_elements(escape_formula, pl.String)
         return table.with_columns(names).write_csv(line_terminator="\r\n").encode()
+    query = request.query
+    lacks_period = query.is_clipped and _find_newest_time_s(replies) >= query.until_s + PERIOD_S
     view = HistoryView(
         [HistoryRow(*row) for row in table.iter_rows()],
         unreachable_ids,
-        is_complete=not table["status"].is_in(incomplete_statuses).any(),
+        is_complete=not (lacks_period or table["status"].is_in(incomplete_statuses).any()),
         observed_fraction=int(table["observed_s"].sum()) / max(PERIOD_S * len(table), 1),
     )
     return msgspec.json.encode(view)
+
+
+def _find_newest_time_s(replies: list[StoredRows], shard_id: int | None = None) -> int:
+    """Return the time of the newest sample of one shard or of all, or 0 if there is none."""
+    items = (item for reply in replies for item in reply.newest_sample_times_s.items())
+    return max((time_s for each, time_s in items if shard_id in (None, each)), default=0)
 
 
 def _list_periods(
@@ -36,7 +45,12 @@ def _list_periods(
     pending = {period for reply in replies for period in reply.pending_periods}
     # A whole row can change only with its own shards' samples. Any shard may add to another.
     own_periods = zip(stored["shard"], stored["start"].dt.epoch("s"), strict=True)
-    changing_starts_s = {start_s for _, start_s in pending.intersection(own_periods)}
+    # Once its shard has moved on, such samples are the leftovers of a node that was down.
+    changing_starts_s = {
+        start_s
+        for shard_id, start_s in pending.intersection(own_periods)
+        if _find_newest_time_s(replies, shard_id) <= start_s + PERIOD_S + IDLE_TIMEOUT_S
+    }
     if stored["start"].is_duplicated().any():
         stored = round_rows(add_rows(stored))
     start_s, observed_s = pl.col("start_s"), pl.col("observed_s").fill_null(0)
@@ -47,6 +61,8 @@ def _list_periods(
         for each in range(*span_s, PERIOD_S)
     }
     pending_starts_s = {start_s for _, start_s in pending}
+    if newest_s := _find_newest_time_s(replies):  # this node's clock may be ahead
+        pending_starts_s.update(each for each in starts_s if each >= newest_s)
     status = (
         pl.when(start_s.is_in(changing_starts_s))
         .then(pl.lit("pending"))

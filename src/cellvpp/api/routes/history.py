@@ -133,7 +133,9 @@ async def _fetch_body(
     if history.open_read_count >= MAX_OPEN_READ_COUNT:
         await asyncio.sleep(REFUSAL_DELAY_S)
         raise ApiError("overloaded", f"{MAX_OPEN_READ_COUNT} history reads are open at this node")
-    query = Query(axis, element_id, starts_s.start, max(starts_s.start, starts_s.stop))
+    until, until_s = call.parameters.until, max(starts_s.start, starts_s.stop)
+    is_clipped = until is None or until.timestamp() > until_s
+    query = Query(axis, element_id, starts_s.start, until_s, is_clipped)
     return await _await_call(history.render_view(query, body_format))
 
 
