@@ -127,7 +127,6 @@ def test_device_of_a_deleted_row_stays_revoked_when_it_registers_again(aggregate
     gateway.send_request("POST", "/edev", encode_device("E" * 40), AGGREGATOR)
 
 
-@mark_known_issue("the new owner's registration deletes the only record of the revocation")
 def test_device_stays_revoked_after_another_client_registers_its_home(aggregated_gateway):
     gateway, new_client = aggregated_gateway, "E" * 40
     gateway.registry.access[new_client] = ClientAccess(False, {"000002"})
@@ -143,6 +142,25 @@ def test_device_stays_revoked_after_another_client_registers_its_home(aggregated
     except RequestError as error:
         status = error.status
     assert status == 403
+
+
+def test_revocation_survives_a_restart_and_ends_with_a_permitted_home(tmp_path, aggregated_gateway):
+    gateway, new_client = aggregated_gateway, "E" * 40
+    access = gateway.registry.access | {new_client: ClientAccess(False, {"000002"})}
+    gateway.registry.access = access
+    gateway.send_request("POST", "/edev", encode_device(new_client), new_client)
+    gateway = Gateway(tmp_path, clients=())
+    gateway.registry.access = access
+
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    with pytest.raises(RequestError, match="no longer has access to connection point '000002'"):
+        gateway.send_request("GET", f"/edev/{DEVICE}/dderc", client=AGGREGATOR)
+
+    gateway.registry.access = {AGGREGATOR: ClientAccess(True, {"000002"})}
+    assert DEVICE not in gateway.send_request("GET", "/edev", client=AGGREGATOR)
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    gateway.send_request("PUT", f"/edev/{DEVICE}/cp", encode_connection_point("000002"), AGGREGATOR)
+    assert gateway.send_request("GET", f"/edev/{DEVICE}/dderc", client=AGGREGATOR)
 
 
 def test_device_whose_home_was_refused_does_not_block_the_new_home(aggregated_gateway):

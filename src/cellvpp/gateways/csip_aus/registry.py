@@ -1,7 +1,9 @@
-"""The registered devices. A registration is durable before its client gets the response."""
+"""The registered devices. A registration is in the database file before its client's response."""
 
+import logging
 import sqlite3
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
@@ -19,6 +21,8 @@ from cellvpp.gateways.csip_aus.readings import Sample, UsagePoint
 
 MAX_USAGE_POINT_COUNT: Final = 16
 
+_logger = logging.getLogger(__name__)
+
 
 class Registration(msgspec.Struct, frozen=True):
     client: str  # the LFDI of the certificate
@@ -30,6 +34,7 @@ class Registration(msgspec.Struct, frozen=True):
     rating_w: int | None = None  # `setMaxW`
     is_home_implied: bool = True  # False if its client chose `home_name` among several
     supports_fixed_var: bool = False  # `opModFixedVar` is in its `modesSupported`
+    revoked_home_name: str | None = None  # its last home, which another client has registered
 
     def list_reading_ids(self) -> list[str]:
         """Return the mRIDs of the readings that the gateway uses."""
@@ -67,6 +72,7 @@ class Registry:
         self._devices_by_reading: dict[str, Device] = {}  # one of those that use each mRID
         self._shared_reading_ids: set[str] = set()  # that several devices have used at once
         try:
+            _restrict_file_modes(path)
             self._database = sqlite3.connect(path, isolation_level=None)
             self._database.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
@@ -77,8 +83,9 @@ class Registry:
                 points = fill_declared_times(registration.usage_points)
                 registration = replace(registration, usage_points=points)
                 self._index_device(Device(registration, Schedule(now_s)))
-        except (sqlite3.Error, msgspec.DecodeError) as error:
+        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(f"cannot read the registrations in {path}: {error}") from error
+        self._run_checkpoint()
 
     def close(self) -> None:
         self._database.close()
@@ -91,13 +98,15 @@ class Registry:
         return None
 
     def is_revoked(self, device: Device) -> bool:
-        """Whether the client table no longer has the row of the device's client and home."""
+        """Whether its row has left the client table, or its home has passed to another client."""
+        if device.registration.revoked_home_name:
+            return True
         name, access = device.registration.home_name, self.access.get(device.registration.client)
         return name is not None and not (access and name in access.home_names)
 
     def check_access(self, device: Device) -> None:
         if self.is_revoked(device):
-            name = device.registration.home_name
+            name = device.registration.home_name or device.registration.revoked_home_name
             message = f"this client no longer has access to connection point {name!r}"
             raise RequestError(message, HTTPStatus.FORBIDDEN)
 
@@ -140,6 +149,7 @@ class Registry:
     def remove_device(self, device: Device) -> None:
         client, lfdi = device.registration.client, device.registration.lfdi
         self._database.execute("DELETE FROM devices WHERE client = ? AND lfdi = ?", (client, lfdi))
+        self._run_checkpoint()
         self._unindex_device(device)
         del self.devices[client][lfdi]
 
@@ -152,14 +162,10 @@ class Registry:
             if self.get_home_name(owner):
                 message = f"connection point {name!r} has another EndDevice"
                 raise RequestError(message, HTTPStatus.CONFLICT)
-            access = self.access.get(owner.registration.client)
-            if access and access.only_home_name:  # its next request moves it to that home
-                self._store_registration(owner, replace(owner.registration, home_name=None))
-            else:
-                self.remove_device(owner)
+            self._detach_device(owner)
         is_implied = self.access[device.registration.client].only_home_name == name
         registration = replace(device.registration, home_name=name, is_home_implied=is_implied)
-        self._store_registration(device, registration)
+        self._store_registration(device, replace(registration, revoked_home_name=None))
 
     def set_rating(self, device: Device, rating_w: int | None) -> None:
         if device.registration.rating_w != rating_w:
@@ -194,10 +200,24 @@ class Registry:
         self._store_registration(device, replace(device.registration, usage_points=points))
         device.samples.pop(mrid, None)
 
+    def _detach_device(self, device: Device) -> None:
+        """Free the home of a revoked device. An aggregator's stays stored, and so stays revoked."""
+        old = device.registration
+        access = self.access.get(old.client)
+        if access and access.only_home_name:  # its next request moves it to that home
+            self._store_registration(device, replace(old, home_name=None))
+        elif old.lfdi != old.client:
+            revoked = replace(old, home_name=None, usage_points={}, revoked_home_name=old.home_name)
+            self._store_registration(device, revoked)
+            device.samples.clear()
+        else:
+            self.remove_device(device)
+
     def _evict_refused_device(self, client: str) -> None:
         """Remove one device that has named only homes without access, or raise `RequestError`."""
         for device in self.devices[client].values():
-            if device.is_home_refused and device.registration.home_name is None:
+            has_no_home = device.registration.home_name is None and not self.is_revoked(device)
+            if device.is_home_refused and has_no_home:
                 self.remove_device(device)
                 return
         raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
@@ -221,9 +241,20 @@ class Registry:
             "REPLACE INTO devices VALUES (?, ?, ?)",
             (registration.client, registration.lfdi, msgspec.json.encode(registration)),
         )
+        self._run_checkpoint()
         self._unindex_device(device)
         device.registration = registration
         self._index_device(device)
+
+    def _run_checkpoint(self) -> None:
+        """Move the write-ahead log into the database file, which operators copy as a backup.
+
+        Each change is already durable, so a failure must not fail its request.
+        """
+        try:
+            self._database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+        except sqlite3.Error as error:
+            _logger.error("checkpoint of the registrations failed", extra={"reason": str(error)})
 
     def _index_device(self, device: Device) -> None:
         registration = device.registration
@@ -241,3 +272,11 @@ class Registry:
         for reading_id in device.registration.list_reading_ids():
             if self._devices_by_reading.get(reading_id) is device:
                 del self._devices_by_reading[reading_id]
+
+
+def _restrict_file_modes(path: Path) -> None:
+    """SQLite gives new log files the mode of `path`. Releases up to 0.4.0 left all at 0644."""
+    path.touch(0o600)
+    for suffix in ("", "-wal", "-shm"):
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").chmod(0o600)
