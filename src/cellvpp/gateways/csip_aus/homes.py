@@ -21,6 +21,7 @@ READING_COLUMNS: Final = (
 # Times are on the monotonic clock. Limits are export, import, generation cap and load cap.
 _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "installed_w": np.zeros(2, np.int32),  # what its registered devices can export and import
+    "register_version": np.int64(-1),  # of the newest register that has it as a polled home
     # The newest lease:
     "shard": np.int32(-1),
     "model_version": np.int64(-1),
@@ -32,6 +33,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "default_w": np.zeros(2, np.int32),
     "default_version": np.int64(0),  # counts the changes of `default_w`
     "round_version": np.int64(-1),  # the model version of the newest round, even without a lease
+    "default_id": np.int64(0),  # of the newest round with defaults in that version
     "settled_id": np.int64(0),
     "is_volt_var_disabled": False,  # its default sets 0 var, and such a control has settled
     "inherited_expiry_s": -np.inf,  # `served_expiry_s` as the previous process left it
@@ -145,6 +147,7 @@ class HomeTable:
         self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
         device_w = np.column_stack([register.solar_w, register.ev_charger_w])
         self.rows["installed_w"][indices] = device_w + register.battery_w[:, None]
+        self._reset_returned_homes(register, np.array(indices, np.int64))
         initial_w = 0 if register.initial_export_w is None else register.initial_export_w
         default_w = self.rows["default_w"][:, 0]
         has_round = self.rows["round_version"][indices] >= 0
@@ -160,6 +163,19 @@ class HomeTable:
                 self.index_by_name.pop(name, None)
         return np.array(indices, np.int64)
 
+    def _reset_returned_homes(self, register: HomeRegister, indices: Int64Array) -> None:
+        """Drop the lease and default of each home that another gateway may have served meanwhile.
+
+        A release through that gateway leaves them uncharged.
+        """
+        rows, polled = self.rows, indices[register.lease_class == POLLED_CLASS]
+        versions = rows["register_version"][polled]
+        returned = polled[(versions >= 0) & (versions < register.model_version - 1)]
+        for column in ("expiry_s", "default_w", "round_version"):
+            rows[column][returned] = _INITIAL_ROW[column]
+        rows["default_version"][returned] += 1
+        rows["register_version"][polled] = versions.clip(register.model_version)
+
     def remove_register(self, register: HomeRegister) -> None:
         """Forget the names that no register newer than `register` has."""
         for name in _list_names(register):
@@ -172,8 +188,8 @@ class HomeTable:
     ) -> None:
         """Apply rules 2, 3 and 8 of the gateway protocol to the polled homes at `indices`.
 
-        A home that has had no lease in this process takes its default from a frame that `is_newest`
-        in its shard, so that its first poll after an outage does not replace it with 0.
+        A home without a lease also takes its default from a frame that `is_newest` in its shard.
+        The ledger may release the previous default before that home's next poll.
         """
         if frame.polled_duration_s is None:
             return
@@ -187,9 +203,11 @@ class HomeTable:
         is_accepted = (
             is_newer & (frame.export_limit_w != NO_LEASE) & (register.lease_class == POLLED_CLASS)
         )
-        takes_default = (rows["lease_id"][indices] == 0) & (register.lease_class == POLLED_CLASS)
-        takes_default &= is_newest & (frame.model_version >= rows["round_version"][indices])
-        takes_default |= is_accepted
+        round_versions = rows["round_version"][indices]
+        takes_default = is_newest & (frame.model_version >= round_versions)
+        takes_default = is_accepted | (takes_default & (register.lease_class == POLLED_CLASS))
+        rows["default_id"][indices[takes_default & (frame.model_version != round_versions)]] = 0
+        takes_default &= lease_id > rows["default_id"][indices]
         rows["round_version"][indices[takes_default]] = frame.model_version
         rows["settled_id"][indices[is_accepted & has_moved]] = 0
         accepted = indices[is_accepted]
@@ -209,6 +227,7 @@ class HomeTable:
             )
         for column, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if default_w is not None:
+                rows["default_id"][indices[takes_default]] = lease_id
                 is_changed = default_w != rows["default_w"][indices, column]
                 is_changed &= takes_default & (default_w != UNKNOWN)
                 rows["default_w"][indices[is_changed], column] = default_w[is_changed]

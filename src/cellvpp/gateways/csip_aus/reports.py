@@ -126,7 +126,6 @@ class ShardReport:
         self._homes.rows["estimated_load_w"][register.indices] = self._load_w
         preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
         preferred_age_s = (token.time_s - read_s[register.devices]).clip(0, _MAX_AGE_S)
-        is_polled = register.frame.lease_class == POLLED_CLASS
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
         no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
         fetched_s = np.maximum(rows["started_s"], rows["empty_poll_s"])
@@ -166,7 +165,7 @@ class ShardReport:
             load_cap_w=load_cap_w,
             preferred_age_ms=_encode_values(1000 * preferred_age_s),
             import_limit_includes_load=np.ones(len(rows), np.uint8),
-            needs_defaults=bool((rows["lease_id"][is_polled] == 0).any()),
+            needs_defaults=self._needs_defaults(lease_id),
             estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
         )
 
@@ -200,6 +199,18 @@ class ShardReport:
             kind_change_w=np.zeros_like(kind_power_w),
             estimated_home_count=home_count - sum_by_cell(~np.isnan(self._rows["site_export_w"])),
         )
+
+    def _needs_defaults(self, lease_id: LeaseId) -> bool:
+        """Whether a row's default may differ from the ledger's without the head noticing.
+
+        A head compares only the reported defaults, of the homes to which it sends a lease.
+        """
+        rows = self._rows
+        is_unleased = (rows["lease_id"] != max(lease_id.pack(), 1)) | (rows["round_version"] < 0)
+        is_unreported = (rows["default_w"] != rows["served_default_w"]).any(axis=1)
+        has_polled = np.isfinite(rows["contact_expiry_s"])
+        may_differ = is_unleased | (has_polled & (is_unreported | ~self._is_online))
+        return bool(may_differ[self._register.frame.lease_class == POLLED_CLASS].any())
 
     def _compute_limits_at_reading(self, now_s: float, ramp_s: float) -> Float64Array:
         """Return the lowest limits during the period of each home's reading, (4, homes).
