@@ -15,7 +15,7 @@
 | cb27b93 | Realistic relief ends above 1.08 pu instead of 1.09 | **Restored, and fails:** 1.086 |
 | 9449b9c | The same with polled homes, 1.07 instead of 1.075; `polled-homes-return` | Undone before 0.4.0, as was the return of self-supply |
 | cb27b93 | Limits return within 3% in total, instead of exactly | **Restored, and fails:** 0.13% in total, and 392 W at one home |
-| cb27b93 | The test that an undervoltage cancels a dispatched curtailment was deleted | **Restored, and fails.** A new test shows that all import stops, which gives the voltage of load alone |
+| cb27b93 | The test that an undervoltage cancels a dispatched curtailment was deleted | **Restored, after [a fix](bug-dispatch-ends-relief.md).** A new test shows that all import stops |
 | cb27b93 | `offline-up` may deliver 6.2 MW for a target of 6, instead of 6 | **Restored, and fails:** 6.08 |
 | cb27b93 | Devices may add 0.002 pu to an overvoltage of load alone, instead of nothing | Not restored: that is the contract. Two of those three tests were failing before |
 

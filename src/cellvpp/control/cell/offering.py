@@ -17,7 +17,7 @@ from cellvpp.market.charger_rotation import rotate_setpoints
 from cellvpp.market.flexibility import compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
-from cellvpp.numerics.arrays import EV_CHARGER, BoolArray, Int32Array
+from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Int32Array
 from cellvpp.protocol.forecast import create_forecast
 
 
@@ -46,6 +46,8 @@ class CellOffering:
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
         self.flexibility = create_flexibility(telemetry.table)
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
+        # (cells, 2) by direction, where it would worsen a voltage that is beyond its limit.
+        self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)
         self.offered_s = -np.inf
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
@@ -65,6 +67,10 @@ class CellOffering:
         compute_flexibility(
             telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
         )
+        if self.is_withdrawn.any():
+            device_counts = np.diff(telemetry.table.band_start[::KIND_COUNT])
+            flexibility.device_w[self.is_withdrawn.T.repeat(device_counts, axis=1)] = 0
+            offers.available_w[self.is_withdrawn] = 0
         self.limit_steps.record_limits(limits, flexibility.baseline_w, now_s)
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.offered_s = offers, now_s
@@ -76,6 +82,7 @@ class CellOffering:
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
+            self.caps.is_withdrawn = self.is_withdrawn
             self.caps.update_offers(
                 limits, leases.limits_w, flexibility, self.compliance.counts, offers, now_s
             )

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.envelopes.safety.excursions import ExcursionDetector
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
 from cellvpp.envelopes.safety.residuals import (
@@ -136,6 +137,7 @@ class StateEstimator:
         self._least_correction_pu = -tiers.cell_prior_pu[..., ::-1]
         self._confirmation = CorrectionFilter(tiers.cell_prior_pu)
         self._outliers = OutlierFilter(tiers.cells.trees)
+        self.excursions = ExcursionDetector(tiers.cells.trees, tiers.planning)
         # Of the newest sample:
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
@@ -187,6 +189,8 @@ class StateEstimator:
             if readings.device_va.any():
                 measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
+            trusted_pu = np.where(self.is_outlier, np.float32(np.nan), residual_pu)
+            self.excursions.add_sample(trusted_pu, measured.voltage_pu, absorbing.voltage_pu)
             yield
         correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
         possible_pu: list[Float32Array] = []

@@ -208,12 +208,22 @@ class CellRows:
         self.gains.calibrate_cells(self.trees, self.state, room_pu, power_w)
 
     def reduce_limits(
-        self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
+        self,
+        grant: Grant,
+        floors_w: list[Int32Array],
+        limits_w: Int32Array,
+        previous_w: Int32Array | None = None,
     ) -> Int32Array:
-        """Move `limits_w` toward each of `floors_w` in turn, until they fit by themselves."""
+        """Move `limits_w` toward each of `floors_w` in turn, until they fit by themselves.
+
+        Growth above `previous_w` goes first. A plan grows before its grant does, and the homes
+        that it would otherwise lower would give up room that the others cannot yet take.
+        """
         room = self.apply_budgets(self.compute_room(grant.allowance_pu), grant.budget_w)
-        limits_w = self._scale_totals(np.minimum(floors_w[0], limits_w), limits_w, grant.total_w)
-        limits_w = reduce_to_fit(self.trees, room, self.reach, floors_w, limits_w)
+        kept_w = [] if previous_w is None else [np.maximum(floors_w[0], previous_w)]
+        for floor_w in *kept_w, floors_w[0]:
+            limits_w = self._scale_totals(np.minimum(floor_w, limits_w), limits_w, grant.total_w)
+        limits_w = reduce_to_fit(self.trees, room, self.reach, [*kept_w, *floors_w], limits_w)
         return self._stop_self_supply(floors_w[-1], limits_w)
 
     def limit_growth(

@@ -42,9 +42,13 @@ class _ImportRows(CellRows):
         return np.asarray(np.maximum(super().compute_tolerance_pu(usage_pu, margin_pu), least_pu))
 
     def reduce_limits(
-        self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
+        self,
+        grant: Grant,
+        floors_w: list[Int32Array],
+        limits_w: Int32Array,
+        previous_w: Int32Array | None = None,
     ) -> Int32Array:
-        """Take import that no charger needs first."""
+        """Take import that no charger needs first, whatever `previous_w` is."""
         needed_w = np.maximum(floors_w[0], self._need_w)
         return super().reduce_limits(grant, [needed_w, *floors_w], limits_w)
 

@@ -172,10 +172,24 @@ def test_low_reading_stops_import_before_the_next_target(curtailed_undervoltage)
     assert plant.shard.homes.equipment.powers.actual_w.sum(axis=0).min() >= 0
 
 
-@mark_known_issue("a dispatch still curtails solar power that would relieve an undervoltage")
 def test_low_reading_stops_curtailment_before_the_next_target(curtailed_undervoltage):
     plant, baseline_w = curtailed_undervoltage
     assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
+
+
+def test_dispatch_curtails_only_the_cells_that_need_no_export_for_their_voltage():
+    plant = Plant()
+    original_ratios, weak_homes = plant.grid.lv.voltage_ratio, plant.grid.lv.connection_start[1]
+    plant.replace_lv_network(voltage_ratio=original_ratios * np.float32([0.9, 1, 1]))
+    plant.run_for(12, -5.0)
+
+    assert plant.run_for(24, -5.0) == 0
+    net_export_w = plant.network.net_export_w[-1]
+    assert net_export_w[weak_homes:].sum() < 0 < net_export_w[:weak_homes].sum()
+
+    plant.replace_lv_network()
+    plant.run_for(16, -5.0)
+    assert plant.network.net_export_w[-1][:weak_homes].sum() < 0
 
 
 @mark_known_issue("relief lowers the stored defaults within 8 s of an overvoltage")

@@ -22,6 +22,7 @@ from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
     UNKNOWN,
+    BoolArray,
     Float32Array,
     Float64Array,
     Int32Array,
@@ -70,6 +71,7 @@ class CapDispatch:
         self._shares: AcceptedShares | None = None
         self._expiry_s = 0.0
         self._inherited_fraction, self._inherited_expiry_s = 0.0, -np.inf
+        self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)  # by direction
         # As of the newest offers:
         self._powers: PolledPowers | None = None  # within the limits that were sent
         self._is_offering = np.zeros((2, len(homes)), np.bool_)
@@ -151,7 +153,7 @@ class CapDispatch:
         is_offering = (telemetry.status[devices.homes] == LAPSED) | is_leased
         is_offering &= np.isfinite(estimator.fetched_s) & self._is_dispatchable
         is_observed = devices.compute_unobserved_durations_s() < self._max_unobserved_s
-        self._is_offering = is_offering & is_observed
+        self._is_offering = is_offering & is_observed & ~self.is_withdrawn[devices.cells].T
         self._offers_w = sent.compute_offers_w() * self._is_offering
         offers.polled_w[:] = self._sum_by_cell(self._offers_w * estimator.gains).T
         self._total_offers_w = offers.polled_w.sum(axis=0)

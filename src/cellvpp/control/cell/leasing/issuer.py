@@ -293,7 +293,7 @@ class EnvelopeIssuer:
                     select_limits(is_free, each_w, charges_w) for each_w in (defaults_w, NO_POWER_W)
                 ]
                 fitted_w = rows.reduce_limits(
-                    usable, floors_w, select_limits(is_free, limits_w, charges_w)
+                    usable, floors_w, select_limits(is_free, limits_w, charges_w), previous_w
                 )
                 limits_w = select_limits(is_free, fitted_w, limits_w)
             yield
