@@ -7,17 +7,17 @@ for far more than one interval.
 get negative export limits: their net export falls from 44.4 to -6.5 kW for about a minute. Without the kill, or once the offline leases have
 ended, it does not fall. With a farm on a weak line added, a model change or a restart of all nodes did the same, once each.
 
-**Cause.** A new head [inherits the loads](bug-failover-forgets-offline-load.md) of offline homes, but its `StateEstimator` starts the voltage
-correction at the planning prior, and an offline cell has no reading to confirm less. That cell's upper room fell from 0.055 to 0.051 pu. Its
-charged leases then probably no longer fit, which stops the feeder until they end.
+**Cause.** The estimate of an offline cell's room falls, because its unknown power counts twice. So a plan lets such a cell keep its last tolerance,
+unless the estimate falls by over 0.015 pu. A new head had no last tolerance, and it also starts the voltage correction at the planning prior.
+The cell's charged leases then no longer fitted its room, which had fallen from 0.058 to 0.051 pu. That stopped the feeder until they ended.
 
-**Fix.** For each cell whose homes are all offline, a head logs by how much its confirmed correction exceeds the prior: one value for each side,
-at the worst bus, rounded up. A new head starts from that, and readings of the neighbours can still raise it. A model change keeps the values of
-the feeders whose network it leaves unchanged.
+**Fix.** A new head gives the whole 0.015 pu to each cell that may hold inherited leases, and is cut off at its first plan. That is the most that the old head
+could have given. It affects only the plan: the check of each round lets no limit grow into that room.
 
-**Not covered.** A cell that goes offline during the failover, a cell that still has an online home, and a changed network start at the prior.
+**Failed attempt.** Logging the voltage correction of offline cells restored 0.004 pu, and passed the first test. On real processes, and in virtual time
+with a later outage, export still fell to -6.5 kW. With the fix above it made no difference in six runs, so it was removed.
 
-**Tests.** `test_failover_beside_an_offline_cell_leaves_the_export_of_its_neighbour`, and `tests/control/cell/test_correction_memory.py`.
+**Tests.** `test_failover_beside_an_offline_cell_leaves_the_export_of_its_neighbour`, `test_failover_leaves_the_export_beside_a_cell_that_has_lost_room`.
 
-**Cost.** A new log entry, of 12 bytes per offline cell and 33 per feeder, when a cell goes offline or returns, or its value moves by 0.0002 pu.
-Snapshots gain an optional field.
+**Cost.** No state is logged. If the voltage really rose during the failover, the other cells keep limits that the old head would also have kept.
+If the cell had lost less room, its neighbours may grow into that much of its reserve, but not of its box row, until it returns.

@@ -246,14 +246,6 @@ class OfflineLoads(Entry, frozen=True, tag=32):
     load_w: Int32Array
 
 
-class OfflineCorrections(Entry, frozen=True, tag=33):
-    """Replaces the confirmed voltage corrections of the cells whose homes are all offline."""
-
-    ids: Int32Array
-    excess_pu: Float32Array  # (cells, 2) over the planning prior, at each side's worst bus
-    physics_digests: tuple[str, ...]  # of the feeders whose model they correct
-
-
 class SampleTime(Entry, frozen=True, tag=40):
     """The shard's newest history sample. The next one counts from its Unix time."""
 
@@ -295,7 +287,6 @@ CellEntry = (
     ModelEntry
     | LimitTable
     | OfflineLoads
-    | OfflineCorrections
     | SampleTime
     | CurtailmentDigest
     | EnergyDigest
@@ -336,7 +327,6 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     offline_loads: OfflineLoads | None = None
     sent_id: LeaseId | None = None
     sample_time: SampleTime | None = None
-    offline_corrections: OfflineCorrections | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

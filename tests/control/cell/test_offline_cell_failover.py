@@ -30,10 +30,10 @@ duration_s = 10
 """
 
 
-def simulate_online_export_kw(directory, events):
+def simulate_online_export_kw(directory, events, offline_s=10):
     """Return the online cell's net export before 30 s, and its minimum from 40 s on."""
     scenario, output_directory = directory / "scenario.toml", directory / "run"
-    scenario.write_text(SCENARIO + events)
+    scenario.write_text(SCENARIO.replace("at_s = 10", f"at_s = {offline_s}") + events)
     if run_cli("simulate", scenario, "--virtual-time", "--trace", "--output", output_directory):
         pytest.fail("the simulation failed")
     export_kw = Counter()  # by time
@@ -51,4 +51,10 @@ def test_offline_cell_leaves_the_export_of_its_neighbour(tmp_path):
 
 def test_failover_beside_an_offline_cell_leaves_the_export_of_its_neighbour(tmp_path):
     before_kw, after_kw = simulate_online_export_kw(tmp_path, FAILOVER)
+    assert after_kw > 0.8 * before_kw > 0
+
+
+@pytest.mark.parametrize("offline_s", [13, 20])
+def test_failover_leaves_the_export_beside_a_cell_that_has_lost_room(tmp_path, offline_s):
+    before_kw, after_kw = simulate_online_export_kw(tmp_path, FAILOVER, offline_s)
     assert after_kw > 0.8 * before_kw > 0

@@ -18,7 +18,6 @@ import numpy as np
 
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
-from cellvpp.control.cell.correction_memory import CorrectionMemory
 from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
@@ -86,8 +85,6 @@ class EnvelopeLoop:
         self.alarms = AlarmTable(context, model)
         self._sampler = ReadingSampler(model.tiers, model.register, telemetry, context.timing)
         self._state_estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
-        self._corrections = CorrectionMemory(context, state, model)
-        self._state_estimator.inherit_confirmed_excess(self._corrections.logged_pu)
         self._sampled_requests: list[LeaseRequest] = []
         self._grant_request: GrantRequest | None = None
         self._awaited_sample: Sample | None = None  # whose round waits for its plan
@@ -186,10 +183,6 @@ class EnvelopeLoop:
         is_offline = self._telemetry.status == OFFLINE
         yield
         state = yield from self._state_estimator.estimate_state(readings, now_s=now_s)
-        self._corrections.record_corrections(
-            self._state_estimator.compute_confirmed_excess_pu(),
-            self._telemetry.count_homes(~is_offline) == 0,
-        )
         if bounded := self._model.bounded_state:
             state = restrict_state(bounded, state)
         tiers, register = self._model.tiers, self._model.register

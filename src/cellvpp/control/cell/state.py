@@ -40,7 +40,6 @@ from cellvpp.protocol.entries import (
     LimitTable,
     ModelEntry,
     ModelState,
-    OfflineCorrections,
     OfflineLoads,
     OpenLoop,
     SampleTime,
@@ -65,7 +64,6 @@ class CellState:
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
-        self.offline_corrections: OfflineCorrections | None = None
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
         self.tracking: TrackingState | None = None
@@ -88,8 +86,6 @@ class CellState:
                 self.limit_table = table
             case OfflineLoads() as offline_loads:
                 self.offline_loads = offline_loads
-            case OfflineCorrections() as offline_corrections:
-                self.offline_corrections = offline_corrections
             case SampleTime() as sample_time:
                 self.sample_time = sample_time
             case AcceptedShares(sequence) as shares:
@@ -121,7 +117,6 @@ class CellState:
             offline_loads=self.offline_loads,
             sent_id=self.sent_id,
             sample_time=self.sample_time,
-            offline_corrections=self.offline_corrections,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -134,7 +129,6 @@ class CellState:
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
-        self.offline_corrections = snapshot.offline_corrections
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
 
     def _apply_digest(self, digest: HomeDigest | CurtailmentDigest | EnergyDigest) -> None:

@@ -79,6 +79,13 @@ class CellPlanner:
         self._lowest_slack, self._highest_slack = np.zeros((2, 2, *shape), "f4")
         self._lacks_reserve = np.zeros(shape, np.bool_)
 
+    def assume_earlier_tolerances(self, has_leases: BoolArray) -> None:
+        """Give all of `_CUT_OFF_DOUBT_PU` to a cell that `has_leases` and is first seen cut off.
+
+        Its tolerance when those leases were issued is unknown. A round checks growth without it.
+        """
+        self._tolerance_pu[has_leases] = UNLIMITED
+
     def discard_plans(self, cells: Int32Array) -> None:
         self._is_planned[self._cell_start.searchsorted(cells, side="right") - 1] = False
 

@@ -142,16 +142,6 @@ class StateEstimator:
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
 
-    def compute_confirmed_excess_pu(self) -> Float32Array:
-        """Return the most by which the confirmed correction exceeds the prior, as (cells, 2)."""
-        excess_pu = (self._confirmation.confirmed_pu - self._tiers.cell_prior_pu).max(axis=1)
-        return np.asarray(np.maximum.reduceat(excess_pu, self._tiers.cells.trees.bus_start[:-1]))
-
-    def inherit_confirmed_excess(self, excess_pu: Float32Array) -> None:
-        """Continue from another estimator's `compute_confirmed_excess_pu`."""
-        excess_pu = self._tiers.cells.trees.expand_to_buses(excess_pu)[:, None]
-        self._confirmation = CorrectionFilter(self._tiers.cell_prior_pu + excess_pu)
-
     def estimate_state(
         self, readings: Readings, residual_pu: Float32Array | None = None, now_s: float = 0.0
     ) -> Generator[None, None, State]:

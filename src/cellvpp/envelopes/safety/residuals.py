@@ -65,10 +65,6 @@ class CorrectionFilter:
         self._confirmed_pu = self._lowest_pu = self._highest_pu = prior_pu
         self._window_end_s = -math.inf
 
-    @property
-    def confirmed_pu(self) -> Float32Array:
-        return self._confirmed_pu
-
     def add_sample(
         self,
         correction_pu: Float32Array,
