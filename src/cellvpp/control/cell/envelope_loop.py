@@ -218,6 +218,7 @@ class EnvelopeLoop:
     def _renew_leases(self, sample: Sample) -> Task:
         context, issuer, desired_w = self._context, self.issuer, self.planner.desired_w
         if not issuer.grants.is_valid_at(context.now_s).any():
+            self.preparation.send_progress()  # which the dispatcher answers after an abort
             yield from self._request_grants(sample)
             return
         self.has_planned_round = desired_w is not self._inherited_w

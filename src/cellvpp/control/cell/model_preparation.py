@@ -50,7 +50,7 @@ class ModelPreparation:
                 self._context.commit(AbortModel(pending_id), lambda: None)
         elif command.change_id == pending_id:
             self._commands = {pending_id: command}
-            self._send_progress()
+            self.send_progress()
         elif command.change_id > max([pending_id, *self._commands]):
             self._commands = {command.change_id: command}
             entry = PrepareModel(
@@ -59,7 +59,7 @@ class ModelPreparation:
                 command.are_removed_homes_disconnected,
                 command.rating_factor,
             )
-            self._context.commit(entry, self._send_progress)
+            self._context.commit(entry, self.send_progress)
 
     def cap_round(
         self,
@@ -75,7 +75,7 @@ class ModelPreparation:
             self._limit_transitions.clear()
             return desired
         if (next_model := self._poll_next_model(pending)) is None:
-            self._send_progress()
+            self.send_progress()
             return Caps(*map(np.minimum, desired, (image.defaults, image.limits)))  # nothing grows
         neighbours = self._get_neighbours(pending)
         desired, fits_limits = self._limit_transitions[pending.change_id].cap_entering_homes(
@@ -94,9 +94,9 @@ class ModelPreparation:
         self._assessments = {pending.change_id: assessment}
         if assessment.is_ready and fits_limits and pending.arrivals is None:
             entry = replace(pending, arrivals=neighbours.departures)
-            self._context.commit(entry, self._send_progress)
+            self._context.commit(entry, self.send_progress)
         else:
-            self._send_progress()
+            self.send_progress()
         return Caps(*map(np.minimum, desired, assessment.caps))
 
     def cap_next_parts(self, desired: Caps, describe_homes: Callable[[], ShardHomes]) -> Caps:
@@ -157,7 +157,7 @@ class ModelPreparation:
             self._limit_transitions = {pending.change_id: transition}
         return self._next_models.get(pending.change_id)
 
-    def _send_progress(self) -> None:
+    def send_progress(self) -> None:
         if pending := self._state.model.pending:
             next_model = self._poll_next_model(pending)
             assessment = self._assessments.get(pending.change_id)
