@@ -1,10 +1,37 @@
 # Overload lapses leases
 
-**Found by** the live promise check. Overload lapses leases: at four times the nodes' capacity, or at twice with a model change
-or a lost node.
+**Found by** the live promise check. In a model change on balanced Ruvela (seed 8111), some shards had a round every 5 s while
+others waited 30 s, and reports lacked a quarter of the cells or more for 105 s.
 
-**Cause,** as its test states it: shedding cannot free enough time for the renewals.
+**Causes,** from traces of 12 virtual shards on three slowed nodes:
 
-**Open.** No fix has landed, so there is no cost.
+| cause | fix |
+| --- | --- |
+| Rounds ran in the order of their requests, so a shard with a second request passed one that had none | a busy node serves the shard with the oldest leases first |
+| A waiting round started from telemetry that had expired meanwhile, and leased nothing, while newer telemetry was queued | it reads that first. The slice for lower priorities starts no round |
+| A request for a round that was still queued added another | one round serves both |
+| A feeder's round waited behind those of the cells, so the summary was repeated, and each repeat was another round | it goes first |
+| A new head's first round waited for the other shards' offers | it interrupts them |
+| Every acknowledgement was read at once, and the dispatcher probed its own late shards | while a renewal has waited for 2 s, those after the outcome are queued, and no late shard is probed |
 
-**Expected failure:** `test_heavy_overload_costs_no_lease`.
+Three more have their own entries: [rounds for limits](bug-limit-starts-a-round-in-every-shard.md),
+[a false slow link](bug-overload-looks-like-a-slow-link.md) and [compilation](bug-compilation-starves-nodes.md).
+
+| load, in times the capacity; 1,200 homes for 100 s, one run each | lapses before | after |
+| --- | --- | --- |
+| 3 | 343 | 0 |
+| 2, and a lost node | 1,336 | 0 |
+| 2, and a model change | 28 | 14 |
+| 4 | 1,227 | 358 |
+
+**Open:** the last two rows. At four times the capacity, rounds and setpoints alone fill the node, and a shard's turn comes
+every 14 to 16 s, with a token that is 5 s old. Only dropping dispatches would free more time, and that was not built.
+An activation stops all heads at once, and the last shard then waits 9 s for its round. A gateway that switches its model also
+drops the envelopes that it has yet to deliver.
+
+**Failed:** counting a shard as served from the start of its round. A round that an activation cancelled then counted too.
+
+**Cost.** While renewals are late, a head may miss the last answers to a dispatch, which then stay unconfirmed. With a lost node
+at twice the capacity, the mean report had 9.6 of 24 cells unavailable, against 10.2 before.
+
+**Tests:** `test_heavy_overload_costs_no_lease`, which is an expected failure for the open rows, and `tests/control/host/test_scheduler.py`.

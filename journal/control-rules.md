@@ -146,7 +146,7 @@ other than those of the first, the active and the proposed version are deleted o
 ## What a node sheds
 
 Heartbeats and dispatches run when their message arrives. Other work runs in short slices by priority, and pauses
-around each dispatch. One slice in 16 ignores the priorities, so nothing starves.
+around each dispatch. One slice in 16 goes to a lower priority, so nothing starves.
 
 For each row below, a node measures its *scheduling delay*: the time for which that or more urgent work was due and
 not yet done. If that exceeds 80% of a 4 s window, it sheds the rows above, and in the next window that row. Below 50%
@@ -167,7 +167,9 @@ over 11 s apart, its offers expire between them, and reports show a shortfall.
 - A change in the field triggers no work by itself. If a quarter of a shard's homes have changed, the shard is polled
   at most once more in that period.
 - Telemetry, periodic meter readings and offers each have one slot, and the newest wins. A busy node finishes one round
-  before the next, and before it reads more telemetry.
+  before the next, and before it reads more telemetry. The shard with the oldest leases goes first, from its newest telemetry.
+- While a renewal has waited for 2 s, acknowledgements that follow a dispatch's outcome wait too, and the dispatcher does not probe
+  a shard that is only late.
 - The delay before a poll or a read is sent again doubles each time. Shares and setpoints are repeated half as often
   while any node is busy.
 - A node that stalls announces a failure timeout of four times its longest recent stall, up to 2 s.

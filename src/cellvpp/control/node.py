@@ -44,7 +44,13 @@ from cellvpp.leases.terms import LeaseRequest
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 from cellvpp.protocol.entries import OldLeasesExpired
-from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, MeterReading, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    Acknowledgement,
+    FieldFrame,
+    HeadFrame,
+    MeterReading,
+    Telemetry,
+)
 from cellvpp.protocol.history import HistorySample
 from cellvpp.protocol.messages import (
     Beacon,
@@ -209,10 +215,16 @@ class ControlNode:
         match frame:
             case Telemetry():
                 # The leases that a new head inherits have already waited for its takeover.
-                is_urgent = shards[frame.shard].cell_group in self._scheduler.urgent_groups
-                self.frame_queue.submit_frame(key, Priority.RENEWAL - is_urgent, deliver)
+                group = shards[frame.shard].cell_group
+                is_urgent = group in self._scheduler.urgent_groups
+                self.frame_queue.submit_frame(key, Priority.RENEWAL - is_urgent, deliver, group)
             case MeterReading(sequence=None) if now_s < self._next_reading_s.get(key, now_s):
                 self.frame_queue.submit_frame(key, Priority.METER_FEEDBACK, deliver)
+            case Acknowledgement() if self._may_defer(frame):
+                self.frame_queue.enqueue_frame(key, Priority.METER_FEEDBACK, deliver)
+            case Acknowledgement():
+                self.frame_queue.discard_frame(key)  # this one repeats all of its answers
+                deliver()
             case _:
                 self._next_reading_s[key] = now_s + _MIN_READING_GAP_S
                 deliver()
@@ -298,6 +310,11 @@ class ControlNode:
         """Return the head of `group` if it is on this node."""
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
+
+    def _may_defer(self, frame: Acknowledgement) -> bool:
+        head = self.get_head(self.settings.topology.shards[frame.shard].cell_group)
+        is_awaited = isinstance(head, CellHead) and head.dispatch.is_answer_awaited(frame)
+        return self._scheduler.is_renewal_late and not is_awaited
 
     def _deliver_frame(self, frame: FieldFrame) -> None:
         shard = self.settings.topology.shards[frame.shard]
@@ -447,6 +464,7 @@ class ControlNode:
         if isinstance(state, FeederState):
             return self._roles.feeder(context, state, model)
         self._scheduler.urgent_groups.add(group)  # a dispatch may be waiting for its first offers
+        self._scheduler.starting_groups.add(group)
         self._evidence.start_cell_epoch(context, state)
         return self._roles.cell(context, state, model)
 

@@ -251,9 +251,31 @@ def count_unforced_lapses(cluster):
     return sum(record.unforced_count for record in list_faults(cluster, Lapses))
 
 
-@mark_known_issue("shedding cannot free enough time for the renewals")
+def test_requests_for_a_queued_round_add_no_other():
+    cluster = start_cluster()
+    envelopes = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1].envelopes
+    ledger = envelopes.issuer.ledger
+    lease_id = ledger.lease_id
+    cluster.wait_until(lambda: ledger.lease_id > lease_id)
+    cluster.run_for(0.5)
+    lease_id = ledger.lease_id
+    for _ in range(2):
+        envelopes.refresh.request()
+    cluster.run_for(1)
+    assert ledger.lease_id.sequence == lease_id.sequence + 1
+
+
+SHORT_OF_TIME = mark_known_issue("shedding cannot free enough time for the renewals")
+
+
 @pytest.mark.parametrize(
-    ("load", "event"), [(4, "no event"), (2, "model change"), (2, "node loss")]
+    ("load", "event"),
+    [
+        (3, "no event"),
+        (2, "node loss"),
+        pytest.param(4, "no event", marks=SHORT_OF_TIME),
+        pytest.param(2, "model change", marks=SHORT_OF_TIME),
+    ],
 )
 def test_heavy_overload_costs_no_lease(load, event):
     cluster = start_twelve_shards("realistic")

@@ -1,6 +1,6 @@
 import pytest
 
-from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.scheduler import Scheduler, Stage
 from cellvpp.control.host.shedding import Priority
 
 
@@ -85,3 +85,44 @@ def test_callback_waits_only_for_the_present_pause(now_s, expected_s):
     scheduler.now_s = now_s
     scheduler.call_after_pause(1, lambda: None)
     assert scheduler.wake_at_s == pytest.approx(expected_s)
+
+
+def create_busy_scheduler():
+    scheduler = Scheduler(0.0)
+    scheduler.load.record_step(3.0, 3.0, None)
+    return scheduler
+
+
+def test_busy_node_runs_the_round_of_the_oldest_leases_first_and_after_its_input():
+    scheduler, slices = create_busy_scheduler(), []
+    scheduler.round_times_s |= {2: 5.0, 4: 1.0}
+    for stage in (Stage.PENDING, Stage.INPUT):
+        for group in (2, 4):
+            scheduler.start_task(group, map(slices.append, [(group, stage)]), stage=stage)
+    scheduler.finish_tasks()
+    assert slices == [(4, Stage.INPUT), (4, Stage.PENDING), (2, Stage.INPUT), (2, Stage.PENDING)]
+
+
+@pytest.mark.parametrize(("starting_groups", "expected"), [(set(), [2, 4]), ({4}, [4, 2])])
+def test_only_a_new_head_interrupts_a_running_round(starting_groups, expected):
+    scheduler, groups = create_busy_scheduler(), []
+    scheduler.round_times_s[2], scheduler.starting_groups = 1.0, starting_groups
+    scheduler.start_task(4, map(groups.append, [4]), stage=Stage.PENDING)
+    scheduler.start_task(2, map(groups.append, [2]))
+    scheduler.finish_tasks()
+    assert groups == expected
+
+
+def test_slice_for_lower_priorities_starts_no_waiting_round():
+    scheduler, groups = create_busy_scheduler(), []
+    scheduler.start_task(4, map(groups.append, [4]), stage=Stage.PENDING)
+    scheduler.start_task(2, map(groups.append, [2] * 40))
+    scheduler.finish_tasks()
+    assert groups == [2] * 40 + [4]
+
+
+def test_queued_frame_outlives_the_head_of_its_group():
+    scheduler = Scheduler(0.0)
+    scheduler.start_task(2, iter([None]), stage=Stage.INPUT)
+    scheduler.cancel_group(2)
+    assert scheduler.has_ready_task

@@ -122,6 +122,13 @@ class DispatchLoop:
         self._offering.record.record_answers(gateway, frame.confirmed_w, may_answer, expiry_s)
         self._send_outcome(active)
 
+    def is_answer_awaited(self, frame: Acknowledgement) -> bool:
+        """Return whether the setpoints are repeated until `frame`, or their outcome is unsent."""
+        active = self.active
+        if not active or frame.lease_id != active.lease_id:
+            return False
+        return active.is_outcome_due or active.is_final.get(frame.gateway, True) is None
+
     def handle_new_offers(self) -> None:
         """Correct if the offers no longer fit the setpoints, or allow more of the share."""
         if active := self.get_unexpired_dispatch():

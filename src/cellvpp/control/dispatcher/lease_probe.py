@@ -96,7 +96,7 @@ class LeaseProbe:
             if is_reachable[feeder] or offered_s == -np.inf:
                 continue
             is_late = now_s < offered_s + context.timing.envelope_lease_s
-            if is_late and context.is_shed(Priority.METER_FEEDBACK):
+            if is_late and (context.is_shed(Priority.METER_FEEDBACK) or context.is_renewal_late):
                 continue  # the shard is probably overloaded too
             if not (outage := self._outages.get(shard.id)) or outage.offered_s != offered_s:
                 outage = self._outages[shard.id] = _Outage(offered_s)

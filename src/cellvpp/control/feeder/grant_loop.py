@@ -10,7 +10,7 @@ import numpy as np
 from cellvpp.control.feeder.state import FeederState, widen_image
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
-from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.scheduler import Stage, Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.plans.grants import create_grant
 from cellvpp.envelopes.safety.estimation import TierState
@@ -42,7 +42,8 @@ class GrantLoop:
         self._phase_count = context.topology.index.phase_count
         self._tree_start = model.tiers.grid.mv.connection_start  # of each MV tree's cells
         self._newest: tuple[Summary, GrantRequest] | None = None
-        self._rounds = CoalescingTask(context, self._run_round)
+        # A round of grants is short, and continues a round of the cells.
+        self._rounds = CoalescingTask(context, self._run_round, stage=Stage.RUNNING)
         # The grant of a cell with polled homes bounds their leases too, so it is charged as long.
         self._is_slow: BoolArray = bool(timing.polled) & np.logical_or.reduceat(
             model.register.is_polled, model.grid.lv.connection_start[:-1]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from cellvpp.control.host.context import HeadContext
-from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.scheduler import Stage, Task
 from cellvpp.control.host.shedding import Priority
 
 
@@ -15,8 +15,9 @@ class CoalescingTask:
         context: HeadContext,
         create_task: Callable[[], Task],
         priority: Priority = Priority.RENEWAL,
+        stage: Stage = Stage.PENDING,
     ) -> None:
-        self._priority = priority
+        self._priority, self._stage = priority, stage
         self._context = context
         self._create_task = create_task
         self._is_running = False
@@ -27,16 +28,20 @@ class CoalescingTask:
         if self._is_running:
             self._is_requested = True
         else:
-            self.start_if_idle(self._create_task())
+            self.start_if_idle(self._run_task())
 
     def start_if_idle(self, task: Task) -> None:
         """Start `task` as a run, unless one is active."""
         if not self._is_running:
             self._is_running, self._is_requested = True, False
             self.requested_s = self._context.now_s
-            self._context.start_task(task, self._priority)
+            self._context.start_task(task, self._priority, self._stage)
 
     def finish(self) -> None:
         self._is_running = False
         if self._is_requested:
             self.request()
+
+    def _run_task(self) -> Task:
+        self._is_requested = False  # this run also serves the requests made while it was queued
+        yield from self._create_task()

@@ -10,12 +10,13 @@ from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.outbox import Outbox
-from cellvpp.control.host.scheduler import Callback, Scheduler, Task
+from cellvpp.control.host.scheduler import Callback, Scheduler, Stage, Task
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.host.shedding import SHED_PERIOD_FACTOR, Priority
 from cellvpp.errors import SafetyError
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.entries import Entry
+from cellvpp.protocol.gateway_frames import Envelopes, HeadFrame
 from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary
 from cellvpp.protocol.requests import Refusal
 from cellvpp.protocol.views import View
@@ -48,7 +49,6 @@ class HeadContext:
         self.list_nodes = replicas.list_nodes
         self.high_water = replicas.high_water
         self.send_to_node = outbox.send_to_node
-        self.send_to_gateway = outbox.send_to_gateway
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
         self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
@@ -103,12 +103,18 @@ class HeadContext:
     def call_after_pause(self, callback: Callback) -> None:
         self._scheduler.call_after_pause(self.group, callback)
 
-    def start_task(self, task: Task, priority: Priority = Priority.RENEWAL) -> None:
-        self._scheduler.start_task(self.group, task, priority)
+    def start_task(
+        self, task: Task, priority: Priority = Priority.RENEWAL, stage: Stage = Stage.RUNNING
+    ) -> None:
+        self._scheduler.start_task(self.group, task, priority, stage)
 
     def is_shed(self, priority: Priority) -> bool:
         """Return whether the node is so overloaded that work of `priority` must run less often."""
         return self._scheduler.load.is_shed(priority)
+
+    @property
+    def is_renewal_late(self) -> bool:
+        return self._scheduler.is_renewal_late
 
     def scale_period_s(self, period_s: float, priority: Priority) -> float:
         """Return `period_s`, lengthened while `priority` is shed."""
@@ -123,6 +129,11 @@ class HeadContext:
         nodes = filter(peers.is_reachable, self._outbox.node_ids)
         retry_count += not all(peers.get_load(node).has_spare_capacity for node in nodes)
         return min(math.ldexp(self.timing.retry_s, min(retry_count, 32)), self.timing.renewal_s)
+
+    def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
+        if isinstance(frame, Envelopes):
+            self._scheduler.record_round(self.group)
+        self._outbox.send_to_gateway(gateway_id, frame)
 
     def close(self) -> None:
         self._scheduler.cancel_group(self.group)

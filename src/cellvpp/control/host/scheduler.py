@@ -4,9 +4,10 @@ import heapq
 import itertools
 import math
 from collections.abc import Callable, Iterator
+from enum import IntEnum
 from typing import Final, NamedTuple
 
-from cellvpp.control.host.shedding import LoadShedder, Priority
+from cellvpp.control.host.shedding import LOAD_WINDOW_S, LoadShedder, Priority
 
 # A task does at most a few milliseconds of work between yields.
 Task = Iterator[None]
@@ -24,8 +25,16 @@ _PAUSE_LEAD_S: Final = 0.03
 _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
 _MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
-# One slice in this many ignores the priorities, so that no task starves.
+# One slice in this many goes to a lower priority, so that no task starves.
 _FAIR_SLICE_PERIOD: Final = 16
+
+
+class Stage(IntEnum):
+    """The order of a group's tasks of one priority. New work waits for all that is running."""
+
+    RUNNING = 0
+    INPUT = 1  # a received frame, which outlives the group's head
+    PENDING = 2  # a round that has yet to read its input
 
 
 class _QueuedTask(NamedTuple):
@@ -33,7 +42,7 @@ class _QueuedTask(NamedTuple):
     task: Task
     started_s: float
     priority: int
-    is_input: bool
+    stage: Stage
     number: int  # in the order of starting
 
 
@@ -44,6 +53,8 @@ class Scheduler:
         self.now_s = now_s
         self.load = LoadShedder(now_s)
         self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
+        self.round_times_s: dict[int | None, float] = {}  # of each group's newest round here
+        self.starting_groups: set[int] = set()  # whose new cell head has sent no round yet
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._numbers = itertools.count()  # of timers and tasks
         self._slice_numbers = itertools.count(1)
@@ -66,26 +77,40 @@ class Scheduler:
         group: int | None,
         task: Task,
         priority: int = Priority.RENEWAL,
-        is_input: bool = False,
+        stage: Stage = Stage.RUNNING,
     ) -> None:
-        """A task that `is_input` starts more work, so it waits for the others of its priority."""
         number = next(self._numbers)
-        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, is_input, number))
+        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, stage, number))
+
+    def record_round(self, group: int) -> None:
+        """While the node is busy, the other groups' rounds now precede the next of `group`."""
+        self.round_times_s[group] = self.now_s
+        self.starting_groups.discard(group)
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
         return {
             group
-            for group, _, started_s, priority, *_ in self._tasks
+            for group, _, started_s, priority, stage, _ in self._tasks
             if group is not None
+            and stage != Stage.INPUT
             and priority == Priority.RENEWAL
             and self.now_s > started_s + timeout_s
         }
 
+    @property
+    def is_renewal_late(self) -> bool:
+        """Whether a step of a renewal, or its telemetry, has waited for half a load window."""
+        renewals = (each for each in self._tasks if each.priority <= Priority.RENEWAL)
+        return any(self.now_s > each.started_s + LOAD_WINDOW_S / 2 for each in renewals)
+
     def cancel_group(self, group: int) -> None:
         self.urgent_groups.discard(group)
+        self.starting_groups.discard(group)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
-        self._tasks = [task for task in self._tasks if task.group != group]
+        self._tasks = [
+            task for task in self._tasks if task.group != group or task.stage == Stage.INPUT
+        ]
 
     def pause_tasks(self) -> None:
         """Keep the thread free for a dispatch that is passing through this node."""
@@ -153,16 +178,25 @@ class Scheduler:
         return None
 
     def _choose_task(self) -> _QueuedTask:
-        if next(self._slice_numbers) % _FAIR_SLICE_PERIOD == 0:
-            return self._tasks[0]
-        # Tasks that alternate all finish late, and all hold their temporary arrays until then.
-        is_busy = not self.load.has_spare_capacity
-        return min(
-            self._tasks, key=lambda each: (each.priority, each.is_input, is_busy * each.number)
-        )
+        if self.load.has_spare_capacity:
+            first = min(self._tasks, key=lambda each: (each.priority, each.stage))
+        else:
+            first = min(self._tasks, key=self._rank_task)
+        if next(self._slice_numbers) % _FAIR_SLICE_PERIOD:
+            return first
+        return next((each for each in self._tasks if each.priority > first.priority), first)
+
+    def _rank_task(self, queued: _QueuedTask) -> tuple[float, ...]:
+        """Rounds that alternate all finish late. So they run in turn, the oldest leases first.
+
+        A feeder head, whose grants a round awaits, has no round time and so precedes those.
+        """
+        round_s = self.round_times_s.get(queued.group, -math.inf)
+        is_waiting = queued.stage != Stage.RUNNING and queued.group not in self.starting_groups
+        return queued.priority, is_waiting, round_s, queued.stage, queued.number
 
     def _advance_task(self) -> None:
         queued = self._find_urgent_task() or self._choose_task()
         self._tasks.remove(queued)
         if next(queued.task, StopIteration) is None:
-            self._tasks.append(queued)
+            self._tasks.append(queued._replace(stage=Stage.RUNNING))
