@@ -9,7 +9,7 @@ import numpy as np
 
 from checks.promises.live_envelopes import iterate_shards
 from checks.promises.promise import ENVELOPE_LEASE_S, INTERVAL_S, Results
-from checks.promises.record import UNKNOWN, Record
+from checks.promises.record import UNKNOWN, Frame, Record
 
 SLOW_DISPATCH_S = 1.0  # half of the report cutoff
 DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
@@ -57,8 +57,8 @@ def check_leases_continue(record: Record) -> Results:
     """A fault of one node lapses no lease of a home that stays online."""
     shards = list(iterate_shards(record))
     for (shard_id, _), frames in record.group_frames_by_link("Envelopes").items():
-        shard, rounds = shards[shard_id], [frame for frame in frames if frame.delivered_s < np.inf]
-        for previous, frame in pairwise(sorted(rounds, key=lambda each: each.delivered_s)):
+        shard = shards[shard_id]
+        for previous, frame in pairwise(list_accepted_rounds(frames)):
             phases = [
                 phase
                 for phase in record.phases
@@ -70,6 +70,16 @@ def check_leases_continue(record: Record) -> Results:
                 is_online = lowest_w != UNKNOWN
                 count = (is_online & ~is_leased).sum()
                 yield count == 0, f"{count} homes had lapsed at {frame.delivered_s:.2f} s"
+
+
+def list_accepted_rounds(frames: list[Frame]) -> list[Frame]:
+    """Return one link's rounds as they arrived, without those that a newer one had overtaken."""
+    rounds: list[Frame] = []
+    for frame in sorted(frames, key=lambda each: each.delivered_s):
+        is_newest = not rounds or frame["lease_id"] >= rounds[-1]["lease_id"]
+        if is_newest and frame.delivered_s < np.inf:
+            rounds.append(frame)
+    return rounds
 
 
 def check_readings_arrive(record: Record) -> Results:

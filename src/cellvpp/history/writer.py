@@ -29,6 +29,7 @@ from cellvpp.history.repair import list_paths, read_chunk, repair_directories
 from cellvpp.history.spool import SampleSpool, get_sample_directory
 from cellvpp.history.store import BLOCK_SIZE, HistoryStore, get_directory
 from cellvpp.protocol.history import PERIOD_S, HistorySample
+from cellvpp.runtime.process.tuning import trim_heap
 
 _STEP_INTERVAL_S: Final = 0.5
 _REPAIR_INTERVAL_S: Final = 10.0
@@ -76,6 +77,8 @@ class HistoryWriter:
         self._row_repair = _RepairSchedule(self._row_files, caller, self._select_row_directories)
         self._caller = caller
         self._sample_executor = ThreadPoolExecutor(1, "samples")
+        # Each thread has its own heap, which keeps the peak of its largest summation.
+        self._summation_executor = ThreadPoolExecutor(1, "summations")
         self._expiry_due_s = self._scrubbed_until_s = time.monotonic()
         self._unscrubbed_files: list[HistoryFile] = []
 
@@ -108,7 +111,8 @@ class HistoryWriter:
             primary_directories = set(map(get_sample_directory, shard_ids))
             for directory in self._sample_files.list_directories([SAMPLE_KIND]):
                 arguments = directory, time.monotonic(), directory in primary_directories
-                await _log_failure(asyncio.to_thread(self._spool.finish_periods, *arguments))
+                summation = self._summation_executor.submit(self._spool.finish_periods, *arguments)
+                await _log_failure(asyncio.wrap_future(summation))
             await asyncio.sleep(_STEP_INTERVAL_S)
 
     async def _maintain_rows(self) -> None:
@@ -118,6 +122,7 @@ class HistoryWriter:
                 await self._compact_rows()
                 await _log_failure(asyncio.to_thread(self._scrub_files))
                 await _log_failure(self._row_repair.repair_files())
+                trim_heap()
             await asyncio.sleep(_STEP_INTERVAL_S)
 
     async def _select_row_directories(self, assignment: Assignment) -> tuple[set[str], bool]:

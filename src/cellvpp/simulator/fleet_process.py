@@ -191,6 +191,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
                 plan_follower,
                 model_follower,
                 runtime.model_follower.send_statuses(),
+                runtime.model_follower.free_replaced_models(),
             ]
         )
 

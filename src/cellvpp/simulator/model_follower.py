@@ -13,12 +13,14 @@ from cellvpp.model.store import ModelStore
 from cellvpp.protocol.messages import FileRequest
 from cellvpp.protocol.model_change import FIRST_MODEL, ModelId
 from cellvpp.protocol.model_frames import FileFrame, ModelOffer, ModelStatus, NodeModelFrame
+from cellvpp.runtime.process.tuning import release_frozen_memory
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.runtime.transport.transport import Transport
 from cellvpp.simulator.fleet.fleet import Fleet
 
 _STATUS_INTERVAL_S: Final = 1.0
+_RELEASE_DELAY_S: Final = 10.0  # the new heads first renew their leases
 _POLL_INTERVAL_S: Final = 0.1
 _PROPOSAL_TIMEOUT_S: Final = 60.0  # a change that no dispatcher has pursued for this long is over
 _NO_NODE: Final = -1
@@ -68,6 +70,16 @@ class ModelFollower:
                 fleet.successor = await self._build_successor(model) if model else None
             elif model == self._active:
                 switch_model()
+
+    async def free_replaced_models(self) -> None:
+        """The homes of a replaced model are a reference cycle, which the collector leaves."""
+        index = self._fleet.index
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if index is not self._fleet.index:
+                index = self._fleet.index
+                await asyncio.sleep(_RELEASE_DELAY_S)
+                release_frozen_memory()
 
     def _choose_successor(self) -> ModelId | None:
         index = self._fleet.index

@@ -34,8 +34,20 @@ def release_memory() -> None:
     The collector counts objects and not bytes, so it would keep a few large arrays for minutes.
     """
     gc.collect()
+    trim_heap()
+
+
+def trim_heap() -> None:
+    """Return the free pages of every thread's heap to the system."""
     if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only glibc has it
         malloc_trim(0)
+
+
+def release_frozen_memory() -> None:
+    """Like `release_memory`, but also for the objects that `tune_interpreter` froze."""
+    gc.unfreeze()
+    release_memory()
+    gc.freeze()
 
 
 def log_late_compilations() -> None:
