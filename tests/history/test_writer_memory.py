@@ -3,8 +3,8 @@ import platform
 import psutil
 import pytest
 
-from tests.history.support import HistoryCluster
 from checks.harness.processes import run_async
+from tests.history.support import HistoryCluster
 from tests.history.test_repair import wait_for_repairs
 
 

@@ -3,8 +3,8 @@ import gc
 import weakref
 
 from cellvpp.simulator import model_follower
-from tests.control.model_change.support import apply_change, start_cluster
 from checks.harness.processes import run_async, wait_until
+from tests.control.model_change.support import apply_change, start_cluster
 
 
 @run_async

@@ -13,8 +13,8 @@ from cellvpp.model.store import ModelStore
 from cellvpp.protocol.messages import FileRequest
 from cellvpp.protocol.model_change import FIRST_MODEL, ModelId
 from cellvpp.protocol.model_frames import FileFrame, ModelOffer, ModelStatus, NodeModelFrame
-from cellvpp.runtime.process.tuning import release_frozen_memory
 from cellvpp.runtime.clock import read_monotonic_s
+from cellvpp.runtime.process.tuning import release_frozen_memory
 from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.runtime.transport.transport import Transport
 from cellvpp.simulator.fleet.fleet import Fleet
