@@ -4,16 +4,14 @@
 times in 100 s. With `separate_heads`, three nodes did the same.
 
 **Cause.** Each node computes the placement from its own failure detector, so two could each prefer the other. A head also returned
-to a node without gateways whenever an outage made all replicas cost the same, and as soon as its failing link to another head was up.
+to a node without gateways whenever an outage made all replicas cost the same.
 
 **Fix.** Each node announces its rank in its own placement, and a working head moves only to a lower rank. That allows no cycle,
-whatever the views. A replica that has cost more than the head gets it back only after its own cost has fallen,
-and its links to the other heads have lasted `head_return_s`.
+whatever the views. A replica that has cost more than the head gets it back only after its own cost has fallen.
 
 **Rejected.** Requiring equal placements would keep every head off a restarted node for 60 s while another node is dead.
 
 **Cost.** While views differ, a head can stay on a node that is not the preferred one. An announcement has two more integers per replica.
 
 **Tests:** `test_heads_of_a_grown_cluster_are_stable_while_one_link_is_down`,
-`test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gateway`,
-`test_heads_stay_off_a_node_whose_link_to_the_dispatcher_keeps_failing`.
+`test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gateway`.

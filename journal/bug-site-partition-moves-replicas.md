@@ -7,9 +7,9 @@ replicas to other nodes while they also handed over, and copied them back afterw
 also [move in a loop](bug-head-handoff-loop.md).
 
 **Fix.** A site is lost only if no reachable node hears it. On 9 virtual nodes with 15 ms between sites, a cut of 16 s copied 12 to 40
-replicas before, and none after. On 6 processes with a proxy on each link, it copied 6 and none.
+replicas before, and none after.
 
-**Limit.** Those small grids lost no interval before the fix either, and the large run was not repeated. The heads of the site that
+**Limit.** That small grid lost no interval before the fix either, and the large run was not repeated. The heads of the site that
 cannot reach the dispatcher still move once, and return once.
 
 **Cost.** During such a partition, a group whose head is in either site replaces the other site's replicas after 60 s instead of 2.

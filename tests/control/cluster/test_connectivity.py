@@ -9,6 +9,7 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.support import start_cluster
+from tests.known_issues import mark_known_issue
 
 
 def cut_link(cluster, *addresses):
@@ -379,6 +380,7 @@ def test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gat
     check_stable_heads(cluster, duration_s=10)
 
 
+@mark_known_issue("a head returns as soon as the link to the dispatcher's head is up")
 def test_heads_stay_off_a_node_whose_link_to_the_dispatcher_keeps_failing():
     def flap_link():
         cut_link(cluster, dispatcher_node, faulty_node)

@@ -54,7 +54,6 @@ class Connectivity:
         self._task_timeout_s = slack_s / 2 + settings.consensus_timing.stall_allowance_s
         self._declined_s: dict[int, float] = {}  # when each group was last found overloaded
         self._handover_timeout_s = _SHARD_HANDOVER_S + settings.consensus_timing.stall_allowance_s
-        self._head_return_s = settings.consensus_timing.head_return_s
         self._unreachable_since_s: dict[int, float] = {}  # by group, while the dispatcher is here
         self._led_groups: set[int] = set()
         self.set_topology(settings.topology)
@@ -154,45 +153,30 @@ class Connectivity:
     def _compute_link_cost(self, group: int, now_s: float) -> int:
         """Return the cost of the heads and gateways that `group` needs, and cannot reach here."""
         if group == DISPATCHER_GROUP:
-            return sum(
-                self._count_cells(other) * self._compute_head_cost(group, other, _NO_DISPATCH_COST)
-                for other in self._list_required_groups(now_s)
-            )
-        shard = self._topology.get_shard(group)
-        cost = len(shard.cells) * self._compute_head_cost(
-            group, DISPATCHER_GROUP, _NO_DISPATCH_COST
-        )
+            groups = self._find_unreachable_groups(now_s)
+            return _NO_DISPATCH_COST * sum(map(self._count_cells, groups))
+        shard, get_leader = self._topology.get_shard(group), self._replicas.get_leader
+        cost = _NO_DISPATCH_COST * len(shard.cells) if get_leader(DISPATCHER_GROUP) is None else 0
         if group == shard.feeder_group:
-            cell_head_cost = self._compute_head_cost(group, shard.cell_group, _NO_LEASE_COST)
-            return cost + len(shard.cells) * cell_head_cost
+            has_cell_head = get_leader(shard.cell_group) is not None
+            return cost if has_cell_head else cost + _NO_LEASE_COST * len(shard.cells)
         for gateway_id, cell_count in self._cell_counts[shard.id].items():
             link = self._links[gateway_id]
             counts_silence = link.is_silent and self._may_decline(group)
             cost += cell_count * _LINK_COSTS[link.get_state(now_s, counts_silence)]
         return cost
 
-    def _compute_head_cost(self, group: int, other_group: int, unreachable_cost: int) -> int:
-        """Return what the link to the head of `other_group` costs `group`, per cell.
+    def _find_unreachable_groups(self, now_s: float) -> list[int]:
+        """Return the groups without a reachable head.
 
-        A link that has only just returned may fail again, so the head does not move back for it.
+        The dispatcher's head omits those that may still move to a node that it reaches. The other
+        replicas do not, so one that is only slower to notice a dead node does not look better.
         """
-        node = self._replicas.get_leader(other_group)
-        if node is None:
-            return unreachable_cost
-        is_new = self._replicas.peers.get_state_age_s(node) < self._head_return_s
-        return _LINK_COSTS["flapping"] if is_new and group not in self._led_groups else 0
-
-    def _list_required_groups(self, now_s: float) -> list[int]:
-        """Return the groups whose heads the dispatcher must reach.
-
-        Its head omits those that may still move to a node that it reaches. The other replicas do
-        not, so one that is only slower to notice a dead node does not look better.
-        """
-        groups = list(range(DISPATCHER_GROUP + 1, self._topology.group_count))
-        self._unreachable_since_s = since_s = {
-            group: self._unreachable_since_s.get(group, now_s)
-            for group in groups
-            if DISPATCHER_GROUP in self._led_groups and self._replicas.get_leader(group) is None
-        }
-        deadline_s = now_s - self._handover_timeout_s
-        return [group for group in groups if since_s.get(group, deadline_s) <= deadline_s]
+        get_leader, since_s = self._replicas.get_leader, self._unreachable_since_s
+        shard_groups = range(DISPATCHER_GROUP + 1, self._topology.group_count)
+        groups = [group for group in shard_groups if get_leader(group) is None]
+        if DISPATCHER_GROUP not in self._led_groups:
+            since_s.clear()
+            return groups
+        self._unreachable_since_s = since_s = {group: since_s.get(group, now_s) for group in groups}
+        return [group for group in groups if now_s >= since_s[group] + self._handover_timeout_s]
