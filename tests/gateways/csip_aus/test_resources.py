@@ -4,6 +4,8 @@ import pytest
 
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.numerics.arrays import UNKNOWN
+from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from checks.harness.csip_aus import (
     CLIENT,
     OTHER_CLIENT,
@@ -174,6 +176,34 @@ def test_device_whose_home_was_refused_does_not_block_the_new_home(aggregated_ga
     assert list(gateway.registry.devices[AGGREGATOR]) == ["E" * 40]
     with pytest.raises(RequestError, match="one EndDevice per home"):
         gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+
+
+def test_device_that_named_an_unknown_home_does_not_block_the_corrected_row(tmp_path):
+    gateway = Gateway(tmp_path)
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"typo"})
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    with pytest.raises(RequestError, match="no polled home"):
+        gateway.send_request(
+            "PUT", f"/edev/{DEVICE}/cp", encode_connection_point("typo"), AGGREGATOR
+        )
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"000002"})
+
+    gateway.send_request("POST", "/edev", encode_device("E" * 40), AGGREGATOR)
+    assert list(gateway.registry.devices[AGGREGATOR]) == ["E" * 40]
+
+
+def test_home_that_its_device_has_left_is_offline(tmp_path):
+    gateway = Gateway(tmp_path)
+    gateway.list_controls()
+    gateway.send_reading(1000)
+    gateway.registry.access[CLIENT] = ClientAccess(False, {"000002"})
+    gateway.list_controls()
+    gateway.send_reading(1000)
+
+    for each in (gateway, Gateway(tmp_path, clients=(), now_s=gateway.now_s)):
+        telemetry = each.get_telemetry()
+        assert telemetry.status.tolist() == [OFFLINE, OFFLINE, LAPSED]
+        assert telemetry.net_export_w.tolist() == [UNKNOWN, UNKNOWN, 1000]
 
 
 def test_sfdi_has_a_check_digit():

@@ -148,7 +148,13 @@ class Resources:
                 self._move_device(device, name, now_s)
 
     def _move_device(self, device: Device, name: str, now_s: float) -> None:
+        old_name = device.registration.home_name
         self.registry.set_home(device, name)
+        if old_name in self._homes.index_by_name:  # or both homes would report the device's reading
+            row = self._homes.rows[self._homes.index_by_name[old_name]]
+            row["contact_expiry_s"] = min(row["contact_expiry_s"], now_s)
+            row["reading_expiry_s"] = -math.inf
+            self._states.save_state(old_name, now_s)
         self._issuer.cancel_controls(device.schedule, now_s)
 
     def _save_state(self, device: Device, now_s: float) -> None:
@@ -246,6 +252,7 @@ class Resources:
     def _set_connection_point(self, request: Request, device: Device) -> Reply:
         point = parse_document(request.body, connection_point.ConnectionPointRequest)
         if (name := point.id or point.id_v11 or "") != device.registration.home_name:
+            device.is_home_refused |= name not in self._homes.index_by_name
             self._check_home(request.client, name)
             self._move_device(device, name, request.now_s)
         self.registry.check_access(device)
