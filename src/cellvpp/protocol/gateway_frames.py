@@ -38,6 +38,10 @@ LEASED: Final = 2  # holds a lease
 REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
 VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offline home
 
+# Bits of `Telemetry.cap_flags`.
+PREFERRED_LOWER_BOUND: Final = 1  # without its cap, the device may reach its rating
+CAP_UNCONFIRMED: Final = 2  # the home may not hold the reported cap
+
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
 REVISION_COUNT: Final = 16
@@ -138,6 +142,7 @@ class Telemetry(GatewayFrame, frozen=True):
     lease_end_s: float | None = None  # `token.time_s` plus the least `duration_s` of `lease_id`
     estimated_load_w: OptionalPerHome = None  # replaces an unknown `load_w`, except in leases
     needs_defaults: bool = False  # asks for the defaults in each `Envelopes`, even if unchanged
+    cap_flags: Annotated[UInt8Array | None, "devices"] = None
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -221,7 +226,7 @@ ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
 }
 _POLLED_TELEMETRY: Final = (
     *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
-    *("generation_cap_w", "load_cap_w", "preferred_age_ms"),
+    *("generation_cap_w", "load_cap_w", "preferred_age_ms", "cap_flags"),
 )
 
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from cellvpp.numerics.arrays import UNKNOWN
+from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, LEASED, PREFERRED_LOWER_BOUND
 from checks.harness.csip_aus import DEVICE_ROLE, Gateway
 
 
@@ -82,3 +83,60 @@ def test_power_that_a_cap_hides_has_its_age_also_after_a_restart(
 
     telemetry = run_polls(gateway, 0, [0])
     assert (telemetry.preferred_w[0], telemetry.preferred_age_ms[0]) == (0, UNKNOWN)
+
+
+@pytest.mark.parametrize(
+    ("ratings_w", "power_w", "rating_w", "cap_name"),
+    [
+        ({"solar_w": 8000}, 5000, 8000, "generation_cap_w"),
+        ({"solar_w": 0, "ev_charger_w": 3600}, -1500, -3600, "load_cap_w"),
+    ],
+)
+def test_capped_device_that_was_at_its_limit_reports_its_reading_as_a_lower_bound(
+    tmp_path, ratings_w, power_w, rating_w, cap_name
+):
+    gateway = create_gateway(tmp_path, 1, **ratings_w)
+    telemetry = run_polls(gateway, 0, [power_w])
+    assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (rating_w, 0)
+
+    for reading_w in (power_w, 0, 0):
+        telemetry = run_polls(gateway, 0, [reading_w], count=1, **{cap_name: 0})
+        assert telemetry.preferred_w[0] == power_w
+        assert telemetry.cap_flags[0] == PREFERRED_LOWER_BOUND
+
+    telemetry = run_polls(gateway, 0, [power_w // 2])
+    assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (power_w // 2, 0)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_caps_without_a_response_are_reported_as_unconfirmed(tmp_path, has_restarted):
+    gateway = create_gateway(tmp_path, 1)
+    run_polls(gateway, 0, [3000])
+    for _ in range(4):  # beyond the end of the last started control
+        gateway.send_lease(int(gateway.now_s), export_w=6000, generation_cap_w=0)
+        gateway.list_controls()
+        gateway.now_s += 300
+        if has_restarted:
+            gateway = Gateway(tmp_path, now_s=gateway.now_s, home_count=2)
+        gateway.send_reading(0)
+        gateway.send_powers("D0", 0)
+        telemetry = gateway.get_telemetry()
+        assert (telemetry.status[0], telemetry.generation_cap_w[0]) == (LEASED, 0)
+        assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (3000, CAP_UNCONFIRMED)
+        assert telemetry.export_limit_w[0] <= 5000
+        assert telemetry.settled_sequence[0] < 900
+
+    telemetry = run_polls(gateway, 0, [0], count=1, generation_cap_w=0)
+    assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (3000, 0)
+
+
+def test_cap_stays_as_unconfirmed_if_the_control_that_lifts_it_has_no_response(tmp_path):
+    gateway = create_gateway(tmp_path, 1)
+    run_polls(gateway, 0, [3000])
+    run_polls(gateway, 0, [0], generation_cap_w=0)
+    gateway.send_lease(int(gateway.now_s), export_w=5000)
+    gateway.list_controls()
+    gateway.now_s += 5
+
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.generation_cap_w[0], telemetry.cap_flags[0]) == (0, CAP_UNCONFIRMED)

@@ -17,6 +17,7 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
+    UInt8Array,
 )
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Telemetry
 
@@ -30,6 +31,7 @@ _ABSENT_VALUES: Final = {
     "preferred_age_ms": UNKNOWN,
     "import_limit_includes_load": 0,
     "estimated_load_w": UNKNOWN,
+    "cap_flags": 0,
 }
 
 
@@ -103,6 +105,10 @@ class TelemetryStore:
     @cached_property
     def estimated_load_w(self) -> Int32Array:
         return np.full(len(self.status), UNKNOWN, np.int32)
+
+    @cached_property
+    def cap_flags(self) -> UInt8Array:
+        return np.zeros(len(self.table.home), np.uint8)
 
     def compute_expected_load_w(self) -> Int32Array:
         """Return `load_w` with the gateways' estimates of unknown loads. Not for leases."""

@@ -8,13 +8,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.gateways.csip_aus.homes import (
-    HomeTable,
-    compute_least_rise_w,
-    get_followed_limits_w,
-    record_replaced_limits,
-)
+from cellvpp.gateways.csip_aus.homes import HomeTable, record_replaced_limits
 from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
+from cellvpp.gateways.csip_aus.starts import assume_overdue_caps, record_started_limits
 from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 
 _STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
@@ -164,12 +160,13 @@ class ControlIssuer:
         else:
             is_due = now > self.compute_unix_time(schedule.created_s)
         if is_due and home is not None:
-            self._issue_control(schedule, home, now)
+            self._issue_control(schedule, home, now_s)
         controls = [control for control in reversed(schedule.controls) if control.end_time > now]
         if not controls and home is not None:  # a client cancels a control that is not listed
             row = self._homes.rows[home]
             row["empty_poll_s"] = now_s
             row["started_expiry_s"] = min(row["started_expiry_s"], now_s)
+            row["pending_expiry_s"] = -math.inf
         return controls
 
     def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
@@ -184,23 +181,9 @@ class ControlIssuer:
         control.started_s = min(control.started_s, now_s)
         if control.status == EventStatusType.Active and control.started_s == now_s:
             row = self._homes.rows[home : home + 1]
-            # A home's first control arrives with its first default. Until then its limits were 0.
-            followed_w, start_w = get_followed_limits_w(row, now_s), row["ramp_start_w"]
-            ramped_w = start_w.clip(0) + compute_least_rise_w(
-                row, now_s, self._homes.terms.settle_s
-            )
-            row["previous_limits_w"] = np.minimum(followed_w, start_w)
-            is_first = row["started_s"][0] == -math.inf
-            row["ramp_start_w"] = np.minimum(followed_w, start_w if is_first else ramped_w)
-            new_w, ramp_s = np.array(control.limits[:2]), self._homes.terms.settle_s
-            if (expiry_s := row["started_expiry_s"][0]) <= now_s:
-                record_replaced_limits(row, row["started_limits_w"][0, :2], new_w, expiry_s, ramp_s)
-            record_replaced_limits(row, followed_w[0, :2], new_w, now_s, ramp_s)
-            row["started_s"] = now_s
-            row["started_expiry_s"] = control.end_time - self.unix_offset_s
-            row["started_limits_w"] = control.limits
-            if (get_followed_limits_w(row, now_s) != followed_w)[0, 2:].any():
-                row["cap_changed_s"] = now_s
+            expiry_s, ramp_s = control.end_time - self.unix_offset_s, self._homes.terms.settle_s
+            record_started_limits(row, np.array(control.limits), now_s, expiry_s, ramp_s)
+            row["pending_expiry_s"] = -math.inf
 
     def release_leases(
         self, schedule: Schedule, home: int, export_w: float, import_w: float, reading_s: float
@@ -229,7 +212,8 @@ class ControlIssuer:
                 zero_var_time = schedule.zero_var_since_s + self.unix_offset_s
                 row["is_volt_var_disabled"] |= control.creation_time + 1 > zero_var_time
 
-    def _issue_control(self, schedule: Schedule, home: int, now: int) -> None:
+    def _issue_control(self, schedule: Schedule, home: int, now_s: float) -> None:
+        now = self.compute_unix_time(now_s)
         row, controls, terms = self._homes.rows[home], schedule.controls, self._homes.terms
         if (end := float(row["expiry_s"]) + self.unix_offset_s) < now + 1:
             return
@@ -253,6 +237,10 @@ class ControlIssuer:
         if end_time >= self.compute_unix_time(older_end_s):
             control.lease_id = int(row["lease_id"])
         row["served_expiry_s"] = max(row["served_expiry_s"], row["expiry_s"])
+        if row["pending_expiry_s"] > now_s:
+            assume_overdue_caps(self._homes, np.array([home]), now_s)
+        row["pending_s"], row["pending_expiry_s"] = now_s, end_time - self.unix_offset_s
+        row["pending_caps_w"] = limits[2:]
         # A response can arrive after the end, and the reading that settles a control much later.
         oldest_end_time = now - terms.renewal_s - terms.settle_s - terms.clock_allowance_s
         schedule.controls = [*(old for old in controls if old.end_time > oldest_end_time), control]

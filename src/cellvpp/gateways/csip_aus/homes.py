@@ -43,6 +43,10 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "contact_expiry_s": -np.inf,  # two poll intervals after its last poll
     "served_default_w": np.zeros(2, np.int32),  # the largest default that it may hold
     "served_expiry_s": -np.inf,  # the latest end of any control
+    # Its newest control, until the response: when it was served, when it ends, and its caps.
+    "pending_s": -np.inf,
+    "pending_expiry_s": -np.inf,
+    "pending_caps_w": np.full(2, UNKNOWN, np.int32),
     "started_expiry_s": -np.inf,
     "started_limits_w": np.array([0, 0, UNKNOWN, UNKNOWN], np.int32),
     "started_s": -np.inf,
@@ -65,6 +69,8 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "charging_w": np.nan,  # likewise of its EV charger
     "available_read_s": -np.inf,  # the time of the reading that each is from
     "charging_read_s": -np.inf,
+    "available_least_w": np.nan,  # the magnitude that was read, if the estimate is the rating
+    "charging_least_w": np.nan,
 }
 TIME_COLUMNS: Final = {name for name in CLIENT_COLUMNS if name.endswith("_s")} - {
     "reading_duration_s"

@@ -13,6 +13,7 @@ from cellvpp.gateways.csip_aus.homes import (
     get_followed_limits_w,
 )
 from cellvpp.gateways.csip_aus.loads import estimate_device_w, estimate_load_w, estimate_site_w
+from cellvpp.gateways.csip_aus.starts import find_overdue_responses
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.numerics.arrays import (
@@ -25,10 +26,12 @@ from cellvpp.numerics.arrays import (
     Int32Array,
 )
 from cellvpp.protocol.gateway_frames import (
+    CAP_UNCONFIRMED,
     LAPSED,
     LEASED,
     NO_ANSWER,
     OFFLINE,
+    PREFERRED_LOWER_BOUND,
     VOLT_VAR_DISABLED,
     Acknowledgement,
     HomeRegister,
@@ -47,6 +50,7 @@ class _DeviceEstimate(NamedTuple):
     preferred_w: Float64Array
     offered_w: Float64Array  # the power that a cap can remove; NaN if no reading shows it
     read_s: Float64Array  # of the reading that is repeated; NaN unless a cap hides the power
+    is_lower_bound: BoolArray  # a limit hid the power before its cap did
 
 
 class ShardRegister:
@@ -81,6 +85,9 @@ class ShardReport:
         self._is_online = rows["contact_expiry_s"] > now_s
         self._is_online &= register.frame.lease_class == POLLED_CLASS
         self._is_leased = rows["started_expiry_s"] > now_s
+        self._is_overdue = find_overdue_responses(rows, now_s)
+        caps_w = get_followed_limits_w(rows, now_s)[:, 2:].T
+        self._has_cap = dict(zip(("available", "charging"), np.isfinite(caps_w), strict=True))
         has_reading = self._is_online & (rows["reading_expiry_s"] > now_s)
         self._age_ms = np.where(has_reading, 1000 * (now_s - rows["reading_s"]), np.nan)
         for name in READING_COLUMNS:
@@ -118,11 +125,13 @@ class ShardReport:
         preferred_w, offered_w, measured_w, read_s = np.full((4, KIND_COUNT, len(rows)), np.nan)
         measured_w[SOLAR] = self._solar_w
         measured_w[EV_CHARGER] = self._charging_w
+        cap_flags = np.tile(self._is_overdue * np.uint8(CAP_UNCONFIRMED), (KIND_COUNT, 1))
         for kind, estimate in (
             (SOLAR, self._update_available_w()),
             (EV_CHARGER, self._update_charging_w()),
         ):
-            preferred_w[kind], offered_w[kind], read_s[kind] = estimate
+            preferred_w[kind], offered_w[kind], read_s[kind], is_lower_bound = estimate
+            cap_flags[kind, is_lower_bound] |= PREFERRED_LOWER_BOUND
         self._homes.rows["estimated_load_w"][register.indices] = self._load_w
         preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
         preferred_age_s = (token.time_s - read_s[register.devices]).clip(0, _MAX_AGE_S)
@@ -167,6 +176,7 @@ class ShardReport:
             import_limit_includes_load=np.ones(len(rows), np.uint8),
             needs_defaults=self._needs_defaults(lease_id),
             estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
+            cap_flags=cap_flags[register.devices],
         )
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
@@ -179,10 +189,12 @@ class ShardReport:
         sum_by_cell = self._register.sum_by_cell
         export_limit_w, import_limit_w, generation_cap_w, load_cap_w = self._limits_w
         allowed_w = export_limit_w + self._load_w
-        baseline_w = np.minimum(self._rows["available_w"], allowed_w)
+        rows = self._rows
+        baseline_w = np.minimum(np.fmin(rows["available_w"], rows["available_least_w"]), allowed_w)
         home_count = sum_by_cell(~np.isnan(self._site_w))
         available_w = import_limit_w + self._solar_w - self._load_w
-        demand_w = np.maximum(self._rows["charging_w"], -available_w.clip(0))
+        demand_w = np.fmax(rows["charging_w"], -rows["charging_least_w"])
+        demand_w = np.maximum(demand_w, -available_w.clip(0))
         change_w = np.where(generation_cap_w < baseline_w, self._solar_w - baseline_w, 0)
         change_w += np.where(load_cap_w < -demand_w, self._charging_w - demand_w, 0)
         kinds_w = self._device_w - self._charging_w - self._solar_w, self._charging_w, self._solar_w
@@ -243,7 +255,9 @@ class ShardReport:
         is_limited = (self._site_w >= export_limit_w) | np.isnan(self._solar_w)
         is_limited &= ~(self._solar_w >= generation_cap_w)
         available_w = np.where(is_limited, self._register.frame.solar_w, self._solar_w)
-        return self._store_estimate("available", available_w, is_hidden, self._has_gross_powers)
+        least_w = np.where(is_limited, np.nan_to_num(self._solar_w), np.nan)
+        is_offered = self._has_gross_powers
+        return self._store_estimate("available", available_w, least_w, is_hidden, is_offered)
 
     def _update_charging_w(self) -> _DeviceEstimate:
         """Estimate the EV demand: as before at the load cap, and the rating at the import limit.
@@ -258,7 +272,8 @@ class ShardReport:
         is_waiting = is_limited & (power_w <= POWER_TOLERANCE_W)
         demand_w = np.where(is_limited & ~is_waiting, rated_w, self._charging_w)
         is_offered = self._has_gross_powers & ~is_waiting
-        estimate = self._store_estimate("charging", demand_w, is_hidden, is_offered)
+        least_w = np.where(is_limited & ~is_waiting, np.nan_to_num(power_w), np.nan)
+        estimate = self._store_estimate("charging", demand_w, least_w, is_hidden, is_offered)
         return estimate._replace(preferred_w=np.where(is_waiting, rated_w, estimate.preferred_w))
 
     def _find_hidden(
@@ -270,16 +285,30 @@ class ShardReport:
         return np.where(self._has_gross_powers, is_at_cap, is_capped)
 
     def _store_estimate(
-        self, name: str, read_w: Float64Array, is_hidden: BoolArray, is_offered: BoolArray
+        self,
+        name: str,
+        read_w: Float64Array,
+        least_w: Float64Array,
+        is_hidden: BoolArray,
+        is_offered: BoolArray,
     ) -> _DeviceEstimate:
-        """Write `read_w` to the column `name`_w, except where a cap hides the power."""
+        """Write `read_w` to the column `name`_w, except where a cap hides the power.
+
+        Where `read_w` is an assumed rating, `least_w` is the magnitude that was read, and otherwise
+        NaN. A rating only requests capacity, so a capped device reports `least_w` instead.
+        """
         rows, indices = self._rows, self._register.indices
         power_w = np.where(is_hidden, rows[f"{name}_w"], read_w)
         read_s = np.where(is_hidden, rows[f"{name}_read_s"], rows["reading_s"])
         self._homes.rows[f"{name}_w"][indices] = power_w
         self._homes.rows[f"{name}_read_s"][indices] = read_s
+        least_w = np.where(is_hidden, rows[f"{name}_least_w"], least_w)
+        self._homes.rows[f"{name}_least_w"][indices] = least_w
+        is_lower_bound = (is_hidden | self._has_cap[name]) & ~np.isnan(least_w)
+        power_w = np.where(is_lower_bound, np.copysign(least_w, power_w), power_w)
         offered_w = np.where(is_offered | is_hidden, power_w, np.nan)
-        return _DeviceEstimate(power_w, offered_w, np.where(is_hidden, read_s, np.nan))
+        read_s = np.where(is_hidden, read_s, np.nan)
+        return _DeviceEstimate(power_w, offered_w, read_s, is_lower_bound)
 
 
 def _encode_values(values: NDArray[Any]) -> Int32Array:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
+from cellvpp.gateways.csip_aus.starts import assume_overdue_caps
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
@@ -148,4 +149,5 @@ class Uplink:
         return self._create_report(pending.register, now_s).build_meter_reading(pending.sequence)
 
     def _create_report(self, register: ShardRegister, now_s: float) -> ShardReport:
+        assume_overdue_caps(self._homes, register.indices, now_s)
         return ShardReport(register, self._homes, now_s)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cellvpp.market.offers import UP
 from cellvpp.numerics.arrays import EV_CHARGER, SOLAR, UNKNOWN
-from cellvpp.protocol.gateway_frames import Telemetry
+from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, PREFERRED_LOWER_BOUND, Telemetry
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
 from tests.control.cell.test_validation import alter_frames
@@ -55,6 +55,35 @@ def test_expired_charging_power_is_not_delivered_and_the_range_covers_no_vehicle
     assert before.polled_mw > 0.02 and after.polled_mw == 0
     assert after.expected_mw == pytest.approx(before.expected_mw, abs=0.1 * before.polled_mw)
     assert after.expected_range_mw[0] <= after.expected_mw - before.polled_mw
+
+
+def set_cap_flags(cluster, flags):
+    def add_flags(frame):
+        return replace(frame, cap_flags=np.full(len(frame.preferred_w), flags, np.uint8))
+
+    alter_frames(cluster, Telemetry, add_flags)
+
+
+def test_unconfirmed_cap_is_not_delivered_and_the_range_covers_no_cap():
+    run = start_run({0: -9}, 80)
+    run.cluster.run_for(60)
+    set_cap_flags(run.cluster, CAP_UNCONFIRMED)
+    _, reports = finish_run(run)
+    before, after = reports[13], reports[-1]
+    assert before.polled_mw < -0.5 and after.polled_mw == 0
+    assert after.capped_mw <= 0.9 * before.polled_mw
+    assert after.expected_range_mw[1] >= after.expected_mw - 0.9 * before.polled_mw
+
+
+def test_lower_bound_is_delivered_and_the_range_covers_the_rating():
+    run = start_run({0: -9}, 120, CloudEdge(at_s=0, solar_systems=480, ramp_s=0, irradiance=0.3))
+    run.cluster.run_for(100)
+    set_cap_flags(run.cluster, PREFERRED_LOWER_BOUND)
+    _, reports = finish_run(run)
+    before, after = reports[23], reports[-1]
+    assert after.polled_mw == pytest.approx(before.polled_mw, rel=0.1)
+    assert after.capped_mw < 1.3 * before.capped_mw < 0
+    assert after.expected_range_mw[0] < after.expected_mw + after.capped_mw - before.capped_mw
 
 
 def test_cap_that_has_hidden_a_charger_for_long_is_lifted():

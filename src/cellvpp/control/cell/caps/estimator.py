@@ -18,7 +18,7 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import map_fields, split_by_side, sum_spans
 from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate, compute_leads_s, create_estimate
-from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
+from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, LAPSED, OFFLINE, PREFERRED_LOWER_BOUND
 from cellvpp.protocol.timing import Timing
 
 _MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the delay of the telemetry
@@ -94,14 +94,20 @@ class CapEstimator:
         changes_w = np.stack([*map(present.compute_changes_w, stages_w), sent_w])
         weather_w = reported.compute_changes_w(self.held_caps_w) - changes_w[1]
         may_respond = self._responses[(changes_w.sum(axis=0) <= 0) * 1, np.arange(len(sent_w))] != 0
-        self.capped_w, outage_range_w = self._outages.update_bounds(changes_w * may_respond, now_s)
         # An uncapped power expires like a reading. The change may then be 0, or that of the rating.
         is_expired = self._devices.compute_unobserved_durations_s() > 2 * self._terms.renewal_s
-        is_doubtful = is_expired & (self.held_caps_w != UNKNOWN)
+        is_capped = self.held_caps_w != UNKNOWN
+        is_lower_bound = self._devices.find_flagged_devices(PREFERRED_LOWER_BOUND) & is_capped
+        is_doubtful = (is_expired & is_capped) | is_lower_bound
         largest_w = self._devices.apply_ratings(present, is_doubtful).compute_changes_w(
             self.held_caps_w
         )
-        expired_w = np.stack([-changes_w[1], largest_w - changes_w[1]]) * is_doubtful.any(axis=0)
+        possible_w = changes_w.copy()
+        np.copyto(possible_w[1], largest_w, where=is_lower_bound.any(axis=0))
+        self.capped_w, outage_range_w = self._outages.update_bounds(possible_w * may_respond, now_s)
+        is_expired |= self._devices.find_flagged_devices(CAP_UNCONFIRMED) & is_capped
+        least_w = changes_w[1] * ~(is_expired & is_capped).any(axis=0)
+        expired_w = np.stack([least_w, largest_w]) - changes_w[1]
         homes = np.flatnonzero(changes_w.any(axis=0))
         changes_w, cells = changes_w.take(homes, axis=1), self._devices.cells[homes]
         devices, is_online = ((changes_w.sum(axis=0) <= 0) * 1, homes), self._is_online[homes]
@@ -143,7 +149,7 @@ class CapEstimator:
             + split_by_side(self._sum_by_cell(cells, early_w))
             + outage_range_w
         )
-        if is_doubtful.any():
+        if expired_w.any():
             for side, span_w in enumerate(np.maximum(*map(split_by_side, expired_w)).T):
                 estimate.bias_w[:, side] += self._sum_by_cell(self._devices.cells, span_w)
 

@@ -100,6 +100,11 @@ class PolledDevices:
         age_ms = self.gather_devices(self._telemetry.preferred_age_ms, CAPPED_KINDS)
         return np.asarray(age_ms.clip(0) / 1000 * self._is_unobserved)
 
+    def find_flagged_devices(self, flag: int) -> BoolArray:
+        """Mark the devices that have `flag` in `Telemetry.cap_flags`, in shape (2, homes)."""
+        flags = self.gather_devices(self._telemetry.cap_flags.astype(np.int32), CAPPED_KINDS)
+        return np.asarray(flags & flag != 0)
+
     def apply_ratings(self, powers: PolledPowers, is_selected: BoolArray) -> PolledPowers:
         """Return `powers` with the devices `is_selected`, (2, homes), uncapped at their ratings."""
         charging_w, solar_w = added_w = (self.ratings_w - powers.uncapped_w) * is_selected
