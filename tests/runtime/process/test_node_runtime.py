@@ -1,17 +1,27 @@
 import asyncio
+import contextlib
 import gc
 import math
 import weakref
 from datetime import UTC, datetime
 from unittest.mock import MagicMock
 
+import numpy as np
 import pytest
 
+from cellvpp.codec import ENCODER
+from cellvpp.control.cell.head import CellHead
 from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.node import Output
+from cellvpp.protocol.gateway_frames import ChangeNotice, RegisterRequest
 from cellvpp.protocol.requests import GetCapacity, GetReport, ListReports, PostTarget
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.process.node_runtime import NodeRuntime
+from cellvpp.runtime.transport.endpoint import Endpoint
+from cellvpp.runtime.transport.framing import HEADER, encode_frames
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
+from checks.harness.processes import run_async, wait_until
+from tests.runtime.support import GATEWAY, SERVER, create_hello
 
 
 def test_requests_are_refused_once_the_node_has_stopped(tmp_path):
@@ -110,3 +120,55 @@ def test_checkpoint_needs_a_quorum_to_confirm_its_head(tmp_path, is_confirmed, e
             runtime.close()
 
     assert asyncio.run(export_group()) == expected
+
+
+@contextlib.asynccontextmanager
+async def connect_gateway(directory, port):
+    """Yield a runtime whose node has a cell head, that head, and its gateway's stream writer."""
+    node, head, listener = MagicMock(), MagicMock(CellHead), bind_socket(LOOPBACK_ADDRESS, port)
+    listener.listen()
+    node.role_replicas = {2: MagicMock(head=head)}
+    node.settings.topology.gateways = [GATEWAY]
+    node.settings.consensus_timing.stall_allowance_s = 0.0
+    node.advance.return_value = Output({}, [], None, [], [], math.inf, False)
+    endpoint = Endpoint(create_hello(SERVER), [], listener)
+    runtime = NodeRuntime(
+        node, endpoint, MagicMock(), MagicMock(), directory, directory, read_monotonic_s
+    )
+    tasks = [asyncio.create_task(runtime.transport.run())]
+    _, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port)
+    try:
+        writer.write(encode_frames([create_hello(GATEWAY)]))
+        await wait_until(runtime.transport.list_peers)
+        tasks.append(asyncio.create_task(runtime.monitor_gateways()))
+        yield runtime, head, writer
+    finally:
+        writer.close()
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        listener.close()
+        runtime.close()
+
+
+@run_async
+async def test_gateway_frame_with_a_wrong_array_type_is_dropped_with_an_alarm(tmp_path, port):
+    valid_frame = RegisterRequest(GATEWAY.id, 0, 1)
+    payload = ENCODER.encode(ChangeNotice(GATEWAY.id, 0, 1, np.zeros(1, np.float32)))
+    async with connect_gateway(tmp_path, port) as (runtime, head, writer):
+        writer.write(HEADER.pack(len(payload)) + payload + encode_frames([valid_frame]))
+        await wait_until(lambda: runtime.node.receive_from_gateway.called)
+        assert runtime.node.receive_from_gateway.call_args.args[1] == valid_frame
+        gateway_id, error = head.handle_protocol_error.call_args.args
+        assert gateway_id == GATEWAY.id and "changed_home_count" in str(error)
+
+
+@run_async
+async def test_gateway_has_time_to_redial_after_a_protocol_error(tmp_path, port):
+    async with connect_gateway(tmp_path, port) as (runtime, head, writer):
+        sent_s, report = read_monotonic_s(), runtime.node.report_gateway_connection
+        writer.write(HEADER.pack(1) + b"\xc1")
+        await wait_until(lambda: report.called)
+        _, is_connected, reported_s = report.call_args.args
+        assert not is_connected and reported_s > sent_s + 2
+        head.handle_protocol_error.assert_called_once()

@@ -148,6 +148,12 @@ class CellHead:
         if valid_frame := self._validator.validate_frame(gateway, frame):
             self._handle_valid_frame(gateway, valid_frame)
 
+    def handle_protocol_error(self, gateway_id: int, error: ProtocolError) -> None:
+        if gateway := self.telemetry.gateways.get(gateway_id):
+            self.envelopes.alarms.set_gateway_alarm(
+                gateway, "ProtocolError", f"violates the protocol: {error}"
+            )
+
     def handle_connection(self, gateway_id: int, is_connected: bool) -> None:
         context, gateway = self.context, self.telemetry.gateways.get(gateway_id)
         if gateway and is_connected:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -13,6 +14,7 @@ import msgspec
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.consensus.messages import Heartbeat
 from cellvpp.consensus.storage import Record, WriteBatch
+from cellvpp.control.cell.head import CellHead
 from cellvpp.control.host.model_transfer import read_chunk
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
@@ -39,6 +41,7 @@ from cellvpp.runtime.wal.writer import LogWriter
 
 HAND_OFF_TIMEOUT_S: Final = 2.0
 _GATEWAY_POLL_INTERVAL_S: Final = 0.1
+_GATEWAY_REDIAL_TIMEOUT_S: Final = 3.0  # leaves time for a takeover before a lease lapses
 _KEEPALIVE_REVIEW_INTERVAL_S: Final = 0.5
 _KEEPALIVE_TO_HEARTBEAT_RATIO: Final = 1.25  # above 1, so that a heartbeat replaces the keepalive
 _HAND_OFF_POLL_INTERVAL_S: Final = 0.02
@@ -79,7 +82,11 @@ class NodeRuntime(Driver):
                 "gateway": FieldFrame | GatewayModelFrame,
             },
             {"node": is_bulk, "gateway": is_bulk_frame},
+            lambda gateway_id, error: self.deliver_input(
+                self._report_gateway_error, gateway_id, error
+            ),
         )
+        self._redial_deadlines_s: dict[int, float] = {}  # by gateway, after its last protocol error
         self.metrics = NodeMetrics(self.transport, self.get_status)
         self.model_store = node.settings.store
         self.name_search = NameSearch(node.settings.store)
@@ -251,6 +258,14 @@ class NodeRuntime(Driver):
         self._log_writer.close()
         self._records.close()
 
+    def _report_gateway_error(self, gateway_id: int, error: ProtocolError, now_s: float) -> None:
+        """Any node would close that connection, so a head that moved would take the fault along."""
+        if Peer("gateway", gateway_id) not in self.transport.list_peers():
+            self._redial_deadlines_s[gateway_id] = now_s + _GATEWAY_REDIAL_TIMEOUT_S
+        for replica in self.node.role_replicas.values():
+            if isinstance(replica.head, CellHead):
+                replica.head.handle_protocol_error(gateway_id, error)
+
     async def _report_changes(
         self, is_healthy: Callable[[Peer], bool], report: Callable[[int, bool, float], None]
     ) -> None:
@@ -262,7 +277,8 @@ class NodeRuntime(Driver):
         while True:
             now_s, failed_ids = self.clock(), set()
             for gateway in self.node.settings.topology.gateways:
-                if is_healthy(Peer("gateway", gateway.id)):
+                may_redial = now_s < self._redial_deadlines_s.get(gateway.id, -math.inf)
+                if may_redial or is_healthy(Peer("gateway", gateway.id)):
                     deadlines_s[gateway.id] = now_s + allowance_s
                 elif now_s >= deadlines_s.get(gateway.id, first_deadline_s):
                     failed_ids.add(gateway.id)

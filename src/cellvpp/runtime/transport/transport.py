@@ -16,6 +16,8 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final, Protocol, get_args
 
+import msgspec
+
 from cellvpp.codec import create_decoder
 from cellvpp.errors import ProtocolError
 from cellvpp.protocol.gateway_frames import (
@@ -56,6 +58,18 @@ def is_bulk_frame(frame: GatewayFrame | NodeAddress | GatewayModelFrame | NodeMo
     return isinstance(frame, Telemetry | ChangeNotice | Envelopes | HomeRegister | FileFrame)
 
 
+class _GatewayHeader(msgspec.Struct):
+    """The fields that every `GatewayFrame` has."""
+
+    type: str
+    gateway: int
+    shard: int
+    model_version: int
+
+
+_HEADER_DECODER: Final = create_decoder(_GatewayHeader)
+
+
 class Receiver(Protocol):
     """Receives a transport's events. A `ProtocolError` closes the connection."""
 
@@ -75,13 +89,18 @@ class Transport:
         receiver: Receiver,
         message_types: Mapping[PeerKind, Any],
         is_bulk: Mapping[PeerKind, Callable[[Any], bool]],
+        on_gateway_error: Callable[[int, ProtocolError], None] = lambda *_: None,
     ) -> None:
-        """`message_types` is what each kind of peer may send. Other kinds cannot connect."""
+        """`message_types` is what each kind of peer may send. Other kinds cannot connect.
+
+        `on_gateway_error` gets each error that drops a gateway's frame or closes its connection.
+        """
         self.counters = TrafficCounters()
         self._endpoint = endpoint
         self._decoders = {kind: create_decoder(union) for kind, union in message_types.items()}
         self._is_bulk = is_bulk
         self._receiver = receiver
+        self._on_gateway_error = on_gateway_error
         self._connections: dict[Lane, dict[Peer, Connection]] = {"urgent": {}, "bulk": {}}
         self._connector = Connector(
             endpoint, message_types, self.counters, self._register_connection
@@ -164,13 +183,12 @@ class Transport:
 
     def _register_connection(self, connection: Connection, hello: Hello) -> None:
         peer, by_peer = hello.peer, self._connections[hello.lane]
-        decoder, handle_message = self._decoders[peer.kind], self._receiver.handle_message
         if replaced := by_peer.get(peer):
             replaced.abort()
             self._unregister_connection(replaced, hello)
         by_peer[peer] = connection
         connection.establish(
-            lambda payload: handle_message(peer, decode_payload(decoder, payload)),
+            partial(self._handle_payload, peer),
             partial(self._unregister_connection, connection, hello),
             self._rate_limiters[peer, hello.lane] if peer.kind == "gateway" else None,
         )
@@ -178,6 +196,19 @@ class Transport:
             _logger.info("connected", extra={"peer": peer.name})
             self._announce_nodes(hello)
         self._receiver.handle_connect(hello)
+
+    def _handle_payload(self, peer: Peer, payload: memoryview) -> None:
+        """Drop a gateway's frame if only its body is invalid. Its other frames may be valid."""
+        try:
+            message = decode_payload(self._decoders[peer.kind], payload)
+        except ProtocolError as error:
+            if peer.kind != "gateway":
+                raise
+            frame_type = decode_payload(_HEADER_DECODER, payload).type
+            self.counters.protocol_errors += 1
+            self._on_gateway_error(peer.id, ProtocolError(f"{frame_type!r:.40} is a {error}"))
+        else:
+            self._receiver.handle_message(peer, message)
 
     def _announce_nodes(self, hello: Hello) -> None:
         """Tell a new gateway about the nodes, or the gateways about a new node."""
@@ -197,6 +228,8 @@ class Transport:
         fields = {"peer": hello.peer.name, "lane": hello.lane}
         if connection.error:
             _logger.warning("connection failed", extra=fields | {"reason": repr(connection.error)})
+        if hello.kind == "gateway" and isinstance(connection.error, ProtocolError):
+            self._on_gateway_error(hello.id, connection.error)
         if hello.lane == "urgent":
             _logger.info("disconnected", extra={"peer": hello.peer.name})
             self._receiver.handle_disconnect(hello.peer)
