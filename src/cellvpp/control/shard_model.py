@@ -10,8 +10,10 @@ from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
 from cellvpp.model.bundle import load_bundle
 from cellvpp.model.index import ModelIndex, Shard
+from cellvpp.model.possible_load import compute_possible_load_va
 from cellvpp.model.register import Register, get_register
 from cellvpp.model.store import ModelStore
+from cellvpp.numerics.arrays import Int32Array
 
 
 class ShardModel(NamedTuple):
@@ -26,6 +28,7 @@ class ShardModel(NamedTuple):
     devices: DeviceTable
     tiers: Tiers
     bounded_state: State | None  # what leases assume without `planning.measured_state`
+    possible_load_va: Int32Array  # (homes,)
 
 
 def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> ShardModel:
@@ -47,4 +50,5 @@ def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> Sha
         devices,
         tiers,
         None if index.planning.measured_state else bound_state(tiers, *networks),
+        compute_possible_load_va(tiers),
     )

@@ -48,16 +48,17 @@ class RatedRange(NamedTuple):
 
     minimum: Int32Array
     maximum: Int32Array
-    includes_load: bool = False  # `minimum` is lower by `MAX_LOAD_W`, which has no tolerance
+    load_w: Int32Array | None = None  # the part of `minimum` that has no tolerance
 
     def select_rows(self, rows: Selection) -> "RatedRange":
-        return RatedRange(self.minimum[rows], self.maximum[rows], self.includes_load)
+        load_w = None if self.load_w is None else self.load_w[rows]
+        return RatedRange(self.minimum[rows], self.maximum[rows], load_w)
 
     def find_faults(self, values: NDArray[Any]) -> NDArray[np.intp]:
         if not len(outside := _find_outside(values, self.minimum, self.maximum)):
             return outside
-        minimum, maximum, _ = self.select_rows(outside)
-        scale = maximum - minimum - MAX_LOAD_W if self.includes_load else None
+        minimum, maximum, load_w = self.select_rows(outside)
+        scale = None if load_w is None else maximum - minimum - load_w
         return outside[_create_range(minimum, maximum, scale=scale).find_faults(values[outside])]
 
 
@@ -78,8 +79,8 @@ class SumRanges(NamedTuple):
 class ValidRanges:
     """The valid ranges of one shard. Each is built on first use, because it is large."""
 
-    def __init__(self, homes: Homes, table: DeviceTable) -> None:
-        self._homes, self._table = homes, table
+    def __init__(self, homes: Homes, table: DeviceTable, possible_load_va: Int32Array) -> None:
+        self._homes, self._table, self._possible_load_va = homes, table, possible_load_va
 
     @cached_property
     def device_w(self) -> RatedRange:
@@ -96,7 +97,16 @@ class ValidRanges:
     def home_net_export_w(self) -> RatedRange:
         ratings_w = self._compute_ratings_w()
         export_w, import_w = (ratings_w[BATTERY] + ratings_w[kind] for kind in (SOLAR, EV_CHARGER))
-        return RatedRange(-import_w - MAX_LOAD_W, export_w, includes_load=True)
+        return RatedRange(-import_w - self._possible_load_va, export_w, self._possible_load_va)
+
+    @cached_property
+    def home_load_w(self) -> ValidRange:
+        return create_exact_range(0, self._possible_load_va, ABSOLUTE_TOLERANCE)
+
+    @cached_property
+    def home_net_export_var(self) -> ValidRange:
+        largest_var = self._possible_load_va + self._compute_ratings_w().sum(axis=0, dtype=np.int32)
+        return create_exact_range(-largest_var, largest_var)
 
     @cached_property
     def largest_home_change_w(self) -> Int32Array:
@@ -136,6 +146,14 @@ class ValidRanges:
     def _list_device_kinds(self) -> UInt8Array:
         band_sizes = np.diff(self._table.band_start)
         return (np.arange(len(band_sizes)) % KIND_COUNT).astype(np.uint8).repeat(band_sizes)
+
+
+def create_exact_range(
+    minimum: ArrayLike, maximum: ArrayLike, low_tolerance: int = 0
+) -> ValidRange:
+    """Return a range in which any value above `maximum` is a fault. Scalars are broadcast."""
+    lowest, highest = np.asarray(minimum, np.int32), np.asarray(maximum, np.int32)
+    return ValidRange(*np.broadcast_arrays(lowest, highest, lowest - low_tolerance, highest))
 
 
 def is_inside(values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]) -> bool:

@@ -328,3 +328,47 @@ def test_impossible_load_is_unknown_and_leaves_the_limits_of_other_homes():
         limits_w.append([frames[-1].export_limit_w.tolist(), frames[-1].import_limit_w.tolist()])
     assert limits_w[0] == limits_w[1]
     assert "reports load_w = 2000000" in list_alarms(cluster)[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("load_w", 400_000),
+        ("net_export_w", -400_000),
+        ("net_export_var", -400_000),
+        ("net_export_var", 400_000),
+    ],
+)
+def test_reading_that_the_network_cannot_carry_is_unknown_and_names_its_home(name, value):
+    limits_w = []
+    for reading in (UNKNOWN, value):
+        cluster = start_cluster()
+        alter_frames(
+            cluster, Telemetry, lambda frame, each=reading: set_values(frame, 0, **{name: each})
+        )
+        frames = record_messages(cluster, Envelopes)
+        cluster.run_for(20)
+        limits_w.append([(each.export_limit_w, each.import_limit_w) for each in frames[-3:]])
+    np.testing.assert_equal(*limits_w)
+    (alarm,) = list_alarms(cluster)
+    assert alarm.startswith(f"cell 0: home 0 (home-0) reports {name} = {value}, outside")
+
+
+def test_load_of_a_large_service_is_believed_although_it_overloads_the_cell():
+    cluster = start_cluster()
+    alter_frames(cluster, Telemetry, lambda frame: set_values(frame, 0, load_w=69_000))
+    cluster.run_for(20)
+    assert not any("reports load_w" in alarm for alarm in list_alarms(cluster))
+    assert cluster.send_request(GetCell(0), CellView).import_charged_w < (
+        start_cluster().send_request(GetCell(0), CellView).import_charged_w
+    )
+
+
+def test_default_beyond_the_ratings_is_charged_at_the_ratings_and_sent_again(tmp_path):
+    cluster = start_single_home(tmp_path, solar_w=8000)
+    alter_frames(cluster, Telemetry, lambda frame: set_values(frame, 0, default_export_w=900_000))
+    frames = record_messages(cluster, Envelopes)
+    cluster.run_for(20)
+    assert 8000 <= cluster.send_request(GetCell(0), CellView).export_charged_w <= 8100
+    assert frames[-1].default_export_w[0] <= 8000
+    assert "home 0 (8 Hill Road) reports default_export_w = 900000" in list_alarms(cluster)[0]

@@ -5,8 +5,8 @@ A fault raises an alarm, and affects only the gateway, cell or home that it belo
     a wrong array length, token or lease id     the frame is dropped
     a lease id that was never issued            the home releases no lease
     an unknown status, an implausible voltage   the home counts as offline
-    a power or an energy beyond its rating      it is clipped to the rating
-    a load or optional reading out of range     it is unknown
+    a power, energy or default beyond a rating  it is clipped to the rating
+    an impossible load or optional reading      it is unknown
     a confirmation beyond the home's ratings    the home has not answered
     a meter reading beyond the cell's ratings   the cell has no reading
 
@@ -31,11 +31,11 @@ from cellvpp.market.devices import DeviceRanges
 from cellvpp.model.gateway_scope import find_shard_indices
 from cellvpp.model.valid_ranges import (
     ABSOLUTE_TOLERANCE,
-    MAX_LOAD_W,
     FieldRange,
     RatedRange,
     ValidRange,
     ValidRanges,
+    create_exact_range,
     is_inside,
 )
 from cellvpp.numerics.arrays import (
@@ -63,19 +63,11 @@ from cellvpp.protocol.gateway_frames import (
     check_lengths,
 )
 
-
-def _create_fixed_range(minimum: int, maximum: int, low_tolerance: int = 0) -> ValidRange:
-    return ValidRange(*np.array([minimum, maximum, minimum - low_tolerance, maximum], np.int32))
-
-
-_STATUS: Final = _create_fixed_range(OFFLINE, LEASED)
-_VOLTAGE_MPU: Final = _create_fixed_range(500, 1500)
-_LOAD_W: Final = _create_fixed_range(0, MAX_LOAD_W, ABSOLUTE_TOLERANCE)
-_LIMIT_W: Final = _create_fixed_range(0, MAX_HOME_POWER_W)
-_EXPORT_LIMIT_W: Final = _create_fixed_range(NO_GENERATION_W, MAX_HOME_POWER_W)
-_DEFAULT_RANGES: Final = {"default_export_w": _EXPORT_LIMIT_W, "default_import_w": _LIMIT_W}
-_REACTIVE_VAR: Final = _create_fixed_range(-MAX_LOAD_W, MAX_LOAD_W)
-_AGE_MS: Final = _create_fixed_range(0, 86_400_000)
+_STATUS: Final = create_exact_range(OFFLINE, LEASED)
+_VOLTAGE_MPU: Final = create_exact_range(500, 1500)
+_LIMIT_W: Final = create_exact_range(0, MAX_HOME_POWER_W)
+_EXPORT_LIMIT_W: Final = create_exact_range(NO_GENERATION_W, MAX_HOME_POWER_W)
+_AGE_MS: Final = create_exact_range(0, 86_400_000)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch
 
@@ -90,7 +82,8 @@ class FrameValidator:
         alarms: AlarmTable,
         get_lease_id: Callable[[], LeaseId],
     ) -> None:
-        self._ranges = ValidRanges(model.grid.homes, model.devices)
+        self._ranges = ValidRanges(model.grid.homes, model.devices, model.possible_load_va)
+        self._default_ranges = _create_default_ranges(model)
         self._telemetry = telemetry
         self._alarms = alarms
         self._get_lease_id = get_lease_id
@@ -124,7 +117,8 @@ class FrameValidator:
             status[self._report_faults(gateway, frame, name, valid, status != OFFLINE)] = OFFLINE
         is_online = status != OFFLINE
         energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
-        load_w = self._clip_values(gateway, frame, "load_w", _LOAD_W, is_online)
+        possible_w = self._ranges.home_load_w.select_rows(gateway.homes)
+        load_w = self._clip_values(gateway, frame, "load_w", possible_w, is_online)
         if load_w is not frame.load_w:  # a clipped load would release or take capacity
             load_w = np.where(load_w == frame.load_w, load_w, UNKNOWN)
         return replace(
@@ -135,7 +129,7 @@ class FrameValidator:
             **{
                 name: self._clip_values(gateway, frame, name, valid, is_online)
                 * (is_online & (getattr(frame, name) != UNKNOWN))
-                for name, valid in _DEFAULT_RANGES.items()
+                for name, valid in _select_ranges(gateway, frame, self._default_ranges)
             },
             load_w=load_w,
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
@@ -178,11 +172,11 @@ class FrameValidator:
             "measured_w": self._ranges.device_w,
             "battery_energy_wh": self._ranges.device_energy_wh,
             "net_export_w": self._ranges.home_net_export_w,
-            "net_export_var": _REACTIVE_VAR,
+            "net_export_var": self._ranges.home_net_export_var,
             "fetch_age_ms": _AGE_MS,
             "fetched_duration_ms": _AGE_MS,
             "preferred_age_ms": _AGE_MS,
-            "estimated_load_w": _LOAD_W,
+            "estimated_load_w": self._ranges.home_load_w,
             "export_limit_w": _EXPORT_LIMIT_W,
             "import_limit_w": _LIMIT_W,
             "generation_cap_w": _LIMIT_W,
@@ -308,6 +302,21 @@ class FrameValidator:
                 [column[faults] for column in columns],
             )
         return faults
+
+
+def _create_default_ranges(model: ShardModel) -> dict[str, FieldRange]:
+    """A home may still have the configured default after a model has lowered its ratings.
+
+    The tolerance keeps a clipped value above the home's proper default, which is then sent again.
+    """
+    planning = model.tiers.planning
+    configured_w = np.multiply(1000, [[planning.default_export_kw], [planning.default_import_kw]])
+    largest_w = np.maximum(model.register.installed_w, configured_w.astype(np.int32))
+    export_w, import_w = (largest_w + ABSOLUTE_TOLERANCE).clip(max=MAX_HOME_POWER_W)
+    return {
+        "default_export_w": create_exact_range(NO_GENERATION_W, export_w),
+        "default_import_w": create_exact_range(0, import_w),
+    }
 
 
 def _select_ranges(
