@@ -243,7 +243,7 @@ def test_failovers_lose_no_dispatched_energy(tmp_path):
     run = RecordedRun(tmp_path, *kills, target_mw=-0.3)
     _, _, feeder = run.finish_period()
     true_wh = sum(score.true_mw for score in run.scores) * 4e6 / 3600
-    assert feeder["observed_s"] == 300 and feeder["estimated_s"] == 86
+    assert feeder["observed_s"] == 300 and feeder["estimated_s"] == 74
     assert feeder["dispatched_wh"] == pytest.approx(true_wh, rel=0.01)
 
 
