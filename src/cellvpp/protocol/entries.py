@@ -246,6 +246,19 @@ class OfflineLoads(Entry, frozen=True, tag=32):
     load_w: Int32Array
 
 
+class FrozenReadings(Entry, frozen=True, tag=34):
+    """Replaces the homes whose voltage readings are frozen, and the values that they repeat."""
+
+    ids: Int32Array
+    voltage_pu: Float32Array
+
+
+class FalseIds(Entry, frozen=True, tag=35):
+    """Replaces the telemetry fields in which gateways have lately reported an unissued id."""
+
+    fields: tuple[tuple[int, str], ...] = ()  # (gateway id, field name)
+
+
 class SampleTime(Entry, frozen=True, tag=40):
     """The shard's newest history sample. The next one counts from its Unix time."""
 
@@ -287,6 +300,8 @@ CellEntry = (
     ModelEntry
     | LimitTable
     | OfflineLoads
+    | FrozenReadings
+    | FalseIds
     | SampleTime
     | CurtailmentDigest
     | EnergyDigest
@@ -327,6 +342,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     offline_loads: OfflineLoads | None = None
     sent_id: LeaseId | None = None
     sample_time: SampleTime | None = None
+    frozen_readings: FrozenReadings | None = None
+    false_ids: FalseIds = FalseIds()
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

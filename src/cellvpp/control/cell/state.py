@@ -35,6 +35,8 @@ from cellvpp.protocol.entries import (
     CellSnapshot,
     CurtailmentDigest,
     EnergyDigest,
+    FalseIds,
+    FrozenReadings,
     HomeDigest,
     LeaseRound,
     LimitTable,
@@ -64,6 +66,8 @@ class CellState:
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
+        self.frozen_readings: FrozenReadings | None = None
+        self.false_ids = FalseIds()
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
         self.tracking: TrackingState | None = None
@@ -84,8 +88,8 @@ class CellState:
                 self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
-            case OfflineLoads() as offline_loads:
-                self.offline_loads = offline_loads
+            case OfflineLoads() | FrozenReadings() | FalseIds() as record:
+                self._apply_telemetry_record(record)
             case SampleTime() as sample_time:
                 self.sample_time = sample_time
             case AcceptedShares(sequence) as shares:
@@ -117,6 +121,8 @@ class CellState:
             offline_loads=self.offline_loads,
             sent_id=self.sent_id,
             sample_time=self.sample_time,
+            frozen_readings=self.frozen_readings,
+            false_ids=self.false_ids,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -129,7 +135,17 @@ class CellState:
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
+        self.frozen_readings, self.false_ids = snapshot.frozen_readings, snapshot.false_ids
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
+
+    def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings | FalseIds) -> None:
+        match record:
+            case OfflineLoads():
+                self.offline_loads = record
+            case FrozenReadings():
+                self.frozen_readings = record
+            case FalseIds():
+                self.false_ids = record
 
     def _apply_digest(self, digest: HomeDigest | CurtailmentDigest | EnergyDigest) -> None:
         match digest:

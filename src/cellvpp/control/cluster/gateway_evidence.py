@@ -1,7 +1,8 @@
 """Compares the logs with what the gateways have received.
 
 Old or empty disks on every node look like a restart or a new cluster. But a head logs each round
-and dispatch before it sends it, so a gateway that has a later one proves a loss of entries.
+and dispatch before it sends it, so a gateway that has a later one proves a loss of entries. An id
+is no proof if the log says that its gateway was already reporting false ones.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -11,6 +12,7 @@ from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.replica import RECOVERY_TERM_STEP
+from cellvpp.control.cell.false_ids import find_unlogged_ids
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher.model_coordinator import find_change_before_loss
@@ -22,7 +24,7 @@ from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import ANY_VERSION, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import ANY_VERSION, OFFLINE, Poll, Telemetry
 from cellvpp.protocol.messages import WitnessNotice, WitnessQuery
 
 MAX_REPORTED_EPOCH: Final = 1 << 26  # a gateway cannot use up the epochs; above a restore's to 2046
@@ -35,17 +37,19 @@ class _ReformedLog:
     sent_id: LeaseId
     last_sequence: int
     unheard_gateways: set[int]
+    false_fields: tuple[tuple[int, str], ...]  # see `FalseIds`
 
     def find_lost_epoch(self, frame: Telemetry) -> int:
         """Return the newest epoch of a round or dispatch in `frame` that the log lacks, or 0."""
-        epochs = [frame.lease_id.epoch] if frame.lease_id > self.sent_id else []
-        epoch, sequence = frame.setpoints_id
-        # A dispatch of an earlier epoch is either in the log, or in a loss that was accepted.
-        if epoch >= self.sent_id.epoch and sequence > self.last_sequence:
-            epochs.append(epoch)
-        if self.sent_id == NO_LEASE_ID:
-            epochs.append(int(frame.settled_epoch.max(initial=0)))
+        ids = find_unlogged_ids(frame, self.sent_id, self.last_sequence)
+        epochs = [ids[name].epoch for name in ids if (frame.gateway, name) not in self.false_fields]
+        if self.sent_id == NO_LEASE_ID and frame.settled_epoch.shape == frame.status.shape:
+            epochs.append(int(frame.settled_epoch.max(initial=0, where=frame.status != OFFLINE)))
         return max(epochs, default=0)
+
+    def may_witness(self, gateway_id: int) -> bool:
+        """Return False if one of the gateway's ids would be ignored even after a real loss."""
+        return all(each != gateway_id for each, _ in self.false_fields)
 
 
 class GatewayEvidence:
@@ -77,7 +81,9 @@ class GatewayEvidence:
         self._reformed_logs.pop(group, None)
         if sent_id and sent_id.epoch < reformed_term < sent_id.epoch + RECOVERY_TERM_STEP:
             gateway_ids = set(context.topology.get_shard(group).gateway_ids)
-            self._reformed_logs[group] = _ReformedLog(sent_id, state.last_sequence, gateway_ids)
+            self._reformed_logs[group] = _ReformedLog(
+                sent_id, state.last_sequence, gateway_ids, state.false_ids.fields
+            )
             context.call_later(context.timing.report_cutoff_s, partial(self._poll_unheard, context))
 
     def verify_cell_log(self, context: HeadContext, frame: Telemetry) -> None:
@@ -95,7 +101,7 @@ class GatewayEvidence:
             context.confirm_leadership(partial(self._report_loss, lost_epoch, frame.model_version))
         elif context.epoch <= frame.lease_id.epoch <= MAX_REPORTED_EPOCH:
             self._replicas.step_down(context.group, frame.lease_id.epoch)
-        elif not self.has_witness:
+        elif not self.has_witness and (log is None or log.may_witness(frame.gateway)):
             self.has_witness = True
             self._outbox.broadcast(WitnessNotice())
 
