@@ -117,6 +117,11 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.grant_lease_s + self.lease_extension_s
 
     @property
+    def grant_slack_s(self) -> float:
+        """The age up to which a grant covers a whole direct lease."""
+        return self.grant_lease_s - self.margins.compute_expiry_s(0.0, self.envelope_lease_s)
+
+    @property
     def direct(self) -> LeaseClass:
         """The class of the homes that time their leases from their own requests, at its longest."""
         return LeaseClass(self.longest_envelope_lease_s, self.renewal_s, self.margins.settle_s, 0.0)

@@ -313,5 +313,4 @@ class EnvelopeLoop:
                 self._send_summary()
 
         context.call_later(context.compute_backoff_s(1), resend_unless_answered)
-        if context.is_shed(Priority.RENEWAL):
-            context.call_later(context.timing.renewal_s, renew_grants)
+        context.call_later(context.timing.grant_slack_s, renew_grants)
