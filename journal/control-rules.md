@@ -172,7 +172,8 @@ over 11 s apart, its offers expire between them, and reports show a shortfall.
   a shard that is only late.
 - The delay before a poll or a read is sent again doubles each time. Shares and setpoints are repeated half as often
   while any node is busy.
-- A node that stalls announces a failure timeout of four times its longest recent stall, up to 2 s.
+- A node that stalls announces a failure timeout of four times its longest recent stall, up to 2 s, and at least twice
+  its longest step of the last 32 s.
 - A working head moves only to a node with spare capacity, unless its own node is stopping or drained. It leaves for
   60 s if one step of a renewal takes over 4 s. Large heads leave, return and are built one at a time.
 - A gateway that is connected but silent is taken for slow. It is lost only when its connection closes, after 3 s of silence.

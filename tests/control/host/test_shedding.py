@@ -57,3 +57,14 @@ def test_backlog_of_plans_keeps_renewal_shed_and_one_of_reads_does_not(priority,
     apply_load(shedder, range(20), 0.95)
     apply_load(shedder, range(20, 60), 0.95, priority)
     assert shedder.shed_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("stall_s", "idle_s", "expected_s"), [(0.4, 4, 0.4), (0.4, 20, 0.2), (0.4, 40, 0), (3, 20, 0)]
+)
+def test_long_step_counts_until_it_would_recur_but_a_pause_does_not(stall_s, idle_s, expected_s):
+    shedder = LoadShedder(0.0)
+    shedder.record_step(stall_s, 4, None)
+    for now_s in range(4, idle_s + 1, 4):
+        shedder.record_step(now_s, now_s + 4, None)
+    assert shedder.longest_stall_s == pytest.approx(expected_s)

@@ -4,6 +4,7 @@ Heartbeats and dispatch outrank every priority here: they run when their message
 never shed. Shed work is not dropped. It runs at a longer period.
 """
 
+from collections import deque
 from enum import IntEnum
 from typing import Final
 
@@ -14,6 +15,10 @@ _OVERLOAD_FRACTION: Final = 0.8
 _SPARE_FRACTION: Final = 0.5
 
 SHED_PERIOD_FACTOR: Final = 4
+# Some long steps recur only after several windows. A stall of this length is a pause instead.
+_MAX_STEP_S: Final = 1.0
+_STEP_WINDOW_COUNT: Final = 8
+_EARLIER_STEP_WEIGHT: Final = 0.5  # the failure timeout is then still twice such a step
 
 
 class Priority(IntEnum):
@@ -46,6 +51,7 @@ class LoadShedder:
         self._was_busy = False  # in the previous window
         self._has_margin = False  # the highest shed priority was not overloaded in that window
         self._stall_s = self._previous_stall_s = 0.0
+        self._earlier_steps_s = deque([0.0], _STEP_WINDOW_COUNT)  # the longest of each window
 
     @property
     def has_spare_capacity(self) -> bool:
@@ -54,8 +60,12 @@ class LoadShedder:
 
     @property
     def longest_stall_s(self) -> float:
-        """The longest delay of one step, since the previous window or the start of shedding."""
-        return max(self._stall_s, self._previous_stall_s)
+        """The longest delay of one step, since the previous window or the start of shedding.
+
+        The steps of earlier windows count in part.
+        """
+        earlier_s = _EARLIER_STEP_WEIGHT * max(self._earlier_steps_s)
+        return max(self._stall_s, self._previous_stall_s, earlier_s)
 
     def is_shed(self, priority: Priority) -> bool:
         return priority >= len(Priority) - self.shed_count
@@ -75,6 +85,7 @@ class LoadShedder:
         if now_s >= self._window_start_s + LOAD_WINDOW_S:
             self._revise_shedding(now_s - self._window_start_s)
             self._window_start_s, self._delays_s = now_s, dict.fromkeys(Priority, 0.0)
+            self._earlier_steps_s.append(self._stall_s * (self._stall_s < _MAX_STEP_S))
             # Shed work returns in bursts, several windows apart.
             kept_s = self._previous_stall_s if self.shed_count else 0.0
             self._previous_stall_s, self._stall_s = max(self._stall_s, kept_s), 0.0
