@@ -272,9 +272,9 @@ SHORT_OF_TIME = mark_known_issue("shedding cannot free enough time for the renew
     ("load", "event"),
     [
         (3, "no event"),
+        (2, "model change"),
         (2, "node loss"),
         pytest.param(4, "no event", marks=SHORT_OF_TIME),
-        pytest.param(2, "model change", marks=SHORT_OF_TIME),
     ],
 )
 def test_heavy_overload_costs_no_lease(load, event):

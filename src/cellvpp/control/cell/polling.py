@@ -134,6 +134,9 @@ class Poller:
         if attempt_number.bit_count() == 1:  # a power of two, so each gap is twice the previous one
             for gateway in self._unanswered.values():
                 self._send_poll(gateway)
+        self._schedule_retry(poll_number, attempt_number)
+
+    def _schedule_retry(self, poll_number: int, attempt_number: int) -> None:
         self._context.call_later(
             self._context.timing.retry_s, lambda: self._retry_poll(poll_number, attempt_number)
         )
@@ -150,7 +153,10 @@ class Poller:
         # An overloaded node may have the answers in its own queue.
         is_queued = self._context.is_shed(Priority.REPLANNING)
         is_queued &= len(self._unanswered) == len(self._telemetry.gateways)
-        if poll_number != self._poll_count or is_queued:
+        if poll_number != self._poll_count:
+            return
+        if is_queued:  # one gateway may yet answer, and another never
+            self._schedule_retry(poll_number, attempt_number)
             return
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
