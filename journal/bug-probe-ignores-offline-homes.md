@@ -1,15 +1,31 @@
 # Offline homes of an unreachable shard never lapsed in reports
 
-**Found by** a test of reports during an outage, in virtual time. A shard was cut off from the dispatcher while its homes were offline.
-Their lapses never entered the range: a true -0.84 MW, in a range of 0.12 MW each way.
+**Found by** a test of reports during an outage, and twice more by independent tests on real processes.
 
-**Cause.** The dispatcher took each new round at a gateway for a renewal of every home.
+**How it showed.** Half of the homes went offline 10 s before their shard was cut off from the dispatcher. The plant was at -1.66 MW for a
+target of -1, outside a range that ended at -1.24. With 8% long offline and a new dispatcher head, it fell to 0 while `expected_mw` was -1.
 
-**Fix.** A round postpones the expected lapses only while at most 5% of the shard's homes have lost their lease since its last offers.
+**Cause.** The dispatcher had one expiry for a whole shard, so a new round at a gateway postponed either every lapse or none.
 
-**Failed attempt.** Counting every home without a lease. With 8% long offline, an independent test then got -0.30 MW for a target of -1.
+**Fix.** Offers state the pending lapses of unreachable homes, in 12 bins of time, and no round postpones those. The probe counts the
+homes that go offline later, in up to three cohorts with their own expiries, and the homes that return. The dispatcher logs the number of
+leased homes and the sum of pending lapses, in two more columns of `baselines_w`.
 
-**Cost.** If more homes go offline than that, the dispatcher assumes that an unreachable shard lapses, and so delivers less than it could.
+**Failed attempts.** Postponing nothing once 5% of the homes had no lease: -0.30 MW for a target of -1, with 8% long offline. Counting only
+those that lost it after the last offers: the two results above. Treating cohorts as only possible lapses: -1.36 MW for as long as the cut lasted.
 
-**Test.** `test_range_covers_the_lapses_of_offline_homes_in_an_unreachable_shard` and
-`test_homes_that_were_offline_before_a_shard_is_cut_off_cause_no_false_offset`.
+**Cost.** Eleven partitions of 1,800 homes in virtual time, with 0 to 90% offline from 60 s before the cut to 14 s after it, some with a
+failover or a return; 209 reports:
+
+| | before | after |
+| --- | --- | --- |
+| reports whose range misses the true change | 14 | 0 |
+| median width of the range | 1.47 MW | 1.95 MW |
+| the same, without offline homes | 0.10 MW | 0.10 MW |
+| mean error of `expected_mw` | 0.20 MW | 0.03 MW |
+| mean distance from the target | 0.43 MW | 0.31 MW |
+
+A summary has 96 more bytes for each cell. A new head cannot date the pending lapses, so it takes them for possible but not certain
+for 56 s. If they exceed the target, the plant passes it for that long, and reports say so. A cohort's power is its share of the shard's by count.
+
+**Test.** `tests/control/estimation/test_offline_homes.py`.

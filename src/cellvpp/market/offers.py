@@ -13,6 +13,7 @@ DOWN: Final = 1
 
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
 HORIZONS_S: Final = (300, 600, 1200, 2400, 4200, 7200)
+EXPIRY_BIN_COUNT: Final = 12  # equal parts of the longest envelope lease
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
 _Array = TypeVar("_Array", bound=NDArray[Any])
@@ -24,6 +25,7 @@ class Offers(NamedTuple):
     available_w: Int64Array  # (rows, 2, KIND_COUNT) magnitudes, up and down, by price band
     sustained_w: Int64Array  # (rows, 2, horizons) the part that lasts for each of `HORIZONS_S`
     weather_sums: Int64Array  # (rows, 2, 2) numerators and denominators of the sun and EV charging
+    pending_lapse_w: Int64Array  # (rows, expiry bins) of unreachable homes, by the time until it
     lost_w: Int64Array  # (rows, 2) what unreachable homes would offer
     polled_w: Int64Array  # (rows, 2) what polled homes offer through caps
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
@@ -49,6 +51,7 @@ def create_offers(row_count: int) -> Offers:
         (2, KIND_COUNT),
         (2, len(HORIZONS_S)),
         (2, 2),
+        (EXPIRY_BIN_COUNT,),
         *[(2,)] * 5,
     ]
     shapes += [()] * (len(Offers._fields) - len(shapes))

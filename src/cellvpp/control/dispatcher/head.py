@@ -161,7 +161,7 @@ class DispatcherHead:
 
     def _send_beacons(self) -> None:
         context, first_feeders = self.context, [feeders.start for feeders in self.market.feeders]
-        remaining_s = self.market.offers.earliest_expiry_s[first_feeders] - context.now_s
+        remaining_s = self.market.offers.compute_first_expiries_s()[first_feeders] - context.now_s
         token, sequence = context.create_token(), self.state.last_sequence
         context.broadcast(Beacon(context.epoch, token, sequence, remaining_s.astype(np.float32)))
         context.call_later(_BEACON_PERIOD_S, self._send_beacons)

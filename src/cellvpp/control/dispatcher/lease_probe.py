@@ -1,23 +1,34 @@
 """Asks the gateways whether a shard that the dispatcher cannot reach still renews its leases.
 
 Such a shard does not fall to its defaults, so the other cells must not compensate for that. Each
-answer narrows the bounds on the base expiry of the shard's leases.
+answer narrows the bounds on the base expiry of the shard's leases, and counts the offline homes,
+which no renewal reaches.
 """
 
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.control.estimation.children import OfferTable
+from cellvpp.control.estimation.offline_homes import OfflineHomes
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.shedding import Priority
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, LEASED, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, LEASED, OFFLINE, Poll, Telemetry
 
 _MIN_LAPSED_FRACTION: Final = 0.05  # fewer homes may have lapsed for reasons of their own
+
+
+class _Counts(NamedTuple):
+    """The homes in a gateway's newest answer."""
+
+    received_s: float
+    online_count: int
+    leased_count: int
+    has_polled_homes: bool
 
 
 @dataclass
@@ -25,13 +36,16 @@ class _Outage:
     """What the gateways have said of a shard since its last offers."""
 
     offered_s: float
+    offline_homes: OfflineHomes
+    started_s: float
     polled_s: float = -np.inf
     lease_id: LeaseId | None = None  # the newest that a gateway has
     renewed_after_s: float = -np.inf  # the bounds on the time of that round
     renewed_before_s: float = np.inf
     answered_s: float = -np.inf
     lapsed_counts: dict[int, int] = field(default_factory=dict)  # by gateway
-    unleased_counts: dict[int, int] = field(default_factory=dict)  # likewise, with offline homes
+    counts: dict[int, _Counts] = field(default_factory=dict)  # likewise
+    is_counted: bool = False  # `offline_homes` has had an answer
     lease_ends_s: dict[int, float] = field(default_factory=dict)  # likewise, of the newest round
 
 
@@ -57,24 +71,23 @@ class LeaseProbe:
         outage.answered_s = now_s
         outage.lapsed_counts[gateway_id] = int(np.count_nonzero(frame.status == LAPSED))
         has_lapsed = sum(outage.lapsed_counts.values()) > _MIN_LAPSED_FRACTION * len(shard.homes)
-        outage.unleased_counts[gateway_id] = int(np.count_nonzero(frame.status != LEASED))
-        # A round does not reach the offline homes. The last offers allow for the earlier ones.
-        lost_count = sum(outage.unleased_counts.values())
-        if leased_count := self._offers.count_leased_homes(feeders):
-            lost_count -= len(shard.homes) - leased_count
-        is_leased = not has_lapsed and lost_count <= _MIN_LAPSED_FRACTION * len(shard.homes)
+        is_online, has_lease = frame.status != OFFLINE, frame.status == LEASED
+        outage.counts[gateway_id] = _Counts(
+            now_s, int(is_online.sum()), int(has_lease.sum()), frame.fetch_age_ms is not None
+        )
+        self._count_offline_homes(shard, outage, feeders)
         extension_s = context.topology.index.get_lease_extensions_s(shard).min()
         earliest_s = self._offers.earliest_expiry_s[feeders.start]
         # Until the last known grant has ended, a round may only repeat leases that end with it.
         if (
-            is_leased
+            not has_lapsed
             and outage.renewed_after_s > outage.offered_s + timing.grant_lease_s + extension_s
         ):
             earliest_s = outage.renewed_after_s + timing.envelope_lease_s
         if frame.lease_end_s is not None and (left_s := frame.lease_end_s - frame.token.time_s) > 0:
             outage.lease_ends_s[gateway_id] = now_s + left_s
         # The shortest lease of all gateways is that of the cell with the least extension.
-        if is_leased and outage.lease_ends_s.keys() >= set(shard.gateway_ids):
+        if not has_lapsed and outage.lease_ends_s.keys() >= set(shard.gateway_ids):
             stated_s = min(outage.lease_ends_s.values()) - extension_s
             earliest_s = max(earliest_s, min(stated_s, now_s + timing.envelope_lease_s))
         latest_s = outage.renewed_before_s + timing.envelope_lease_s
@@ -86,20 +99,43 @@ class LeaseProbe:
         shown_s = earliest_s + (now_s - earliest_s - extension_s) % period_s
         self._offers.predicted_expiry_s[feeders] = shown_s + CORRECTION_PERIOD_S
 
+    def _count_offline_homes(self, shard: Shard, outage: _Outage, feeders: slice) -> None:
+        """The homes of a gateway that has not answered for `renewal_s` count as offline.
+
+        Their lapse is never certain. Nor is any beside polled homes, which lapse much later.
+        """
+        now_s, timing = self._context.now_s, self._context.timing
+        oldest_s = now_s - timing.renewal_s
+        answers = [each for each in outage.counts.values() if each.received_s > oldest_s]
+        is_complete = len(answers) == len(shard.gateway_ids)
+        if not is_complete and outage.started_s > oldest_s:
+            return
+        is_certain = is_complete and not any(each.has_polled_homes for each in answers)
+        outage.offline_homes.record_counts(
+            sum(each.online_count for each in answers),
+            sum(each.leased_count for each in answers),
+            self._offers.compute_offline_expiry_s(feeders.start, not outage.is_counted),
+            now_s + timing.envelope_lease_s if is_certain else np.inf,
+        )
+        outage.is_counted = True
+        self._offers.set_offline_homes(feeders, outage.offline_homes)
+
     def _poll_unreachable_shards(self) -> None:
         context, now_s = self._context, self._context.now_s
         context.call_later(context.timing.retry_s, self._poll_unreachable_shards)
         is_reachable = self._offers.find_reachable(now_s)
         for shard in context.topology.shards if not is_reachable.all() else ():
-            feeder = context.topology.index.get_positions(shard, "feeders").start
-            offered_s = self._offers.offered_s[feeder]
-            if is_reachable[feeder] or offered_s == -np.inf:
+            feeders = context.topology.index.get_positions(shard, "feeders")
+            offered_s = self._offers.offered_s[feeders.start]
+            if is_reachable[feeders.start] or offered_s == -np.inf:
                 continue
             is_late = now_s < offered_s + context.timing.envelope_lease_s
             if is_late and (context.is_shed(Priority.METER_FEEDBACK) or context.is_renewal_late):
                 continue  # the shard is probably overloaded too
             if not (outage := self._outages.get(shard.id)) or outage.offered_s != offered_s:
-                outage = self._outages[shard.id] = _Outage(offered_s)
+                unleased_count = len(shard.homes) - self._offers.count_leased_homes(feeders)
+                homes = OfflineHomes(len(shard.homes), max(unleased_count, 0))
+                outage = self._outages[shard.id] = _Outage(offered_s, homes, now_s)
             if now_s >= outage.polled_s + context.timing.renewal_s / 2:
                 outage.polled_s = now_s
                 for gateway_id in shard.gateway_ids:

@@ -9,10 +9,12 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.estimation.offline_homes import MAX_COHORT_COUNT, OfflineHomes
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.market.clearing import RELATIVE_TOLERANCE
 from cellvpp.market.offers import (
     DOWN,
+    EXPIRY_BIN_COUNT,
     UP,
     Offers,
     compute_default_export_w,
@@ -60,6 +62,11 @@ class OfferTable:
         self.earliest_expiry_s, self.latest_expiry_s = np.full((2, child_count), -np.inf)
         # The `latest_expiry_s` on which corrections will act, if a child lapses as expected.
         self.predicted_expiry_s = np.full(child_count, np.inf)
+        self._is_inherited = np.ones(child_count, np.bool_)  # its offers are logged, and undated
+        # See `OfflineHomes`.
+        self._returned_fractions = np.zeros(child_count)
+        self._cohort_fractions = np.zeros((child_count, MAX_COHORT_COUNT))
+        self._cohort_expiries_s = np.zeros((child_count, MAX_COHORT_COUNT, 2))  # earliest, latest
 
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
@@ -75,6 +82,8 @@ class OfferTable:
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         self._record_contact(rows, offered_s)
+        self._is_inherited[rows] = False
+        self._returned_fractions[rows] = self._cohort_fractions[rows] = 0
         self.earliest_expiry_s[rows] -= summary.lease_age_s
         valid_until_s = offered_s + self._timing.offer_validity_s + summary.grace_s
         self._valid_until_s[children] = np.where(summary.present, valid_until_s, -np.inf)
@@ -86,6 +95,26 @@ class OfferTable:
     def set_expiries(self, children: slice, earliest_s: float, latest_s: float) -> None:
         """Replace the bounds on the base expiry of the leases of unreachable `children`."""
         self.earliest_expiry_s[children], self.latest_expiry_s[children] = earliest_s, latest_s
+
+    def set_offline_homes(self, children: slice, homes: OfflineHomes) -> None:
+        """Divide the `homes` of a shard among its unreachable `children`, in equal fractions."""
+        self._returned_fractions[children] = homes.returned_fraction
+        self._cohort_fractions[children] = 0
+        self._cohort_fractions[children, : len(homes.cohorts)] = homes.list_cohort_fractions()
+        for index, (_, *expiries_s) in enumerate(homes.cohorts):
+            self._cohort_expiries_s[children, index] = expiries_s
+
+    def compute_offline_expiry_s(self, child: int, is_first_count: bool) -> float:
+        """Return the earliest base expiry of homes that have gone offline since the last count."""
+        if is_first_count and self._is_inherited[child]:
+            return float(self.offered_s[child] - self._timing.lease_extension_s)
+        return float(self.earliest_expiry_s[child] - self._timing.renewal_s)
+
+    def compute_first_expiries_s(self) -> Float64Array:
+        """Return `earliest_expiry_s`, or that of an earlier cohort of material size."""
+        is_material = self._cohort_fractions > RELATIVE_TOLERANCE
+        expiry_s = self._cohort_expiries_s[..., 0].min(axis=1, where=is_material, initial=np.inf)
+        return np.asarray(np.minimum(self.earliest_expiry_s, expiry_s))
 
     def record_shares(
         self, children: slice, share_w: Int64Array, expiry_s: float, now_s: float
@@ -120,7 +149,7 @@ class OfferTable:
             )
 
     def count_leased_homes(self, children: slice) -> int:
-        """Return the number in the last offers of `children`, or 0 if this head had none."""
+        """Return the number in the last offers of `children`."""
         return int(self._offers.leased_home_count[children].sum())
 
     def find_reachable(self, now_s: float) -> BoolArray:
@@ -234,6 +263,7 @@ class OfferTable:
         """Continue a previous head's estimates. The outage before this head has any length."""
         if baselines_w is not None:
             # Earlier versions logged fewer fields.
+            self._offers.leased_home_count[:] = self.home_counts
             for values, logged in zip(
                 _list_logged_fields(self._offers), baselines_w.T, strict=False
             ):
@@ -274,7 +304,10 @@ class OfferTable:
         return np.asarray(self.offered_s + timing.target_validity_s + lease_s)
 
     def _list_holders(self, is_listed: BoolArray, is_prediction: bool = False) -> Holders:
-        """Return each listed child's cells as holders: of its leased, lapsed and polled homes."""
+        """Return each listed child's cells as holders: of its leased, lapsed and polled homes.
+
+        Offline homes have holders of their own, because no renewal postpones their lapses.
+        """
         offers, timing = self._offers, self._timing
         cells, counts = is_listed.repeat(self.cell_counts), self.cell_counts[is_listed]
         children, weights = np.flatnonzero(is_listed).repeat(counts), self._cell_weights[cells]
@@ -289,13 +322,21 @@ class OfferTable:
         range_w = weights * offers.lapse_range_w[children].T - split_by_side(polled_w).T
         lapsed_w = weights * self._doubt_w[children].T + [fallback_w, -fallback_w]
         lapsed_w = np.maximum(np.minimum(lapsed_w, range_w), split_by_side(fallback_w).T)
+        returned_w = fallback_w * self._returned_fractions[children]
+        lapse_w, fallback_w = lapse_w + returned_w, fallback_w - returned_w
+        rows = np.arange(len(counts)).repeat(counts)
+        excess_w = (range_w - lapsed_w - split_by_side(lapse_w - polled_w).T).clip(0)
+        pending, fractions = self._list_pending_lapses(
+            is_listed, rows, lapse_w - polled_w, excess_w
+        )
+        lapse_w -= weights * np.bincount(pending.rows, pending.lapse_change_w, len(counts))[rows]
         # The weights are approximate, so the first cell to lapse has all range beyond the mean.
-        mean_w = split_by_side(lapse_w - polled_w).T
-        range_w = mean_w + (range_w - lapsed_w - mean_w).clip(0) * self._range_factors[cells]
+        range_w = split_by_side(lapse_w - polled_w).T
+        range_w += excess_w * (1 - fractions[rows]) * self._range_factors[cells]
         earliest_s = self.earliest_expiry_s[children] + self._extension_s[cells]
         latest_s = self.latest_expiry_s.clip(max=self.predicted_expiry_s if is_prediction else None)
         leased = Holders(
-            rows=np.arange(len(counts)).repeat(counts),
+            rows=rows,
             setpoint_w=self._setpoint_w[children] * weights,
             setpoint_expiry_s=self._setpoint_expiry_s[children],
             low_w=self._low_w[children] * weights,
@@ -319,7 +360,7 @@ class OfferTable:
             expected_expiry_s=offered_s - timing.margins.settle_s,
             latest_expiry_s=offered_s - timing.margins.settle_s,
         )
-        parts = [leased, lapsed]
+        parts = [*self._split_cohorts(leased, children, self._extension_s[cells]), lapsed, pending]
         if terms := timing.polled:
             # Each home fetches the last round, and drops its cap, at a poll of its own.
             expiry_s = self.earliest_expiry_s[children] - timing.envelope_lease_s + terms.lease_s
@@ -334,8 +375,70 @@ class OfferTable:
                 expected_expiry_s=expiry_s,
                 latest_expiry_s=leased.latest_expiry_s + terms.lease_s,
             )
-            parts.append(polled)
+            parts += self._split_cohorts(polled, children, self._extension_s[cells] + terms.lease_s)
         return map_fields(lambda *values: np.concatenate(values), *parts)
+
+    def _list_pending_lapses(
+        self, is_listed: BoolArray, rows: Int64Array, lapse_w: Float64Array, excess_w: Float64Array
+    ) -> tuple[Holders, Float64Array]:
+        """Return the lapses that the last offers had pending, and each child's fraction in them.
+
+        The cells, at `rows`, have the change `lapse_w` and the range `excess_w` beyond it.
+        """
+        timing, is_inherited = self._timing, self._is_inherited[is_listed]
+        bins_w = self._offers.pending_lapse_w[is_listed].astype(np.float64)
+        bins_w[is_inherited, 0] = self._offers.unreachable_lapse_change_w[is_listed][is_inherited]
+        bins_w *= 1 - self._returned_fractions[is_listed, None]
+        sums_w = np.array(
+            [np.bincount(rows, each, len(bins_w)) for each in (lapse_w, *excess_w)], np.float64
+        )
+        total_w, excess_w = sums_w[0], sums_w[1:]
+        fractions = np.abs(bins_w)
+        fractions /= np.maximum(np.abs(total_w), fractions.sum(axis=1)).clip(1)[:, None]
+        rows, bins = np.nonzero(bins_w)
+        change_w, zeros = bins_w[rows, bins], np.zeros(len(rows))
+        range_w = split_by_side(change_w).T + excess_w[:, rows] * fractions[rows, bins]
+        bin_s = timing.longest_envelope_lease_s / EXPIRY_BIN_COUNT
+        start_s = self.offered_s[is_listed][rows] + bins * bin_s
+        holders = Holders(
+            rows,
+            *(zeros, zeros - np.inf, zeros, zeros, zeros - np.inf),  # no setpoints
+            lapse_change_w=change_w,
+            lapse_low_w=-range_w[DOWN],
+            lapse_high_w=range_w[UP],
+            earliest_expiry_s=start_s - timing.renewal_s,  # the last round may not have arrived
+            expected_expiry_s=start_s,
+            latest_expiry_s=start_s
+            + np.where(is_inherited[rows], timing.longest_grant_lease_s, bin_s),
+            return_s=zeros + np.inf,
+            common_weather=zeros + 1,
+            is_common=zeros == 0,
+            may_have_rebooted=zeros != 0,
+        )
+        return holders, fractions.sum(axis=1)
+
+    def _split_cohorts(
+        self, holders: Holders, children: Int64Array, extension_s: Float64Array
+    ) -> list[Holders]:
+        """Divide the lapses of `holders` between the online homes and each cohort, by size."""
+        if not self._cohort_fractions.any():
+            return [holders]
+        fractions = self._cohort_fractions[children]
+        parts = [_scale_lapse(holders, 1 - fractions.sum(axis=1))]
+        indices, cohorts = fractions.nonzero()
+        offline = map_fields(lambda values: values[indices], holders)
+        children, zeros = children[indices], np.zeros(len(indices))
+        earliest_s, latest_s = self._cohort_expiries_s[children, cohorts].T
+        lead_s = self.earliest_expiry_s[children] - earliest_s
+        offline = _scale_lapse(offline, fractions[indices, cohorts])._replace(
+            setpoint_w=zeros,
+            low_w=zeros,
+            high_w=zeros,
+            earliest_expiry_s=offline.earliest_expiry_s - lead_s,
+            expected_expiry_s=offline.expected_expiry_s - lead_s,
+            latest_expiry_s=np.minimum(offline.latest_expiry_s, latest_s + extension_s[indices]),
+        )
+        return [*parts, offline]
 
 
 def estimate_baselines_w(offers: Offers, home_count: int) -> Int64Array:
@@ -356,8 +459,17 @@ def _replace_lapse(holders: Holders, change_w: Float64Array, setpoint_w: Float64
     )
 
 
+def _scale_lapse(holders: Holders, factors: Float64Array) -> Holders:
+    return holders._replace(
+        lapse_change_w=holders.lapse_change_w * factors,
+        lapse_low_w=holders.lapse_low_w * factors,
+        lapse_high_w=holders.lapse_high_w * factors,
+    )
+
+
 def _list_logged_fields(offers: Offers) -> list[Int64Array]:
     """Return views of `offers`. Their order is a stored format, so new ones go last."""
     lapses_w = offers.lapse_change_w, offers.fallback_w, offers.polled_lapse_change_w
     ranges_w = *offers.lapse_range_w.T, *offers.sun_range_w.T
-    return [offers.baseline_w, *lapses_w, *ranges_w, offers.capped_w]
+    offline = offers.unreachable_lapse_change_w, offers.leased_home_count
+    return [offers.baseline_w, *lapses_w, *ranges_w, offers.capped_w, *offline]

@@ -11,7 +11,7 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
-from cellvpp.market.offers import DOWN, UP, Offers, sum_by_parent, sum_spans
+from cellvpp.market.offers import DOWN, EXPIRY_BIN_COUNT, UP, Offers, sum_by_parent, sum_spans
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
@@ -86,6 +86,7 @@ class HomeEstimator:
         offers.fallback_w[:] = forecast.fallback_w[:, 0]
         offers.unreachable_lapse_change_w[:] = change_w - offers.fallback_w
         offers.lapse_change_w[:] += offers.unreachable_lapse_change_w
+        self._bin_pending_lapses(offers, holders, now_s)
         is_recent = self._find_recent(now_s)
         for side, range_w in enumerate(leases.lapse_range_w):
             offers.lapse_range_w[:, side] = sum_spans(
@@ -130,6 +131,15 @@ class HomeEstimator:
         estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
         self._pool_weather(estimate, holders, end_s)
         return estimate
+
+    def _bin_pending_lapses(self, offers: Offers, holders: Holders, now_s: float) -> None:
+        """The first bin also has the rest of lapses in progress. A longer polled lease has none."""
+        bin_s = self._timing.longest_envelope_lease_s / EXPIRY_BIN_COUNT
+        bins = (np.ceil((holders.latest_expiry_s - now_s) / bin_s) - 1).clip(0, EXPIRY_BIN_COUNT)
+        change_w = np.zeros((len(offers.fallback_w), EXPIRY_BIN_COUNT + 1))
+        np.add.at(change_w, (holders.rows, bins.astype(np.int64)), holders.lapse_change_w)
+        change_w[:, 0] -= offers.fallback_w
+        offers.pending_lapse_w[:] = change_w[:, :-1]
 
     def _pool_weather(self, estimate: Estimate, holders: Holders, end_s: float) -> None:
         """Count the weather of unobserved cells on observed feeders as mostly independent.
