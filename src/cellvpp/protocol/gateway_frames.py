@@ -143,6 +143,8 @@ class Telemetry(GatewayFrame, frozen=True):
     estimated_load_w: OptionalPerHome = None  # replaces an unknown `load_w`, except in leases
     needs_defaults: bool = False  # asks for the defaults in each `Envelopes`, even if unchanged
     cap_flags: Annotated[UInt8Array | None, "devices"] = None
+    # Of a polled home's lowest and highest phase voltage, the one that is not `voltage_mpu`.
+    opposite_voltage_mpu: OptionalPerHome = None
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -226,7 +228,7 @@ ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
 }
 _POLLED_TELEMETRY: Final = (
     *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
-    *("generation_cap_w", "load_cap_w", "preferred_age_ms", "cap_flags"),
+    *("generation_cap_w", "load_cap_w", "preferred_age_ms", "cap_flags", "opposite_voltage_mpu"),
 )
 
 

@@ -45,7 +45,11 @@ def assess_cells(
     """Assess every cell of the shard, or only `cell`."""
     start, stop = (0, len(telemetry.home_counts)) if cell is None else (cell, cell + 1)
     home_start = telemetry.table.home_start[start : stop + 1]
-    voltage_pu = compute_voltage_extremes_pu(home_start, telemetry.status, telemetry.voltage_mpu)
+    lowest_mpu, highest_mpu = telemetry.compute_voltage_range_mpu()
+    voltage_pu = compute_voltage_extremes_pu(home_start, telemetry.status, highest_mpu)
+    if lowest_mpu is not highest_mpu:
+        lowest_pu = compute_voltage_extremes_pu(home_start, telemetry.status, lowest_mpu)
+        voltage_pu[:, 0] = lowest_pu[:, 0]
     bound_kw = float(planning.load_kw), float(planning.load_diversity_kw)
     has_excess_load = find_excess_load(
         model.arrays.network, (start, stop), telemetry.status, telemetry.load_w, bound_kw

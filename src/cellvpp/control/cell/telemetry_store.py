@@ -32,6 +32,7 @@ _ABSENT_VALUES: Final = {
     "import_limit_includes_load": 0,
     "estimated_load_w": UNKNOWN,
     "cap_flags": 0,
+    "opposite_voltage_mpu": UNKNOWN,
 }
 
 
@@ -109,6 +110,19 @@ class TelemetryStore:
     @cached_property
     def cap_flags(self) -> UInt8Array:
         return np.zeros(len(self.table.home), np.uint8)
+
+    @cached_property
+    def opposite_voltage_mpu(self) -> Int32Array:
+        return np.full(len(self.status), UNKNOWN, np.int32)
+
+    def compute_voltage_range_mpu(self) -> tuple[Int32Array, Int32Array]:
+        """Return each home's lowest and highest phase voltage. Both are `UNKNOWN`, or neither."""
+        voltage_mpu = self.voltage_mpu
+        if all(name != "opposite_voltage_mpu" for _, name in self._present_readings):
+            return voltage_mpu, voltage_mpu
+        is_known = (voltage_mpu != UNKNOWN) & (self.opposite_voltage_mpu != UNKNOWN)
+        opposite_mpu = np.where(is_known, self.opposite_voltage_mpu, voltage_mpu)
+        return np.minimum(voltage_mpu, opposite_mpu), np.maximum(voltage_mpu, opposite_mpu)
 
     def compute_expected_load_w(self) -> Int32Array:
         """Return `load_w` with the gateways' estimates of unknown loads. Not for leases."""

@@ -173,6 +173,7 @@ class FrameValidator:
             "battery_energy_wh": self._ranges.device_energy_wh,
             "net_export_w": self._ranges.home_net_export_w,
             "net_export_var": self._ranges.home_net_export_var,
+            "opposite_voltage_mpu": _VOLTAGE_MPU,
             "fetch_age_ms": _AGE_MS,
             "fetched_duration_ms": _AGE_MS,
             "preferred_age_ms": _AGE_MS,

@@ -66,6 +66,7 @@ class Readings(NamedTuple):
     stale_step_w: Float32Array  # of any one home with an old reading, or in an offline cell
     # If inverters absorb exactly as commanded, this moves from `device_va` to `uncontrolled_va`.
     ambiguous_var: Float32Array
+    phase_spread_pu: Float32Array  # by which the home's lowest phase is below `voltage_pu`
 
     @classmethod
     def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
@@ -85,6 +86,7 @@ class Readings(NamedTuple):
             zeros > 0,
             np.zeros(len(load_w)),
             error_w,
+            zeros,
             zeros,
             zeros,
             zeros,
@@ -121,6 +123,15 @@ class _Solution(NamedTuple):
     feeder_voltage_pu: Float32Array
     feeder_flow_va: Phasors
     tap_pu: Float32Array  # (MV buses, 1) what the regulators are assumed to add
+
+
+class _Corrections(NamedTuple):
+    """By how much each side of each bus may be worse than the model, in shape (buses, P, 2)."""
+
+    cell_pu: Float32Array
+    feeder_pu: Float32Array
+    is_unread: BoolArray  # (cells,) it has no reading of its own
+    possible_pu: list[Float32Array]  # see `_separate_disputed`; empty without a disputed reading
 
 
 class StateEstimator:
@@ -180,17 +191,14 @@ class StateEstimator:
                 measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
             trusted_pu = np.where(self.is_outlier, np.float32(np.nan), residual_pu)
-            self.excursions.add_sample(trusted_pu, measured.voltage_pu, absorbing.voltage_pu)
-            yield
-        correction_pu, feeder_correction_pu, is_unread = self._spread_residuals(residual_pu)
-        possible_pu: list[Float32Array] = []
-        cell_start, trees = tiers.grid.mv.connection_start, tiers.cells.trees
-        is_disputed = find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
-        is_disputed |= self.is_outlier & ~np.isnan(residual_pu)
-        if is_disputed.any():
-            correction_pu, feeder_correction_pu, possible_pu = self._separate_disputed(
-                readings, residual_pu, is_disputed, correction_pu
+            spread_pu = self._average_spread_pu(readings, residual_pu)
+            self.excursions.add_sample(
+                trusted_pu, measured.voltage_pu, absorbing.voltage_pu, spread_pu
             )
+            yield
+        correction_pu, feeder_correction_pu, is_unread, possible_pu = self._correct_both_sides(
+            readings, residual_pu
+        )
         yield
         feeder_pu = feeder_pu + feeder_correction_pu
         hidden_pu = self._bound_hidden_pu(readings, correction_pu, is_unread)
@@ -230,6 +238,54 @@ class StateEstimator:
             (confirmed_pu - correction_pu).clip(0),
             tuple(cells.voltage_room_pu + np.nan_to_num(correction_pu - pu) for pu in possible_pu),
         )
+
+    def _average_spread_pu(
+        self, readings: Readings, residual_pu: Float32Array
+    ) -> Float32Array | float:
+        """Return the mean `phase_spread_pu` of each cell's used readings, by home.
+
+        Only polled homes have one, and their residuals are averaged likewise.
+        """
+        if not readings.phase_spread_pu.any():
+            return 0.0
+        trees, is_read = self._tiers.cells.trees, ~np.isnan(residual_pu)
+        sums_pu, counts = (
+            np.add.reduceat(values, trees.connection_start[:-1], dtype=np.float32)
+            for values in (readings.phase_spread_pu * is_read, is_read)
+        )
+        return np.asarray(trees.expand_to_connections(sums_pu / counts.clip(1)))
+
+    def _correct_both_sides(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
+        """Take the upper side from each home's highest phase, and the lower from its lowest."""
+        spread_pu = self._average_spread_pu(readings, residual_pu)
+        if not np.any(spread_pu):
+            return self._compute_corrections(readings, residual_pu)
+        low = self._compute_corrections(readings, residual_pu - spread_pu)
+        high = self._compute_corrections(readings, residual_pu)
+        is_upper = SIDE_SIGNS > 0
+        undisputed_pu = [np.full_like(high.cell_pu, np.nan)] * 2
+        pairs = zip(
+            high.possible_pu or undisputed_pu, low.possible_pu or undisputed_pu, strict=True
+        )
+        return _Corrections(
+            np.where(is_upper, high.cell_pu, low.cell_pu),
+            np.where(is_upper, high.feeder_pu, low.feeder_pu),
+            high.is_unread,
+            [np.where(is_upper, *pair) for pair in pairs if high.possible_pu or low.possible_pu],
+        )
+
+    def _compute_corrections(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
+        tiers = self._tiers
+        correction_pu, feeder_pu, is_unread = self._spread_residuals(residual_pu)
+        possible_pu: list[Float32Array] = []
+        cell_start, trees = tiers.grid.mv.connection_start, tiers.cells.trees
+        is_disputed = find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
+        is_disputed |= self.is_outlier & ~np.isnan(residual_pu)
+        if is_disputed.any():
+            correction_pu, feeder_pu, possible_pu = self._separate_disputed(
+                readings, residual_pu, is_disputed, correction_pu
+            )
+        return _Corrections(correction_pu, feeder_pu, is_unread, possible_pu)
 
     def _separate_disputed(
         self,

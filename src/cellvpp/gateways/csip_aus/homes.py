@@ -16,7 +16,8 @@ READING_COLUMNS: Final = (
     "site_export_var",
     "device_export_w",
     "generation_w",  # of the device meters that export; unknown unless it has several
-    "voltage_v",
+    "voltage_v",  # the highest of its phases
+    "lowest_voltage_v",
 )
 # Times are on the monotonic clock. Limits are export, import, generation cap and load cap.
 _CLUSTER_COLUMNS: Final[dict[str, Any]] = {

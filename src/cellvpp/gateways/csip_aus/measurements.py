@@ -17,6 +17,7 @@ from cellvpp.leases.terms import LeaseClass
 # Periods are the same if their ends differ by at most this time, or this part of their duration.
 _MAX_SKEW_S: Final = 5.0
 _MAX_SKEW_FRACTION: Final = 0.1
+_MIN_CONNECTED_FRACTION: Final = 0.5  # of the highest voltage; a phase below it is not connected
 
 
 class Measurement(NamedTuple):
@@ -49,7 +50,7 @@ class Meters:
         }
 
     def combine_samples(self, now: float, min_validity_s: float = 0.0) -> Measurement:
-        """Return the highest voltage, and each power summed over meters, phases and directions.
+        """Return the voltage extremes, and each power summed over meters, phases and directions.
 
         It omits the samples that expire within `min_validity_s`.
         """
@@ -73,14 +74,9 @@ class Meters:
         if has_devices and len(meters) > 1:
             powers_w = [sum(term.value for term in meter) for meter in meters]
             values["generation_w"] = sum(power_w for power_w in powers_w if power_w > 0)
-        voltages = [
-            sample
-            for mrid in ids
-            for sample in self._collect_samples([mrid], "voltage_v", now).values()
-            if sample
-        ]
-        if voltages:
-            values["voltage_v"] = max(sample.value for sample in voltages)
+        if voltages := self._select_voltages(ids, now):
+            voltages_v = [sample.value for sample in voltages]
+            values["voltage_v"], values["lowest_voltage_v"] = max(voltages_v), min(voltages_v)
         used = [term for each in terms.values() for term in each] + voltages
         has_site_meter = any(_list_flows(self._points[mrid], "site_export_w") for mrid in site_ids)
         return Measurement(
@@ -169,6 +165,20 @@ class Meters:
             for mrid, declared_time in times.items()
             if max(declared_time + self._skew_s, self._received_times[mrid]) < newest_time
         }
+
+    def _select_voltages(self, ids: list[str], now: float) -> list[Sample]:
+        """Return the samples of each connected phase: the site's, or else those of the devices."""
+        samples = [
+            (self._points[mrid].is_site, phase, sample)
+            for mrid in ids
+            for (phase, _), sample in self._collect_samples([mrid], "voltage_v", now).items()
+            if sample
+        ]
+        highest_v = max((sample.value for *_, sample in samples), default=0)
+        least_v = min(_MIN_CONNECTED_FRACTION * highest_v, highest_v)
+        samples = [each for each in samples if each[2].value >= least_v]
+        site_phases = {phase for is_site, phase, _ in samples if is_site}
+        return [sample for is_site, phase, sample in samples if is_site or phase not in site_phases]
 
     def _select_terms(self, ids: list[str], quantity: str, now: float) -> list[Sample]:
         """Return one meter's samples of its total, or else of all its phases, or else none."""

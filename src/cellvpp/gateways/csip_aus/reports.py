@@ -142,6 +142,7 @@ class ShardReport:
         export_w, import_w, generation_cap_w, load_cap_w = np.where(
             np.isfinite(rows["started_s"]), rows["started_limits_w"].T, UNKNOWN
         ).copy()
+        voltage_mpu, opposite_voltage_mpu = self._sort_voltages_mpu()
         return Telemetry(
             *register.header,
             token=token,
@@ -153,7 +154,7 @@ class ShardReport:
             default_export_w=rows["served_default_w"][:, 0].copy(),
             default_import_w=rows["served_default_w"][:, 1].copy(),
             load_w=_encode_values(np.where(self._has_load, self._load_w, np.nan)),
-            voltage_mpu=_encode_values(1000 * rows["voltage_v"] / register.nominal_voltage_v),
+            voltage_mpu=voltage_mpu,
             preferred_w=_encode_values(preferred_w),
             minimum_w=_encode_values(np.minimum(offered_w, 0)),
             maximum_w=_encode_values(np.maximum(offered_w, 0)),
@@ -177,6 +178,7 @@ class ShardReport:
             needs_defaults=self._needs_defaults(lease_id),
             estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
             cap_flags=cap_flags[register.devices],
+            opposite_voltage_mpu=opposite_voltage_mpu,
         )
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
@@ -211,6 +213,14 @@ class ShardReport:
             kind_change_w=np.zeros_like(kind_power_w),
             estimated_home_count=home_count - sum_by_cell(~np.isnan(self._rows["site_export_w"])),
         )
+
+    def _sort_voltages_mpu(self) -> Int32Array:
+        """Return the extremes of each home's phases, (2, homes), the farther from 1 pu first."""
+        highest_v = self._rows["voltage_v"]
+        lowest_v = np.fmin(self._rows["lowest_voltage_v"], highest_v)  # older records have none
+        voltages_pu = np.stack([highest_v, lowest_v]) / self._register.nominal_voltage_v
+        is_low = voltages_pu.mean(axis=0) < 1
+        return _encode_values(1000 * np.where(is_low, voltages_pu[::-1], voltages_pu))
 
     def _needs_defaults(self, lease_id: LeaseId) -> bool:
         """Whether a row's default may differ from the ledger's without the head noticing.

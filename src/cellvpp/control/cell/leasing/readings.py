@@ -93,6 +93,7 @@ class ReadingSampler:
         )
         has_online_home = telemetry.expand_to_homes(telemetry.count_homes(is_online) > 0)
         is_unobserved = (is_online & is_stale) | ~has_online_home
+        lowest_mpu, highest_mpu = telemetry.compute_voltage_range_mpu()
         readings = Readings(
             load_w,
             unknown_w * planning.measured_state,
@@ -107,6 +108,7 @@ class ReadingSampler:
             unread_step_w=np.zeros_like(load_w),
             stale_step_w=np.float32(1000 * planning.direct_change.load_step_kw) * is_unobserved,
             ambiguous_var=np.zeros_like(load_w),
+            phase_spread_pu=np.divide(highest_mpu - lowest_mpu, 1000, dtype=np.float32),
         )
         meters = _Meters(
             is_online,
@@ -115,7 +117,7 @@ class ReadingSampler:
             telemetry.load_w,
             telemetry.net_export_w,
             telemetry.net_export_var,
-            telemetry.voltage_mpu,
+            highest_mpu,
         )
         devices = _Devices(preferred_w, self._register.installed_w, limits_w, charges_w)
         _divide_power(meters, devices, np.float32(-planning.reactive_ratio), readings)

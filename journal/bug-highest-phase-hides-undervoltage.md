@@ -1,0 +1,15 @@
+# The CSIP-AUS gateway hid an undervoltage on one phase
+
+**Found by** an independent test of three-phase site meters. With phase A at 0.92 pu and the others at 1.0, chargers kept their import
+limits of 7,400 W, and no alarm was raised.
+
+**Cause.** The gateway reported the highest voltage of all phases and meters, and the head used it for both limits.
+
+**Fix.** The gateway reports the phase farthest from 1 pu, and the other extreme in the new optional `Telemetry.opposite_voltage_mpu`.
+The head estimates the upper side from the highest phase, and the lower from the lowest. Clients' phase labels need not match the
+network's, so none is sent. A site meter's voltage takes precedence over a device's on the same phase.
+
+**Cost.** A home's import room falls by the spread of its phases. A shard with such a home spreads its residuals twice per sample.
+
+**Tests.** `test_both_extremes_of_the_phases_are_reported`, `test_each_side_has_the_room_of_its_own_extreme`,
+`tests/control/cell/test_phase_voltages.py`.
