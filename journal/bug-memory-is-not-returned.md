@@ -10,7 +10,9 @@
 
 Six summations on four threads left 376 MB, of which a trim returned 272. The growth was bounded by the number of threads.
 
-A run's reported peak also omitted the history processes. It now covers every descendant of the launcher.
+A run's reported peak also omitted the history processes. It now covers every descendant of the launcher, and is
+7,443 MB for `make run` on 4 cores. With the fixes, on three-phase Ruvela, the fleets fell from 5,750 to 3,900 MB after a change, and
+the history processes of eight nodes stayed near 1,000 MB in all. No run of an hour was repeated.
 
 **Cost.** A fleet stalls once after a model change, for one full collection.
 

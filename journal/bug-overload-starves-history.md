@@ -1,7 +1,8 @@
 # An overloaded node recorded almost no history
 
 **Found by** `history_covers_service` on live Ruvela (seed 8111), whose nodes were overloaded. That record is gone, so this is the
-cause that a smaller grid shows: 12 virtual shards on three slowed nodes. Ruvela was not run again.
+cause that a smaller grid shows: 12 virtual shards on three slowed nodes.
+Ruvela later failed that check by 1 s, in a model change whose rounds were 30 s apart, and passed it once [those were fixed](bug-overload-lapses-leases.md).
 
 **Cause.** A sample ran at the lowest priority, which a saturated node reaches in only one slice of 16. Samples were 100 s apart, and
 an interval above 30 s counts for 10 s.

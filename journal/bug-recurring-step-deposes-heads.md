@@ -1,8 +1,7 @@
 # A long step that recurs deposed heads with no fault
 
 **Found by** the live promise check on three-phase Ruvela (seed 8104), where heads left nodes that shed nothing. One node stalled for 0.37 s,
-and lost a shard when it stalled for 0.36 s again, 7.6 s later. On balanced Ruvela, `heads_are_stable` failed with two such moves
-29 s apart, but no stall was logged, so the cause there is not proved.
+and lost a shard when it stalled for 0.36 s again, 7.6 s later.
 
 **Cause.** A node's failure timeout is 0.25 s, or four times its longest stall of the last 4 to 8 s. Some long steps recur less often.
 

@@ -494,3 +494,44 @@ Balanced Ruvela (a6826e4, seed 8111, load 8 of 32) recovered from all 15 faults 
 - The finished record of balanced Ruvela passes 41 of 50 checks. It also fails `history_covers_service`, `leases_continue`,
   `net_export_estimate`, and **`homes_obey_expiry` (P1)** in 20 of 10,853 frames. The printed cases follow the restart of two
   nodes. We do not know whether the product or the check is wrong.
+
+## Ruvela after the safety fixes
+
+Each run is `python -m checks.promises --preset ruvela` with the options below, on 12 of a machine's 32 cores. The machine's load was 25 to 65, and tests
+shared those 12 cores. The four AC checks (`upper_voltages`, `lower_voltages`, `default_voltages`, `model_activation`) were **never completed**: the first two had no
+verdict after 5 minutes. The checks ran apart from the recording, and "not run" means that time ran out.
+
+| run | code | options | result |
+| --- | --- | --- | --- |
+| 1 | 927bb074 | `--seed 8111` | Fails `recovery` (heads kept moving), `reports_continue` (105 s in the model change), `leases_continue` (26 of 2,175), `net_export_estimate` (3 of 79) and `history_covers_service` (269 s for 270). Passes `csv_export`, `time_filter`, `processes_survive`, `heads_are_stable`, `responses`, `baseline_estimate`, `target_expiry`, `delivered_direction` and `lease_terms`. The rest were not run |
+| 2 | e0fd0056, with a first order of rounds | `--phases 3 --short --nodes 6 --seed 8106` | No verdict: stopped in its final reads, for lack of memory. It had recovered from each fault and activated the model |
+| 3 | 1ed6182c, with that order and the fix for limits | the same | 37 of 40. Fails `reports_continue` (8.7 s) and `expected_power` (14.6%); `limit_bounds_envelopes` is vacuous. The fleets counted 8,090 lapses, after the node kill in the model change |
+| 4 | 1ed6182c, with the fixes of run 3, the slow link and history | `--seed 8111` | 25 of the 28 that were run, with `recovery`, `leases_continue`, `history_covers_service` and `net_export_estimate`. Fails `reports_continue` (11.7 and 11.6 s) and `heads_are_stable`; `history_is_durable` is vacuous. The fleets counted 21,335 lapses in a partition and 16,163 in the model change |
+| 5 | 36b24d3f, before its last rebase | `--phases 3 --polled --short --nodes 8 --seed 8104` | 41 of 43. Fails `reports_continue` (8.1 s); `limit_bounds_envelopes` is vacuous. 39 lapses, none in a node's fault or the model change |
+| 6 | 9dc0c9fd | `--nodes 6 --seed 8111` | No verdict: stopped after 3 minutes of preparation, with 11 of 12 shards prepared and heads moving every few seconds. It had recovered from the other 14 faults, with no lapse in any fault of one node |
+| 7 | c23792ef, with every fix below | `--short --nodes 6 --seed 8111` | 39 of 40. Fails `reports_continue` (8.1 s in the model change). The fleets counted no lapse |
+
+Seed 8105 was not run. In run 1, the checks had no frames from the last 6 minutes, in which only histories were read.
+
+**The measurement disturbed runs 1 to 6.** A monitor read each process's `smaps_rollup` every 5 s. That stalled the recorder, and so all heartbeats, for up to 0.9 s
+once its record was large. Both elections that failed `heads_are_stable` in run 4 followed such a stall, and run 6 probably had the same cause.
+
+### Findings
+
+| # | run | failure | state |
+| --- | --- | --- | --- |
+| 39 | 1 | Twice as many rounds as polls, and a preparation that kept restarting | [fixed](bug-limit-starts-a-round-in-every-shard.md) |
+| 40 | 1 | In the model change, some shards waited 30 s for a round while others had one every 5 s | [fixed](bug-overload-lapses-leases.md) |
+| 41 | 1 | History writers and fleets grew | [fixed](bug-memory-is-not-returned.md) |
+| 42 | 3 | `model apply` starved the nodes | [fixed](bug-compilation-starves-nodes.md) |
+| 43 | 5 | A shard had no round beside a dead gateway | [fixed](bug-dead-gateway-stops-rounds-of-a-busy-head.md) |
+| 44 | 5 | Heads moved with no fault | [fixed](bug-recurring-step-deposes-heads.md) |
+| 45 | 4 | A partition began 7 s after another node's pause. One node then headed 11 shards, and all moved to one other | **open:** three nodes have no margin for that |
+| 46 | 3 to 5, 7 | After a node's loss in a preparation, a report or two lack over a tenth of the cells | **open** |
+| 47 | 1 | Just after an outage, `metered_net_export_mw` counted 195 MW for offline homes whose defaults allow 135 | **open:** by reading, they get the mean lease of all homes that the offers still show as unreachable |
+
+### A check that was wrong
+
+`leases_continue` counted 3 homes in run 1 that had been offline. It paired a round with one that a partition had held back for 51 s. It now skips
+a round that a newer one has overtaken, as homes do. It passes some lapses that the fleets count, because it dates a lease from the gateway's token,
+and a slow home's own is older.
