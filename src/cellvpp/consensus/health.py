@@ -81,6 +81,8 @@ def describe_cluster(
                 "no reachable node reports a replica, and this one knows only the first placement"
             )
             state, detail = "waiting", _format_wait(cause, peers)
+        if head is not None and (cause := _describe_missing_model(group, head, peers)):
+            state, detail = "degraded", "; ".join(filter(None, (detail, cause)))
         groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)
     head_counts = Counter(directory.serving_nodes.values())
     replica_counts = Counter(node for health in groups.values() for node in health.replicas)
@@ -110,6 +112,14 @@ def _describe_group(
     return "degraded", "; ".join(
         f"{_format_nodes(nodes)} {cause}" for cause, nodes in causes.items() if nodes
     )
+
+
+def _describe_missing_model(group: int, head: int, peers: Peers) -> str:
+    nodes = peers.list_nodes_without_model(group)
+    if head in nodes:
+        return f"its head, node {head}, cannot run it without the model's files"
+    nodes = [node for node in nodes if not peers.is_drained(node)]
+    return f"the model's files are missing on {_format_nodes(nodes)}" if nodes else ""
 
 
 def _describe_loss(

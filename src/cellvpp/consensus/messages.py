@@ -156,6 +156,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
     load: NodeLoad = NodeLoad()
     survey: Survey | None = None
     head_ranks: dict[int, HeadRank] = {}  # by group
+    groups_without_model: frozenset[int] = frozenset()  # hosted or not
 
 
 class ProgressBound(NamedTuple):

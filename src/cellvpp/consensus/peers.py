@@ -49,6 +49,7 @@ class Peer:
     is_stopping: bool = False
     declined_groups: dict[int, int] = field(default_factory=dict)
     head_ranks: dict[int, HeadRank] = field(default_factory=dict)
+    groups_without_model: frozenset[int] = frozenset()
     load: NodeLoad = field(default_factory=NodeLoad)
     stored_drain_counts: dict[int, int] | None = None
     survey: Survey | None = None
@@ -81,6 +82,7 @@ class Peers:
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
         self.head_ranks: dict[int, HeadRank] = {}
+        self.groups_without_model: frozenset[int] = frozenset()
         self.survey: Survey | None = None
         self._load = NodeLoad()
         self._stall_ticks = 0
@@ -127,6 +129,15 @@ class Peers:
     def get_head_cost(self, node: int, group: int) -> int:
         peer = self.by_node.get(node)
         return (peer.declined_groups if peer else self.declined_groups).get(group, 0)
+
+    def list_nodes_without_model(self, group: int) -> list[int]:
+        """Return the reachable nodes that lack the model of `group`, whether they host it or not."""
+        nodes = [self.identity.node] if group in self.groups_without_model else []
+        return nodes + [
+            node
+            for node, peer in self.by_node.items()
+            if peer.is_reachable and group in peer.groups_without_model
+        ]
 
     def get_load(self, node: int) -> NodeLoad:
         peer = self.by_node.get(node)
@@ -194,6 +205,10 @@ class Peers:
             for counts in (self._stored_drain_counts, *copies)
         )
 
+    def announce_groups_without_model(self, groups: frozenset[int]) -> None:
+        if groups != self.groups_without_model:
+            self.groups_without_model, self.is_announcement_stale = groups, True
+
     def announce_claims(self, claims: list[Claim]) -> None:
         self._announcement = Announcement(
             self._announcement.version + 1,
@@ -204,6 +219,7 @@ class Peers:
             self._load,
             self.survey,
             self.head_ranks,
+            self.groups_without_model,
         )
         self.is_announcement_stale = False
         for node, peer in self.by_node.items():
@@ -289,6 +305,7 @@ class Peers:
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
         peer.declined_groups, peer.load = announcement.declined_groups, announcement.load
         peer.stored_drain_counts = announcement.drain_counts
+        peer.groups_without_model = announcement.groups_without_model
         self.merge_drain_counts(announcement.drain_counts)
         peer.survey, peer.head_ranks = announcement.survey, announcement.head_ranks
         if peer.survey:

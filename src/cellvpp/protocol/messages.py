@@ -243,7 +243,7 @@ class ShardProgress(HeadMessage, frozen=True):
 
 
 class ModelLoaded(HeadMessage, frozen=True):
-    """Answers a `ModelQuery` with the groups for which a node has stored and loaded the model."""
+    """Answers a `ModelQuery` with the groups that a node has loaded, once it stores every file."""
 
     node: int
     model: ModelId

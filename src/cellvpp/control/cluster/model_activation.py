@@ -53,7 +53,10 @@ _GATEWAY_TIMEOUT_S: Final = 60.0
 
 
 class ModelActivator:
-    """Also loads each replica's models in advance, so that a takeover does not wait for them."""
+    """Also loads each replica's models in advance, so that a takeover does not wait for them.
+
+    Every node stores the files of every shard, so that they outlive all of a shard's replicas.
+    """
 
     def __init__(
         self,
@@ -168,8 +171,24 @@ class ModelActivator:
             if pending := replica.state.model.pending:
                 self.poll_group(pending.model, group)
                 self._cover_leases(pending.model)
-        self._catalog.poll_directory(self.newest)
+        self._replicas.peers.announce_groups_without_model(self._poll_model_files())
         self._catalog.discard_unused()
+
+    def _poll_model_files(self) -> frozenset[int]:
+        """Return the groups for which this node lacks a file, or has yet to load one."""
+        index, missing = (
+            self._catalog.poll_index(self.newest),
+            self._catalog.poll_files(self.newest),
+        )
+        groups = set(self.unready_groups)
+        if index is None or missing is None:
+            return frozenset({DISPATCHER_GROUP, *groups})
+        if index.directory_digest in missing:
+            groups.add(DISPATCHER_GROUP)
+        for shard in index.shards:
+            if shard.bundle_digest in missing:
+                groups |= {shard.feeder_group, shard.cell_group}
+        return frozenset(groups)
 
     def _cover_leases(self, model: ModelId) -> None:
         """`model` can activate while this node is cut off, so a recovery must cover its leases."""
@@ -200,7 +219,7 @@ class ModelActivator:
                 DISPATCHER_GROUP,
                 self._outbox.node_id,
                 model,
-                groups if self._catalog.poll_directory(model) else [],
+                groups if self._catalog.poll_files(model) == [] else [],
                 error,
                 unready_gateways,
                 model_version=self.newest.version,

@@ -227,11 +227,12 @@ class ChangeCoordinator:
             error = error or _find_unprepared_removal(context.topology.index, index, change.options)
         if error := error or context.catalog.find_error(change.model):
             self._abort_change(change, error)
-        elif not missing:
+        elif not missing and self._is_stored_on_majority():
             is_forced = change.options.activation == "at_once"
             self._commit_change(replace(change, stage="activating" if is_forced else "preparing"))
         elif self._is_overdue(change, DISTRIBUTION_TIMEOUT_S):
-            self._abort_change(change, f"too few replicas of group {missing[0]} got its files")
+            holders = f"replicas of group {missing[0]}" if missing else "nodes"
+            self._abort_change(change, f"too few {holders} got its files")
         elif index:
             context.broadcast(ModelQuery(change.model))
 
@@ -290,6 +291,12 @@ class ChangeCoordinator:
         nodes = self._context.list_nodes(group)
         loaded = [node for node in nodes if group in self._loaded_groups.get(node, ())]
         return 2 * len(loaded) > len(nodes) and self._context.get_head(group) in loaded
+
+    def _is_stored_on_majority(self) -> bool:
+        """Return whether most nodes that hold any replica have every file of the new model."""
+        groups = range(self._context.topology.group_count)
+        nodes = {node for group in groups for node in self._context.list_nodes(group)}
+        return 2 * sum(bool(self._loaded_groups.get(node)) for node in nodes) > len(nodes)
 
     def _list_unready_gateways(self) -> list[int]:
         until_s, now_s = self._unready_until_s, self._context.now_s

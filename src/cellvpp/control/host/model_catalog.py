@@ -32,6 +32,7 @@ class ModelCatalog:
     ) -> None:
         self._first_index = settings.topology.index
         self._store = settings.store
+        self._node_id, self._node_count = settings.node_id, len(settings.nodes)
         self._scheduler = scheduler
         self._transfers = transfers
         self._run_job = run_job
@@ -59,12 +60,16 @@ class ModelCatalog:
         shard: ShardModel = self._parts[model, shard_id].result()
         return shard
 
-    def poll_directory(self, model: ModelId) -> bool:
-        """Return whether the store has the name directory, which only the API reads."""
+    def poll_files(self, model: ModelId) -> list[str] | None:
+        """Fetch every file of `model`, for any shard, and return the digests that are missing."""
         if (index := self.poll_index(model)) is None:
-            return False
-        digest = index.directory_digest
-        return digest in self._store or self._transfers.poll_file(digest)
+            return None
+        digests = index.list_digests()
+        # The nodes of one host share a store, so each starts at another file.
+        start = self._node_id * len(digests) // self._node_count % len(digests)
+        missing = [each for each in digests[start:] + digests[:start] if each not in self._store]
+        self._transfers.poll_files(missing)
+        return missing
 
     def find_error(self, model: ModelId) -> str | None:
         """Return why an intact file of `model` could not be loaded, if one could not."""

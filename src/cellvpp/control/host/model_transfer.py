@@ -5,7 +5,7 @@
 A transfer whose source stops answering asks every node again, and continues at its offset.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Final
@@ -22,6 +22,7 @@ JobRunner = Callable[[Callable[[], Any]], Future[Any]]
 CHUNK_BYTES: Final = 1 << 19
 _MAX_FILE_BYTES: Final = 1 << 40
 _SOURCE_TIMEOUT_S: Final = 2.0
+_CONCURRENT_FILE_COUNT: Final = 4  # each is in memory until it is complete
 
 
 def run_job_now(job: Callable[[], Any]) -> Future[Any]:
@@ -52,6 +53,7 @@ class _Transfer:
     suspect: int | None = None  # sent a damaged copy, and is skipped until the next timeout
     deadline_s: float = float("-inf")
     stored_digest: Future[str] | None = None
+    timeout_count: int = 0  # since the last chunk
 
     @property
     def offset(self) -> int:
@@ -82,10 +84,20 @@ class FileTransfers:
         if self._scheduler.now_s >= transfer.deadline_s:
             if stored:
                 suspect, transfer.chunks, transfer.stored_digest = transfer.source, [], None
+            transfer.timeout_count += transfer.deadline_s > float("-inf")
             transfer.source, transfer.suspect = None, suspect
             transfer.deadline_s = self._scheduler.now_s + _SOURCE_TIMEOUT_S
             self._outbox.broadcast(FileRequest(digest, transfer.offset, 0))
         return False
+
+    def poll_files(self, digests: Iterable[str]) -> None:
+        """Fetch the first few of `digests`. A file that no node has does not delay the others."""
+        active_count = 0
+        for digest in digests:
+            if not (self.poll_file(digest) or self._transfers[digest].timeout_count):
+                active_count += 1
+            if active_count == _CONCURRENT_FILE_COUNT:
+                return
 
     def discard_abandoned(self) -> None:
         """Forget the transfers that nobody has polled since their timeout."""
@@ -112,6 +124,7 @@ class FileTransfers:
         elif transfer.source is not None or sender in (transfer.suspect, self._outbox.node_id):
             return
         transfer.source, transfer.deadline_s = sender, self._scheduler.now_s + _SOURCE_TIMEOUT_S
+        transfer.timeout_count = 0
         if (offset := transfer.offset) < chunk.file_size:
             self._outbox.send_to_node(sender, FileRequest(chunk.digest, offset, CHUNK_BYTES))
         else:
