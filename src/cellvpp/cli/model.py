@@ -121,6 +121,7 @@ def apply_model(
     with _fetch_active_model(data_directory) as (active, store):
         index = _compile_model(active, store, data_directory, network, settings_path)
         if not _print_diff(active, index, store, allow_withholding):
+            _check_no_other_change(data_directory, active)
             return
         if not yes:
             typer.confirm(f"Apply this as version {index.version}?", abort=True)
@@ -215,6 +216,16 @@ def _print_diff(
     else:
         typer.echo("\n".join(diff.format_lines(LISTED_NAME_COUNT)))
     return not diff.changes.is_empty()
+
+
+def _check_no_other_change(data_directory: Path, active: ModelIndex) -> None:
+    """Raise `InputError` if an open change is about to replace `active`."""
+    change = run_with_client(data_directory, Client.get_model).change
+    if change and change.stage not in ("active", "aborted") and change.digest != active.digest:
+        raise InputError(
+            f"change {change.id} to version {change.version} is {change.stage}; "
+            "wait for it, or end it with `cellvpp model abort`"
+        )
 
 
 def _find_open_change(data_directory: Path) -> ChangeView:

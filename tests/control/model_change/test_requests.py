@@ -54,8 +54,25 @@ def test_request_with_other_options_does_not_restart_a_prepared_change(activatio
 
     view = start_change(cluster, index, activation=activation, are_removed_homes_disconnected=True)
 
+    if activation == "when_prepared":
+        assert view.reason == "conflict"
+        view = cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
     assert view.change.stage in ("prepared", "activating")
     assert wait_for_stage(cluster, "active").id == change.id
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_request_without_a_hold_does_not_end_a_hold(is_prepared):
+    cluster = start_cluster()
+    index = compile_change(cluster, moved_cells=1)
+    change = start_change(cluster, index, activation="on_confirmation").change
+    if is_prepared:
+        wait_for_stage(cluster, "prepared")
+
+    assert "is held; confirm it or abort it" in start_change(cluster, index).message
+    assert wait_for_stage(cluster, "prepared").id == change.id
+    cluster.run_for(15)
+    assert get_model(cluster).change.stage == "prepared"
 
 
 def test_change_that_may_rename_a_limited_home_is_refused():

@@ -122,6 +122,9 @@ class ChangeCoordinator:
             respond(Refusal("conflict", f"{message}; wait for it or abort it"))
         elif change and change.is_open and change.is_decided:
             respond(self._describe_model())
+        elif change and change.is_open and _ends_hold(change, request.options):
+            message = f"change {change.id} to version {change.model.version} is held"
+            respond(Refusal("conflict", f"{message}; confirm it or abort it"))
         elif change and change.is_open and _can_join(change, request.options):
             change = replace(change, request_id=request.request_id, options=request.options)
             if change.stage == "prepared" and change.options.activation == "at_once":
@@ -381,6 +384,11 @@ def _renumber_index(active: ModelIndex, version: int) -> ModelIndex:
     )
     index = replace(active, version=version, next_ids=NextIds(*next_ids))
     return replace(index, previous_digest=active.digest, split_feeder_ids=())
+
+
+def _ends_hold(change: ModelChange, options: ChangeOptions) -> bool:
+    """Only a confirmation or `at_once` says that the network has been switched."""
+    return change.options.activation == "on_confirmation" and options.activation == "when_prepared"
 
 
 def _can_join(change: ModelChange, options: ChangeOptions) -> bool:
