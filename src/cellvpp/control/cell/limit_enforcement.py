@@ -18,6 +18,7 @@ from cellvpp.control.limits.allocation import (
     cap_homes,
     fill_equally,
 )
+from cellvpp.control.limits.recovery import find_lost_limits
 from cellvpp.control.limits.scope import divide_limit, select_homes
 from cellvpp.control.limits.transition import ShardHomes
 from cellvpp.control.shard_model import ShardModel
@@ -99,7 +100,9 @@ class LimitEnforcer:
         if command.other_load_w:  # a command with a table has none
             self._other_load_w = command.other_load_w
             self._other_load_expiry_s = context.now_s + context.timing.envelope_lease_s
-        if table and table.version > self._proposed_version:
+        if table and find_lost_limits(self._state.limit_table, table):
+            self._send_progress(0, has_usages=False)  # with this table, for the dispatcher to merge
+        elif table and table.version > self._proposed_version:
             self._proposed_version = table.version
             context.commit(table, apply_table)
         elif table or command.version < self._state.limit_table.version:

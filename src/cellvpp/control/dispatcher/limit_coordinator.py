@@ -3,7 +3,9 @@
     request --LimitTable committed--> answer, and a LimitCommand to each cell head
     LimitProgress with each of its rounds <--'
 
-The newest table wins in both directions, so a group that has lost entries gets it back.
+The newest table wins in both directions, so a group that has lost entries gets it back. After a
+recovery, the dispatcher asks every shard before it reads or extends its own table. A shard that
+answers too late keeps its table until the dispatcher has merged the limits that it had lost.
 """
 
 from collections.abc import Callable
@@ -16,6 +18,7 @@ from cellvpp.control.dispatcher.next_limit_usage import NextLimitUsage
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
+from cellvpp.control.limits.recovery import find_lost_limits, may_precede_loss
 from cellvpp.control.limits.scope import Division, divide_limit
 from cellvpp.grid.ids import ABSENT, AXES
 from cellvpp.leases.terms import LeaseId
@@ -44,10 +47,17 @@ class LimitCoordinator:
         self._divisions: dict[int, Division] = {}  # by the version of each limit
         self._expiry = LimitExpiry(context)
         self._next_usage = NextLimitUsage(context, state)
+        self._comparison_deadline_s = context.now_s + context.timing.renewal_s
+        self._uncompared_ids: set[int] = set()  # of the shards that may have a newer table
+        if may_precede_loss(state.limit_table, context.epoch):
+            self._uncompared_ids = {shard.id for shard in context.topology.shards}
+            self._send_table()
         context.call_later(context.timing.retry_s, self._review_table)
 
     def handle_request(self, request: LimitRequest, respond: Respond) -> None:
         match request:
+            case _ if self._is_comparing_tables():
+                pass  # the router sends the request again
             case ListLimits():
                 self._context.answer_confirmed_read(respond, self._list_limits)
             case SetLimit():
@@ -68,12 +78,26 @@ class LimitCoordinator:
     def _handle_progress(self, progress: LimitProgress) -> None:
         context = self._context
         self._progress[progress.shard] = progress, context.now_s + context.timing.envelope_lease_s
+        if progress.version <= self._state.limit_table.version:
+            self._uncompared_ids.discard(progress.shard)
         if progress.table and progress.version > self._proposed.version:
             self._commit_table(progress.table, lambda: None)
+        elif progress.table and (lost := find_lost_limits(progress.table, self._proposed)):
+            self._merge_limits(lost)
         elif progress.version > self._proposed.version:
             self._send_command(progress.shard, None, {})
         elif other_load_w := self._sum_other_load_w(progress):
             self._send_command(progress.shard, None, other_load_w)
+
+    def _is_comparing_tables(self) -> bool:
+        """The timeout keeps a shard that is down from blocking limits on the others."""
+        return bool(self._uncompared_ids) and self._context.now_s < self._comparison_deadline_s
+
+    def _merge_limits(self, lost: dict[int, OperatorLimit]) -> None:
+        table, names = self._proposed, {limit.name for limit in lost.values()}
+        limits = {key: limit for key, limit in table.limits.items() if limit.name not in names}
+        table = replace(table, version=self._compute_next_version(), limits=limits | lost)
+        self._commit_table(table, lambda: None)
 
     def _set_limit(self, request: SetLimit, respond: Respond) -> None:
         limit, table = request.limit, self._proposed
@@ -168,7 +192,8 @@ class LimitCoordinator:
         self._progress = {
             key: pair for key, pair in self._progress.items() if pair[1] > context.now_s
         }
-        if expired_versions := self._expiry.find_expired_versions(self._proposed.limits):
+        expired_versions = self._expiry.find_expired_versions(self._proposed.limits)
+        if expired_versions and not self._is_comparing_tables():
             self._delete_limits(expired_versions, lambda: None)
         self._send_table()
         context.call_later(context.timing.retry_s, self._review_table)
@@ -177,7 +202,7 @@ class LimitCoordinator:
         table = self._state.limit_table
         versions = {key: progress.version for key, (progress, _) in self._progress.items()}
         for shard in self._context.topology.shards:
-            if versions.get(shard.id, 0) < table.version:
+            if versions.get(shard.id, 0) < table.version or shard.id in self._uncompared_ids:
                 self._send_command(shard.id, table, {})
 
     def _send_command(
