@@ -229,3 +229,43 @@ def test_restarted_node_reports_that_a_moved_group_waits_for_dead_nodes():
     health = describe_group(cluster, 0)
     assert health.state == "waiting"
     assert "start or reconnect node 3, node 4, node 5" in health.detail
+
+
+@pytest.mark.parametrize("is_survivor_restarted", [False, True])
+@pytest.mark.parametrize("are_replaced_first", [False, True])
+def test_group_that_left_its_first_nodes_restarts_after_the_loss_of_every_replica(
+    are_replaced_first, is_survivor_restarted
+):
+    cluster = start_cluster(0, 7, heartbeat_s=0.2)
+    first_nodes = set(cluster.placement[0])
+    for node in first_nodes:
+        cluster.processes[node].operations.set_drained(node, True)
+    cluster.run_for(20)
+    for node in first_nodes:
+        cluster.kill_node(node)
+    other_nodes = set(range(7)) - first_nodes
+    lost_nodes = describe_group(cluster, min(other_nodes)).replicas
+    [survivor] = other_nodes.difference(lost_nodes)
+    for node in lost_nodes:
+        cluster.kill_node(node)
+    if is_survivor_restarted:
+        cluster.kill_node(survivor)
+        cluster.start_node(survivor)
+    for node in lost_nodes if are_replaced_first else ():
+        cluster.restart_node(node, VirtualDisk())
+    cluster.run_for(LEASE_EXPIRY_S + 10)  # an idle peer is suspected late
+    assert describe_group(cluster, survivor).state == "waiting"
+
+    named_nodes = [] if are_replaced_first else lost_nodes
+    if is_survivor_restarted:  # no node knows that the group has left its first nodes
+        named_nodes = [*named_nodes, *first_nodes]
+    force_recovery(cluster, survivor, named_nodes)
+    for node in () if are_replaced_first else lost_nodes:
+        cluster.restart_node(node, VirtualDisk())
+    cluster.run_for(LEASE_EXPIRY_S - 1)
+    assert not cluster.list_servers()
+    cluster.run_for(20)
+
+    group = describe_group(cluster, survivor)
+    assert group.state == "healthy"
+    assert first_nodes.isdisjoint(group.replicas)

@@ -221,10 +221,10 @@ class Elections:
         return electorate if peers.identity in electorate.voters else None
 
     def _prepare_reformation(self, replica: Replica) -> Membership:
-        """A replica with an empty log uses the first placement."""
+        """A replica with an empty log uses the first placement, or the nodes of a decision."""
         membership = replica.log.membership.prepare_reformation(self._peers.identity.node)
         return (
-            membership if membership.nodes else self._directory.get_first_membership(replica.group)
+            membership if membership.nodes else self._recovery.get_empty_membership(replica.group)
         )
 
     def _has_heard_cluster(self) -> bool:

@@ -57,21 +57,23 @@ def describe_cluster(
         replica = replicas.get(group)
         if head is None and replica and replica.log.last.term > term:
             term, membership = replica.log.last.term, replica.log.membership
-        first_membership = directory.get_first_membership(group)
+        empty_membership = recovery.get_empty_membership(group)
+        if not term:
+            membership = empty_membership
         log = recovery.find_best_log(group) if head is None else None
         if log and log.last.term >= max(term, 1):
             term, membership = log.last.term, log.membership
         non_voters = set(membership.nodes).difference(peers.list_live_voters(membership))
         learner_nodes |= non_voters
         state, detail = _describe_group(head, membership, non_voters, peers)
-        replica_count = len(first_membership.nodes)
+        replica_count = len(directory.get_first_membership(group).nodes)
         if state == "healthy" and len(membership.nodes) < replica_count:
             state, detail = (
                 "degraded",
                 f"it has {len(membership.nodes)} of {replica_count} replicas",
             )
         elif log:
-            nodes_of_log = log.membership if log.membership.nodes else first_membership
+            nodes_of_log = log.membership if log.membership.nodes else empty_membership
             state, detail = _describe_loss(group, log, nodes_of_log, peers, recovery) or (
                 state,
                 detail,
@@ -81,6 +83,9 @@ def describe_cluster(
                 "no reachable node reports a replica, and this one knows only the first placement"
             )
             state, detail = "waiting", _format_wait(cause, peers)
+        elif state == "electing" and term and not replica and non_voters == set(membership.nodes):
+            if recovery.has_every_survey() and directory.find_leader(group, term) is None:
+                state, detail = "waiting", _format_wait("no node reports a replica", peers)
         if head is not None and (cause := _describe_missing_model(group, head, peers)):
             state, detail = "degraded", "; ".join(filter(None, (detail, cause)))
         groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)

@@ -259,6 +259,9 @@ class ReplicaHost:
             self.recovery.update_survey()
             self._maintenance.succession.update_ranks()
         self._table.handle_tick()
+        for group in self.recovery.list_restarting_groups():
+            if group not in self.replicas and self._table.create_empty_replica(group):
+                self._elections.watch_group(group)
         self.peers.handle_tick()
         self._pauses.handle_tick()
         self._elections.handle_tick()

@@ -94,8 +94,25 @@ class Recovery:
                 self.get_served_term(group),
                 log.last if log else ORIGIN,
                 lost,
+                () if log and log.membership.nodes else self._choose_restart_nodes(group, lost),
             )
         self._peers.announce_recoveries(decisions)
+
+    def get_empty_membership(self, group: int) -> Membership:
+        """Return the nodes that form `group` if its log is empty."""
+        decision = self.get_decision(group)
+        if decision and decision.restart_nodes:
+            return Membership(decision.restart_nodes)
+        return self._directory.get_first_membership(group)
+
+    def list_restarting_groups(self) -> list[int]:
+        """Return the groups that an operator has let start empty on this node."""
+        return [
+            group
+            for group in self._high_water.marks.recoveries
+            if (decision := self.get_decision(group))
+            and self._peers.identity.node in decision.restart_nodes
+        ]
 
     def find_best_log(self, group: int) -> LogSummary | None:
         """Return the most advanced log that a reachable node has announced as leaderless."""
@@ -152,6 +169,17 @@ class Recovery:
                 ticks.append(self._live_ticks[node])
         ages_s.append((peers.tick_count - max(ticks)) * self._timing.heartbeat_s)
         return max(self.lease_expiry_s - min(ages_s), 0.0)
+
+    def _choose_restart_nodes(self, group: int, lost_nodes: Iterable[int]) -> tuple[int, ...]:
+        """Return the last known nodes of `group`. The first placement may have been retired."""
+        claim = self._directory.claims[group]
+        nodes = claim.membership.nodes
+        is_first_placement_plausible = not any(map(self._peers.is_drained, nodes)) and bool(
+            self.find_best_log(group) or set(nodes).intersection(lost_nodes)
+        )
+        if claim.term or is_first_placement_plausible:
+            return nodes
+        return tuple(self._directory.targets[group])
 
     def _review_decisions(self) -> None:
         """A term can outlast a partition, and its decision must not apply to the next partition."""

@@ -49,16 +49,20 @@ class ReplicaTable:
         if replica or not isinstance(message, CreatingMessage):
             return replica
         self._check_group(message.group)
+        tombstone = self.tombstones.get(message.group)
+        if tombstone and _is_outdated(message, tombstone.vote_floor):
+            return None
+        return self.create_empty_replica(message.group)
+
+    def create_empty_replica(self, group: int) -> Replica | None:
+        """Return None if this tick has created too many. The caller or the sender retries."""
         if self._creation_count == CREATIONS_PER_TICK:
-            return None  # the sender retries
+            return None
         stored = StoredGroup()
-        if tombstone := self.tombstones.get(message.group):
-            if _is_outdated(message, tombstone.vote_floor):
-                return None
+        if tombstone := self.tombstones.pop(group, None):
             stored = StoredGroup(tombstone.term, tombstone.vote_floor)
-            del self.tombstones[message.group]
         self._creation_count += 1
-        return self._create_replica(message.group, stored)
+        return self._create_replica(group, stored)
 
     def handle_claim(self, claim: Claim) -> None:
         """Adopt another leader's term, and drop the replica if that leader has removed it.

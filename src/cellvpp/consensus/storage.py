@@ -66,6 +66,7 @@ class RecoveryDecision(NamedTuple):
     served_term: int
     last: Position
     lost_nodes: tuple[int, ...] = ()
+    restart_nodes: tuple[int, ...] = ()  # replace the first placement if no log has survived
 
 
 class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
