@@ -294,7 +294,16 @@ class Client:
 
     async def get_checkpoint(self, group: int) -> bytes:
         """Return the committed state of `group` as frames of the log, from its head."""
-        return await self._session.send_in_turn(f"/v1/groups/{group}/checkpoint", None, 1)
+        status, path = await self.get_status(), f"/v1/groups/{group}/checkpoint"
+        health = next((each for each in status.groups if each.id == group), None)
+        url = next((node.url for node in status.nodes if health and node.id == health.head), None)
+        try:
+            return await self._session.send_in_turn(path, None, 1, first_url=url)
+        except ApiError as error:
+            if not (health and error.reason == "unavailable"):
+                raise
+            cause = health.detail or f"its head, node {health.head}, did not send it: {error}"
+            raise ApiError("unavailable", f"no checkpoint of group {group}: {cause}") from error
 
     async def get_model(self) -> ModelView:
         return await self._get("/v1/model", ModelView)

@@ -160,14 +160,17 @@ class ClusterSession:
                 break
         raise errors[0]
 
-    async def send_in_turn(self, path: str, body: memoryview | None, node_count: int) -> bytes:
+    async def send_in_turn(
+        self, path: str, body: memoryview | None, node_count: int, first_url: str | None = None
+    ) -> bytes:
         """Send a large transfer to one node after another, until `node_count` have answered.
 
-        Fewer will do if no more can. The preferred node, usually the dispatcher's, comes last.
+        Fewer will do if no more can. The preferred node, usually the dispatcher's, comes last,
+        unless it is `first_url`.
         """
         answers: list[bytes] = []
         errors: list[ApiError] = []
-        for url in reversed(self.order_urls()):
+        for url in sorted(reversed(self.order_urls()), key=lambda url: url != first_url):
             try:
                 async with self._open_response(url, path, body, TRANSFER_TIMEOUT_S) as response:
                     answers.append(await response.read())

@@ -28,6 +28,7 @@ from cellvpp.model.topology import get_role
 _Result = TypeVar("_Result")
 _ATTEMPT_COUNT: Final = 10
 _RETRY_INTERVAL_S: Final = 2.0
+_ROLE_ORDER: Final = ("cell", "dispatcher", "feeder")
 
 
 async def download_backup(client: Client, operator: ClusterDirectory, output_path: Path) -> None:
@@ -65,25 +66,27 @@ async def _retry_step(run_step: Callable[[], Awaitable[_Result]]) -> _Result:
 
 
 async def _download_checkpoints(client: Client, backup: BackupDirectory) -> str:
-    """Return the digest of the groups' model. Raises a conflict if an operator changes anything.
+    """Return the digest of the groups' model. Raises a conflict if another one is activated.
 
-    The dispatcher is read last, so that it has the report of each dispatch that a shard has logged.
+    The dispatcher is read after the cell groups, so it has the report of each dispatch that they
+    have logged, and the newest limits. The feeder groups are read last, so they have each derate
+    in its operator log. Other commands therefore need not pause.
     """
-    before = await _fetch_change_state(client)
-    for group in reversed(range(len(backup.operator.load_config().placement))):
+    digest = await _fetch_active_digest(client)
+    groups = range(len(backup.operator.load_config().placement))
+    for group in sorted(groups, key=lambda group: _ROLE_ORDER.index(get_role(group))):
         content = await client.get_checkpoint(group)
         write_file_atomically(backup.get_checkpoint_file(group), content)
-    if before != await _fetch_change_state(client):
-        raise ApiError("conflict", "the cluster keeps being changed while it is copied")
-    return before[0]
+    if digest != await _fetch_active_digest(client):
+        raise ApiError("conflict", "the model keeps being changed while the cluster is copied")
+    return digest
 
 
-async def _fetch_change_state(client: Client) -> tuple[str, object]:
-    """Return the active model's digest and the newest operation."""
+async def _fetch_active_digest(client: Client) -> str:
     model = await client.get_model()
     if model.change and model.change.stage == "activating":
         raise ApiError("conflict", f"model version {model.change.version} is being activated")
-    return model.digest, await anext(client.iterate_operations(descending=True), None)
+    return model.digest
 
 
 async def _download_history(client: Client, files: HistoryFiles) -> set[int]:
