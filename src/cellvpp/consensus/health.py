@@ -83,9 +83,15 @@ def describe_cluster(
                 "no reachable node reports a replica, and this one knows only the first placement"
             )
             state, detail = "waiting", _format_wait(cause, peers)
-        elif state == "electing" and term and not replica and non_voters == set(membership.nodes):
-            if recovery.has_every_survey() and directory.find_leader(group, term) is None:
-                state, detail = "waiting", _format_wait("no node reports a replica", peers)
+        elif (
+            state == "electing"
+            and term
+            and not replica
+            and non_voters == set(membership.nodes)
+            and recovery.has_every_survey()
+            and directory.find_leader(group, term) is None
+        ):
+            state, detail = "waiting", _format_wait("no node reports a replica", peers)
         if head is not None and (cause := _describe_missing_model(group, head, peers)):
             state, detail = "degraded", "; ".join(filter(None, (detail, cause)))
         groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)

@@ -131,7 +131,7 @@ class Peers:
         return (peer.declined_groups if peer else self.declined_groups).get(group, 0)
 
     def list_nodes_without_model(self, group: int) -> list[int]:
-        """Return the reachable nodes that lack the model of `group`, whether they host it or not."""
+        """Return the reachable nodes that lack the model of `group`, hosted or not."""
         nodes = [self.identity.node] if group in self.groups_without_model else []
         return nodes + [
             node
