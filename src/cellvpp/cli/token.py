@@ -1,5 +1,6 @@
 """`cellvpp token`: personal API tokens, whose names the operator log records."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -9,6 +10,7 @@ from cellvpp.cli.host_options import OperatorPath
 from cellvpp.cli.output import print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import distribute_tokens
+from cellvpp.errors import InputError
 from cellvpp.runtime.tokens import (
     TOKENS_FILE,
     Permission,
@@ -28,7 +30,7 @@ def issue_token(
     permission: Annotated[Permission, typer.Option(help="Each includes those before it.")],
 ) -> None:
     """Print a new token. Only its digest is stored, so it cannot be shown again."""
-    operator = ClusterDirectory(operator_path)
+    operator = _open_operator_directory(operator_path)
     revoked_node_ids = operator.load_config().revoked_nodes
     with update_backups(operator, print_warning), operator.lock("token"):
         tokens, token = add_personal_token(
@@ -42,7 +44,7 @@ def issue_token(
 @app.command("revoke")
 def revoke_token(name: Name, operator_path: OperatorPath) -> None:
     """Remove a person's token."""
-    operator = ClusterDirectory(operator_path)
+    operator = _open_operator_directory(operator_path)
     with update_backups(operator, print_warning), operator.lock("token"):
         distribute_tokens(operator, remove_personal_token(operator.load_tokens(), name))
     _print_next_step("refuse")
@@ -58,6 +60,16 @@ def list_tokens(operator_path: OperatorPath) -> None:
         expiry = f"until {previous.expires_at:%Y-%m-%dT%H:%M:%SZ}"
         for person in previous.people:
             typer.echo(f"{person.permission:<9}{person.name} ({expiry})")
+
+
+def _open_operator_directory(path: Path) -> ClusterDirectory:
+    """A change in a host's directory would reach no other host, and the next copy would undo it."""
+    directory = ClusterDirectory(path)
+    if directory.host_file.exists():
+        raise InputError(
+            f"{path} is a host's directory; pass the output directory of `cellvpp init`"
+        )
+    return directory
 
 
 def _print_next_step(verb: str) -> None:
