@@ -11,6 +11,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.backup import download
 from cellvpp.model.topology import get_role
+from cellvpp.protocol.views import GroupStatus
 from checks.harness.api import start_fake_cluster
 from checks.harness.processes import run_async
 from tests.backup.support import create_operator, write_backup
@@ -62,7 +63,17 @@ async def test_head_is_asked_first_and_a_failure_names_the_state_of_its_group(he
     asked_ids = []
     async with start_fake_cluster(3) as cluster, Client(cluster.config) as client:
         status = cluster.nodes[0].get_status()
-        groups = [replace(status.groups[0], head=head, detail="node 7 down")]
+        groups = [
+            GroupStatus(
+                id=0,
+                role="dispatcher",
+                head=head,
+                epoch=1,
+                replicas=[0, 1, 2],
+                state="degraded",
+                detail="node 7 down",
+            )
+        ]
         for node_id, node in enumerate(cluster.nodes):
             monkeypatch.setattr(node, "get_status", lambda: replace(status, groups=groups))
             monkeypatch.setattr(node, "export_group", lambda _, n=node_id: refuse_export(n))

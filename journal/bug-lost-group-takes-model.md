@@ -1,0 +1,17 @@
+# The loss of one shard's replicas lost the model
+
+**Found by** an independent test of operations, on real processes. After a model change, three of five nodes lost their disks.
+140 of 600 homes never got a lease, `backup` and `model` failed, and `wait` passed.
+
+**Cause.** A new bundle went to two random nodes and to its shard's replicas, which could be the same three. `status` did not ask
+whether a head had its model.
+
+**Fix.** Every node fetches every file of a proposed and of the active model, four at a time, also after a disk loss or an upgrade.
+A node counts toward a change only once it has them all, and a majority of the nodes with replicas must. Nodes announce the groups
+whose files they lack, which `status` calls `degraded`, so `wait` waits.
+
+**Limit.** A stored file is verified only when it is loaded or received, so a damaged spare copy counts as present.
+
+**Tests.** `tests/control/model_change/test_file_copies.py`.
+
+**Cost.** Each host stores and receives the whole of each change, instead of its shards' part.
