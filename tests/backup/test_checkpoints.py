@@ -76,7 +76,7 @@ async def test_head_is_asked_first_and_a_failure_names_the_state_of_its_group(he
         ]
         for node_id, node in enumerate(cluster.nodes):
             monkeypatch.setattr(node, "get_status", lambda: replace(status, groups=groups))
-            monkeypatch.setattr(node, "export_group", lambda _, n=node_id: refuse_export(n))
+            monkeypatch.setattr(node, "export_group", lambda _, n=node_id: refuse_export(n), False)
 
         with pytest.raises(ApiError, match="no checkpoint of group 0: node 7 down"):
             await client.get_checkpoint(0)
