@@ -12,6 +12,8 @@ whose files they lack, which `status` calls `degraded`, so `wait` waits.
 
 **Limit.** A stored file is verified only when it is loaded or received, so a damaged spare copy counts as present.
 
-**Tests.** `tests/control/model_change/test_file_copies.py`.
+**Tests.** `tests/control/model_change/test_file_copies.py`. The original script waits for a file that only one shard's replicas have, which
+no longer occurs. `checks.model_changes.lost_shard` requires every file on every host, and then causes the same loss.
 
 **Cost.** Each host stores and receives the whole of each change, instead of its shards' part.
+The time of a large change was not measured.
