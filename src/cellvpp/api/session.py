@@ -170,7 +170,8 @@ class ClusterSession:
         """
         answers: list[bytes] = []
         errors: list[ApiError] = []
-        for url in sorted(self.order_urls()[::-1], key=lambda url: url != first_url):
+        urls = sorted(self.order_urls(), key=lambda url: url == first_url)
+        for url in reversed(urls):
             try:
                 async with self._open_response(url, path, body, TRANSFER_TIMEOUT_S) as response:
                     answers.append(await response.read())
