@@ -7,7 +7,7 @@ misses it, that test is an expected failure, and the looser one stays to catch a
 | --- | --- | --- |
 | 24f06f6 | One report of a stalled shard could be off by over 0.1 MW | **Restored, after a fix** |
 | 24f06f6 | `test_telemetry_shows_whether_unacknowledged_setpoints_arrived` was replaced by a test that expects a wrong answer | **Restored, after a fix.** It now checks `overshoot_mw` and the range too |
-| 24f06f6 | `test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports` was deleted | **Restored, and fails.** It expects the true overshoot of 2 MW, not the 0.8 MW of 0.3.0 |
+| 24f06f6 | `test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports` was deleted | **Restored.** It expects the true overshoot of 2 MW, not the 0.8 MW of 0.3.0, and [passes with `setpoints_id`](bug-lost-acknowledgement-hides-setpoints.md) |
 | 762c3bf | `test_later_reports_cover_setpoints_without_an_acknowledgement` ran only without `setpoints_id` | **Restored** for the unchanged fleet: the range in `test_range_covers_unacknowledged_setpoints_after_an_immediate_cut`, and `expected_mw` in the expected failure above |
 | 24f06f6 | `after-infeasible`: an error of 56% instead of 50% | **Restored.** It is 36% |
 | 24f06f6 | `after-infeasible`: a shortfall of 4.1 MW instead of 1.5 | **Restored, and fails:** 3.6 MW, for a true 1.3 |
@@ -29,8 +29,6 @@ prediction, so no home moves against the target for a possible lapse. A pending 
 
 - **No frame shows what arrived.** A lost acknowledgement then looks like lost setpoints. 0.3.0 counted 40% of them, which is wrong in both cases.
   That constant was not put back. The range covers both.
-- **A cut just after the lost acknowledgement.** With `setpoints_id`, a report expects -0.98 MW for a true -2 (-1.27 after a target of -0.5).
-  Without it, it expects the previous target. No fix was tried here.
 - **Slow links.** The shortfall credits no lapse that may have ended. No fix was tried here.
 - **`offline-failover`.** At 44 s the last leases are in doubt, and the plan assumes the end that delivers less. The later error is the
   [bias of offline homes' loads](bug-relief-tests-loosened.md#offline-homes).

@@ -5,6 +5,7 @@
 New shares, new offers and an overdue target each lead to a *correction*, by the same path.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -75,10 +76,11 @@ class DispatchLoop:
         offering: CellOffering,
         monitor: GatewayMonitor,
         tracker: Tracker,
+        poll_gateway: Callable[[Gateway], None],
     ) -> None:
         self._context, self._state, self._shard = context, state, shard
         self._telemetry, self._offering = telemetry, offering
-        self._monitor, self._tracker = monitor, tracker
+        self._monitor, self._tracker, self._poll_gateway = monitor, tracker, poll_gateway
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
         self._shares_due_s = -np.inf
@@ -311,8 +313,13 @@ class DispatchLoop:
         tracker.record_command(band_w, active.addressed, expiry_s)
         self._send_outcome(active)
 
-    def _send_frames(self, active: ActiveDispatch, addressed: BoolArray, revision: int) -> None:
-        """Send the setpoints to each gateway, until it answers or becomes unresponsive."""
+    def _send_frames(
+        self, active: ActiveDispatch, addressed: BoolArray, revision: int, retry_count: int = 0
+    ) -> None:
+        """Send the setpoints to each gateway, until it answers or becomes unresponsive.
+
+        If a retry is not acknowledged either, telemetry can show whether they have arrived.
+        """
         context, timing = self._context, self._context.timing
         deadline_s = active.sent_s + timing.report_cutoff_s - timing.retry_s / 2
         if active is not self.active or revision != active.revision or context.now_s >= deadline_s:
@@ -332,10 +339,12 @@ class DispatchLoop:
                     revision,
                 )
                 context.send_to_gateway(gateway.id, frame)
+                if retry_count == 2 and not context.is_shed(Priority.REPLANNING):
+                    self._poll_gateway(gateway)
         if None in active.is_final.values():
             context.call_later(
                 context.compute_backoff_s(0),
-                lambda: self._send_frames(active, addressed, revision),
+                lambda: self._send_frames(active, addressed, revision, retry_count + 1),
             )
 
     def _request_outcome(self, active: ActiveDispatch) -> None:

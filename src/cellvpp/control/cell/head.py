@@ -100,6 +100,7 @@ class CellHead:
             self.envelopes.offering,
             self._monitor,
             self.tracker,
+            self._poller.poll_gateway,
         )
         held_limits = HeldLimits(model, self.telemetry, self.envelopes)
         self._inspector = CellInspector(
