@@ -12,8 +12,8 @@ from cellvpp.protocol.gateway_frames import (
     Setpoints,
 )
 from cellvpp.protocol.messages import Outcome, Reply, Shares, Summary
-from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
-from cellvpp.protocol.views import Report, ReportPage
+from cellvpp.protocol.requests import DerateFeeder, GetCapacity, GetReport, ListReports, Refusal
+from cellvpp.protocol.views import Capacity, Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 from tests.control.estimation.test_estimates import measure_change_mw
@@ -194,20 +194,32 @@ def test_range_covers_unacknowledged_setpoints_after_an_immediate_cut(lost_type,
         cluster.run_for(1)
 
 
-@mark_known_issue("setpoints that no frame confirms are expected not to have arrived")
 @pytest.mark.parametrize("previous_mw", [0, -0.5])
-@pytest.mark.parametrize("has_setpoints_id", [True, False])
+@pytest.mark.parametrize(
+    "has_setpoints_id",
+    [
+        True,
+        pytest.param(False, marks=mark_known_issue("no frame shows that the setpoints arrived")),
+    ],
+)
 def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(
     has_setpoints_id, previous_mw, monkeypatch
 ):
     if not has_setpoints_id:
         monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
     cluster = post_unacknowledged_target(Acknowledgement, previous_mw, connected_s=0)
-    for _ in range(5):
+    for _ in range(4):
         report = cluster.post_target(0)
         assert report.expected_range_mw[0] <= -1.99
         assert report.overshoot_mw == -report.expected_mw == pytest.approx(2.0, abs=0.01)
         cluster.run_for(1)
+    # A report is for the end of its interval, at which the setpoints of the fifth have just ended.
+    report = cluster.post_target(0)
+    assert report.expected_range_mw[0] <= -1.99
+    cluster.run_for(4)
+    assert measure_change_mw(cluster) > -0.3
+    cluster.run_for(0.2)
+    assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.01)
 
 
 @pytest.mark.parametrize("target_mw", [-7.0, 2.0])
@@ -230,6 +242,23 @@ def test_metered_power_of_a_zero_target_does_not_cover_a_shard_that_has_just_fai
     report = read_metered_report(cluster, cluster.post_target(0))
     expected_fraction = 1 - len(cluster.topology.shards[0].homes) / 1800
     assert report.metered_home_fraction == pytest.approx(expected_fraction, abs=1e-6)
+
+
+def test_capacity_omits_the_batteries_of_a_silent_gateway_until_it_returns():
+    cluster = start_cluster()
+
+    def read_energies_mwh():
+        cluster.run_for(12)
+        capacity = cluster.send_request(GetCapacity(), Capacity)
+        return capacity.stored_mwh, capacity.storable_mwh
+
+    initial_mwh = read_energies_mwh()
+    assert min(initial_mwh) > 0
+    drop_frames_of_first_shard(cluster, GatewayFrame)
+    for energy_mwh, total_mwh in zip(read_energies_mwh(), initial_mwh, strict=True):
+        assert 0 < energy_mwh < 0.9 * total_mwh
+    cluster.network.drop_rules.clear()
+    assert read_energies_mwh() == pytest.approx(initial_mwh, rel=0.02)
 
 
 def test_share_of_a_gateway_that_missed_one_dispatch_moves_to_other_cells():

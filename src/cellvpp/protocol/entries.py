@@ -68,6 +68,8 @@ class HomeDigest(Entry, frozen=True, tag=12):
     expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
     recent_range_w: Int32Array | None = None  # (cells, 2) the most that one lapse adds, removes
     capped_w: Int32Array | None = None  # (cells,) see `Offers`; None without caps
+    # (cells, bins) the expected part of that, by remaining lease, in equal parts of a polled lease.
+    held_caps_w: Int32Array | None = None
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):

@@ -1,6 +1,7 @@
 """The offers of a shard's cells, and the setpoints that are drawn from them."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
@@ -78,7 +79,10 @@ class CellOffering:
         self._endurance.update_offers(
             self.offers, flexibility, limits.is_offering, self.setpoints_w
         )
-        offers.stored_wh[:], offers.storable_wh[:] = telemetry.stored_wh, telemetry.storable_wh
+        for gateway, _ in telemetry.list_requests():
+            if gateway.is_responsive:
+                offers.stored_wh[gateway.cells] += gateway.stored_wh
+                offers.storable_wh[gateway.cells] += gateway.storable_wh
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
@@ -89,6 +93,7 @@ class CellOffering:
         self.forecast, digest = self.estimator.complete_offers(offers, now_s)
         if self.caps:
             self.forecast.polled_w[:] = self.caps.estimator.compute_forecast_w(now_s)
+            digest = replace(digest, held_caps_w=self.caps.estimator.held_bins_w)
         self._estimate_lost_offers()
         self._estimate_lease_age()
         if has_changed(digest, self._logged_digest):

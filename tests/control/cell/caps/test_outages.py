@@ -8,7 +8,6 @@ from cellvpp.protocol.messages import HeadMessage
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 OUTAGE_S = 50
@@ -59,10 +58,7 @@ def test_reports_hold_the_caps_of_homes_that_cannot_poll(cut_links, failed_group
     assert ((low_mw <= true_mw[16:]) & (true_mw[16:] <= high_mw)).all()
 
 
-@pytest.mark.parametrize(
-    "has_failover",
-    [False, pytest.param(True, marks=mark_known_issue("a new head's estimate omits held caps"))],
-)
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_caps_held_through_a_gateway_outage_are_reported_as_overshoot(has_failover):
     run = start_run({0: -9, STOP_S: 0}, 140, FieldLink(at_s=OUTAGE_S, offline=1))
     run.cluster.run_for(OUTAGE_S)
@@ -72,6 +68,28 @@ def test_caps_held_through_a_gateway_outage_are_reported_as_overshoot(has_failov
         run.cluster.kill_node(run.cluster.find_head_node(CELL_GROUP))
     true_mw, reports = finish_run(run)
     assert reports[19].overshoot_mw == pytest.approx(-true_mw[19], rel=0.25)
+
+
+def test_inherited_caps_pass_through_a_second_failover_and_end_with_their_leases():
+    run = start_run({0: -9, STOP_S: 0}, 400, FieldLink(at_s=OUTAGE_S, offline=1))
+    run.cluster.run_for(OUTAGE_S)
+    cut_gateway(run)
+    for _ in range(2):
+        run.cluster.run_for(7)
+        node = run.cluster.find_head_node(CELL_GROUP)
+        run.cluster.kill_node(node)
+        run.cluster.run_for(1)
+        run.cluster.nodes[node].start()
+    run.cluster.run_for(14)
+    (head,) = run.cluster.list_heads(CELL_GROUP)
+    assert get_capped_mw(run) < -0.5
+    estimator = head.envelopes.offering.caps.estimator
+    for _ in range(8):
+        run.cluster.run_for(8)
+        expected_mw = estimator.predict_change_w(head.context.now_s).sum() / 1e6
+        # Caps end at 0.035 MW per second. A failover delays the estimate by up to 6 s.
+        assert expected_mw == pytest.approx(get_capped_mw(run), abs=2 * 6 * 0.035)
+    assert expected_mw == pytest.approx(0, abs=1e-6)
 
 
 def test_range_holds_homes_that_drop_their_caps_at_a_gateway_that_is_cut_off():

@@ -53,11 +53,11 @@ class CapDispatch:
         register: Register,
         timing: Timing,
         terms: LeaseClass,
-        inherited_w: Int32Array | None,
+        digest: HomeDigest | None,
     ) -> None:
         self._record, self._telemetry, self._timing, self._terms = record, telemetry, timing, terms
         self._devices = PolledDevices(telemetry, register)
-        self.estimator = CapEstimator(self._devices, telemetry, timing, terms, inherited_w)
+        self.estimator = CapEstimator(self._devices, telemetry, timing, terms, digest)
         self._reboots = RebootEstimator(record, telemetry, register.is_polled)
         table, homes, cell_count = telemetry.table, self._devices.homes, len(telemetry.home_counts)
         self._is_dispatchable = ~register.is_opted_out[homes]
@@ -250,5 +250,4 @@ def create_cap_dispatch(
     """Return None unless the shard leases polled homes."""
     if not (timing.polled and register.is_polled.any()):
         return None
-    inherited_w = digest.capped_w if digest else None
-    return CapDispatch(record, telemetry, register, timing, timing.polled, inherited_w)
+    return CapDispatch(record, telemetry, register, timing, timing.polled, digest)

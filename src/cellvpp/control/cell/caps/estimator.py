@@ -11,12 +11,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.cell.caps.outages import OutageEstimator
+from cellvpp.control.cell.caps.outages import HeldCaps, OutageEstimator
 from cellvpp.control.cell.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import map_fields, split_by_side, sum_spans
 from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
+from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.forecast import Estimate, compute_leads_s, create_estimate
 from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, LAPSED, OFFLINE, PREFERRED_LOWER_BOUND
 from cellvpp.protocol.timing import Timing
@@ -42,7 +43,7 @@ class _Steps(NamedTuple):
 
 
 class CapEstimator:
-    """Gateways repeat the caps that homes hold to a new head. Until then it has `inherited_w`."""
+    """Gateways repeat the caps that homes hold to a new head. Until then it has `digest`."""
 
     def __init__(
         self,
@@ -50,7 +51,7 @@ class CapEstimator:
         telemetry: TelemetryStore,
         timing: Timing,
         terms: LeaseClass,
-        inherited_w: Int32Array | None,
+        digest: HomeDigest | None,
     ) -> None:
         self._devices, self._telemetry = devices, telemetry
         self._timing, self._terms = timing, terms
@@ -62,8 +63,9 @@ class CapEstimator:
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
         self._steps = _Steps(np.zeros(0, np.int64), *np.zeros((3, 0)))
         self._estimate = create_estimate(len(telemetry.home_counts))  # without the steps
-        self._outages = OutageEstimator(devices, telemetry, timing, terms, inherited_w)
+        self._outages = OutageEstimator(devices, telemetry, timing, terms, digest)
         self.capped_w = np.zeros(len(telemetry.home_counts), np.int64)  # see `Offers`
+        self.held_bins_w: Int32Array | None = None  # see `HomeDigest.held_caps_w`
 
     def record_telemetry(self, reported: PolledPowers, direct_gains: Float64Array) -> None:
         """`direct_gains`, of shape (2,), are the prior for the homes that are not verified."""
@@ -104,7 +106,9 @@ class CapEstimator:
         )
         possible_w = changes_w.copy()
         np.copyto(possible_w[1], largest_w, where=is_lower_bound.any(axis=0))
-        self.capped_w, outage_range_w = self._outages.update_bounds(possible_w * may_respond, now_s)
+        self.capped_w, outage_range_w, inherited = self._outages.update_bounds(
+            possible_w * may_respond, now_s
+        )
         is_expired |= self._devices.find_flagged_devices(CAP_UNCONFIRMED) & is_capped
         least_w = changes_w[1] * ~(is_expired & is_capped).any(axis=0)
         expired_w = np.stack([least_w, largest_w]) - changes_w[1]
@@ -121,8 +125,14 @@ class CapEstimator:
         # Of a few unverified homes, all may ignore their caps. Of many, the mean gain holds.
         is_unverified = np.isnan(self._responses[devices])
         doubt_w = np.linalg.norm(retained_w * is_unverified)
-        weights, parts = is_online * (1 - doubt_w / max(np.abs(held_w).sum(), 1)), []
+        weights = is_online * (1 - doubt_w / max(np.abs(held_w).sum(), 1))
         weights *= ~is_expired[devices]
+        held = map_fields(
+            lambda *values: np.concatenate(values), HeldCaps(cells, held_w, expiry_s), inherited
+        )
+        self.held_bins_w = self._outages.bin_held_caps(held, now_s)
+        ending_w = inherited.change_w * (inherited.expiry_s < now_s + horizon_s)
+        parts = [_Steps(inherited.cells, inherited.expiry_s, -ending_w, np.zeros_like(ending_w))]
         for start_s, step_w, is_reported in (
             (fetched_s, held_w - initial_w, True),
             (expiry_s, kept_w - held_w, True),
@@ -138,6 +148,7 @@ class CapEstimator:
         errors = np.where(is_unverified, _UNVERIFIED_ERRORS, _VERIFIED_ERRORS)
         common_w, independent_w = errors * np.abs(changes_w[1])
         estimate.expected_w[:] = self._sum_by_cell(cells, initial_w)
+        estimate.expected_w[:] += self._sum_by_cell(inherited.cells, inherited.change_w)
         estimate.polled_w[:] = self._sum_by_cell(cells, initial_w * weights)
         estimate.saturation_w2[:] = self._sum_by_cell(cells, independent_w**2)
         # A home that has just started, or restarted, polls before it is due.
