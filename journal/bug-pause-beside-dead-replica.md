@@ -26,6 +26,10 @@ The earlier seal is the case in which the quorum is all of V.
 **Rejected.** Demoting without the seal. A head, one follower and the returned node could commit its promotion, and the first two
 could then forget it.
 
+**Caused by the fix,** and found by an independent test: one failed link to the head cost a node its vote, so the later loss of a minority
+stopped the group. A node that any reachable node hears now keeps its vote:
+`test_node_that_only_the_head_cannot_reach_keeps_its_vote_beside_a_spare_voter`.
+
 **Cost.** A demoted node cannot stand in for a voter, which [no rule can avoid](bug-sealed-majority-waits.md). Seconds until five
 replicas serve again, on the consensus harness:
 

@@ -6,12 +6,8 @@
 replicas to other nodes while they also handed over, and copied them back afterwards. Their placements differed, so heads could
 also [move in a loop](bug-head-handoff-loop.md).
 
-**Fix.** A site is lost only if no reachable node hears it. On 9 virtual nodes with 15 ms between sites, a cut of 16 s copied 12 to 40
-replicas before, and none after.
+**Failed attempt.** Counting a site as lost only if no reachable node hears it. On 9 virtual nodes, a cut of 16 s then copied no replica instead of
+12 to 40. But every group stayed sealed with two voters for 60 s, and an independent test that also killed one node left 6 of 13 groups waiting
+after the partition had healed. It was undone: `test_partition_between_two_sites_leaves_every_group_able_to_lose_a_node`.
 
-**Limit.** That small grid lost no interval before the fix either, and the large run was not repeated. The heads of the site that
-cannot reach the dispatcher still move once, and return once.
-
-**Cost.** During such a partition, a group whose head is in either site replaces the other site's replicas after 60 s instead of 2.
-
-**Test:** `test_partition_between_two_of_three_sites_moves_no_replica`.
+**Open.** The copies are the price of a spare voter. Small grids lose no interval to them, so no test shows the large run's loss.

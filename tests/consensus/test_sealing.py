@@ -117,3 +117,15 @@ def test_group_that_was_sealed_while_a_replica_moved_survives_a_failure():
     cluster.kill_node(follower)
     cluster.run_for(1.0)
     cluster.commit_command()
+
+
+def test_node_that_only_the_head_cannot_reach_keeps_its_vote_beside_a_spare_voter():
+    cluster = start_cluster(0, 5, 5)
+    head, far_node, other_node, *_ = cluster.placement[0]
+    cluster.cut_links = {(head, far_node), (far_node, head)}
+    cluster.run_for(15.0)
+    for node in (head, other_node):
+        cluster.kill_node(node)
+    cluster.run_for(10.0)
+
+    assert cluster.is_served()

@@ -98,7 +98,7 @@ class ReplicaHost:
         self.recovery = Recovery(replicas, peers, self._directory, timing, lease_expiry_s)
         self._elections = Elections(replicas, peers, self._directory, random, timing, self.recovery)
         self._pauses = PauseGuard(replicas, peers, self._directory, timing)
-        self._maintenance = Maintenance(replicas, peers, self._directory, timing)
+        self._maintenance = Maintenance(replicas, peers, self._directory, timing, self.recovery)
         self._checkpointer = Checkpointer(
             replicas, self._table.tombstones, peers, outbox, recovered.log_bytes
         )

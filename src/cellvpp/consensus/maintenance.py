@@ -8,6 +8,7 @@ from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.reconfiguration import count_spare_voters, list_steps
+from cellvpp.consensus.recovery import Recovery
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.succession import Succession
 from cellvpp.consensus.timing import ConsensusTiming
@@ -28,6 +29,7 @@ class Maintenance:
         peers: Peers,
         directory: Directory,
         timing: ConsensusTiming,
+        recovery: Recovery,
     ) -> None:
         self.replicating_groups: set[int] = set()  # where a follower may lack entries
         self.unsettled_groups: set[int] = set()  # which may differ from their target
@@ -36,6 +38,7 @@ class Maintenance:
         self._peers = peers
         self._directory = directory
         self._timing = timing
+        self._recovery = recovery
         self._ticks_without_quorum: Counter[int] = Counter()
         self._next_addition_tick = 0
 
@@ -136,7 +139,13 @@ class Maintenance:
         if count_spare_voters(membership, nodes) <= 0:
             return nodes
         timeout_s = SPARE_VOTER_SEAL_FACTOR * self._timing.seal_after_s
-        return [node for node in nodes if self._peers.get_state_age_s(node) >= timeout_s]
+        # A node that another one hears may yet be needed to elect this head's successor.
+        return [
+            node
+            for node in nodes
+            if self._peers.get_state_age_s(node) >= timeout_s
+            and self._recovery.find_witness(node) in (None, self._peers.identity.node)
+        ]
 
     def _may_demote(self, node: int) -> bool:
         """A lost site is demoted at once: a restart before the seal would wait for its return."""

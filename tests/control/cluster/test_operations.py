@@ -228,13 +228,12 @@ def test_head_returns_to_a_restarted_node_that_has_not_yet_replaced_a_dead_one()
     assert cluster.list_servers() == [next_node]
 
 
-def test_partition_between_two_of_three_sites_moves_no_replica():
-    def list_replicas():
-        groups = cluster.get_host(2).describe_cluster().groups
-        return [sorted(health.replicas) for health in groups.values()]
-
+def test_partition_between_two_sites_leaves_every_group_able_to_lose_a_node():
     cluster = start_cluster(0, 6, shard_count=6, site_count=3)
-    initial_replicas = list_replicas()
     cluster.cut_links = {(a, b) for a in range(6) for b in range(6) if {a % 3, b % 3} == {0, 1}}
     cluster.run_for(15.0)
-    assert list_replicas() == initial_replicas
+    cluster.kill_node(2)
+    cluster.run_for(15.0)
+    cluster.cut_links = set()
+    cluster.run_for(10.0)
+    assert [group for group in cluster.placement if not cluster.list_servers(group)] == []

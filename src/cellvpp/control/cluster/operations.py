@@ -187,20 +187,15 @@ class ClusterOperations:
 
     def _update_lost_sites(self) -> None:
         """A lost site leaves every group without a spare voter, so its replicas move early."""
-        peers = self._peers
-        live_sites = {node.site for node in self.nodes.values() if self._may_be_running(node.id)}
+        peers, timeout_s = self._peers, self._settings.consensus_timing.seal_after_s
+        live_sites = {
+            node.site
+            for node in self.nodes.values()
+            if peers.is_reachable(node.id) or peers.get_state_age_s(node.id) < timeout_s
+        }
         self._lost_site_nodes = {
             node.id
             for node in self.nodes.values()
             if node.site not in live_sites
             or (node.id in self._lost_site_nodes and not peers.is_reachable(node.id))
         }
-
-    def _may_be_running(self, node: int) -> bool:
-        """A node that only others hear is behind a partition, and still votes for their heads."""
-        peers = self._peers
-        return (
-            peers.is_reachable(node)
-            or peers.get_state_age_s(node) < self._settings.consensus_timing.seal_after_s
-            or self._replicas.recovery.find_witness(node) not in (None, peers.identity.node)
-        )
