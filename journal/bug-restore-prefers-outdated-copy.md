@@ -6,10 +6,13 @@
 **Cause.** A directory recorded its changes only once it had taken a backup itself, so the original counted as the oldest source. The copy's
 content was dated by the time of its backup, so it counted as the newest.
 
-**Fix.** A change with no record, also one by hand or by 0.4.0, is dated by its files' modification time, in the copy and in `--data-dir`.
-Recording every change was tried first: refused commands then wrote a file, and an interrupted one could not always be repeated.
+**Fix.** The tokens' own content decides. Shared tokens that any source lists as previous are replaced, and `tokens.toml` keeps the digest of each
+revoked personal token. For the rest, a change with no record is dated by its files' modification time.
 
-**Cost.** None in time or availability. The order depends on the files' times, so an outdated copy that is copied again without them counts as new.
+**Failed attempts.** Recording every change in `backups.toml`: refused commands then wrote a file, and an interrupted one could not always be
+repeated. File times alone: an independent test fetched an old archive with `cp -r`, which then counted as the newest.
+
+**Cost.** `tokens.toml` gains the optional `revoked_digests`. File times still decide a personal token that 0.4.0 revoked, or one that only one source has.
 Without `--data-dir`, the copy's backup cannot know of the revocation: see [bug-restore-undoes-revocations.md](bug-restore-undoes-revocations.md).
 
-**Test:** `test_backup_from_a_copy_of_the_operators_directory_undoes_no_change`.
+**Tests:** `test_backup_from_a_copy_of_the_operators_directory_undoes_no_change`, `test_outdated_copy_with_new_file_times_undoes_no_revocation`.

@@ -95,6 +95,34 @@ def test_backup_from_a_copy_of_the_operators_directory_undoes_no_change(
     check_credentials(restored, read_credentials(operator))
 
 
+@pytest.mark.parametrize("is_rotated", [False, True])
+@pytest.mark.parametrize("is_copy_backed_up", [False, True])
+def test_outdated_copy_with_new_file_times_undoes_no_revocation(
+    tmp_path, is_copy_backed_up, is_rotated
+):
+    operator = create_operator(tmp_path)
+    options = ["--data-dir", operator.path]
+    assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
+    archive_path = shutil.copytree(operator.path, tmp_path / "archive")
+    assert run_cli("token", "revoke", "ann", *options) == 0
+    if is_rotated:
+        assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
+    backup = None if is_copy_backed_up else write_backup(operator, tmp_path / "backup")
+    copy = ClusterDirectory(
+        shutil.copytree(archive_path, tmp_path / "copy", copy_function=shutil.copy)
+    )
+    backup = backup or write_backup(copy, tmp_path / "backup")
+    survivor = operator if is_copy_backed_up else copy
+
+    restored = run_restore(backup, tmp_path / "restored", "--data-dir", survivor.path)
+
+    assert read_credentials(restored) == read_credentials(operator)
+    again = run_restore(
+        write_backup(restored, tmp_path / "b"), tmp_path / "again", "--data-dir", copy.path
+    )
+    assert read_credentials(again) == read_credentials(operator)
+
+
 def test_repeat_of_an_interrupted_revocation_reaches_the_backup(tmp_path):
     operator = create_operator(tmp_path)
     backup = write_backup(operator, tmp_path / "backup")

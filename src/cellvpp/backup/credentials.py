@@ -23,7 +23,13 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import Table, encode_toml, read_toml_file
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.errors import InputError
-from cellvpp.runtime.tokens import Tokens, exclude_tokens, has_shared_token, list_token_digests
+from cellvpp.runtime.tokens import (
+    Tokens,
+    exclude_tokens,
+    has_shared_token,
+    list_token_digests,
+    revoke_digests,
+)
 
 _REGISTRY_NAME: Final = "backups.toml"
 
@@ -98,7 +104,7 @@ def merge_credentials(
     restored.save_tokens(_merge_tokens(sources))
     registries = list(map(_load_registry, sources))
     paths = [*(path for each in registries for path in each.paths), str(backup.path.resolve())]
-    replaced_digests = {digest for each in registries for digest in each.replaced_token_digests}
+    replaced_digests = {digest for source in sources for digest in _list_replaced_digests(source)}
     registry = _Registry(
         paths=tuple(dict.fromkeys(paths)),
         digest=_compute_digest(restored),
@@ -144,11 +150,18 @@ def _merge_tokens(sources: list[ClusterDirectory]) -> Tokens:
     refused_digests: set[str] = set()
     candidates = [source.load_tokens() for source in sources]
     for source, tokens in zip(sources, candidates, strict=True):
-        digests = set(_load_registry(source).replaced_token_digests)
+        digests = _list_replaced_digests(source)
         replaced_digests |= digests
         refused_digests |= digests.difference(*map(list_token_digests, tokens.list_unexpired()))
     tokens = min(candidates, key=lambda each: has_shared_token(each, replaced_digests))
-    return exclude_tokens(tokens, refused_digests)
+    revoked_digests = {digest for each in candidates for digest in each.revoked_digests}
+    return revoke_digests(exclude_tokens(tokens, refused_digests), revoked_digests)
+
+
+def _list_replaced_digests(source: ClusterDirectory) -> set[str]:
+    """A directory that has taken no backup has no registry, but its tokens list their previous."""
+    previous_digests = map(list_token_digests, source.load_tokens().previous)
+    return set(_load_registry(source).replaced_token_digests).union(*previous_digests)
 
 
 def _list_updates(backup: BackupDirectory) -> list[ClusterDirectory]:

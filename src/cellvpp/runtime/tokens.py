@@ -60,6 +60,7 @@ class Tokens(TokenSet, frozen=True):
 
     previous: tuple[PreviousTokens, ...] = ()
     people: tuple[PersonalToken, ...] = ()
+    revoked_digests: tuple[str, ...] = ()  # of personal tokens, so that no older copy restores one
 
     def list_unexpired(self) -> tuple[PreviousTokens, ...]:
         return tuple(tokens for tokens in self.previous if tokens.expires_at > datetime.now(UTC))
@@ -103,15 +104,16 @@ def add_personal_token(
 
 def remove_personal_token(tokens: Tokens, name: str) -> Tokens:
     """Return `tokens` without the present and previous tokens of `name`."""
-
-    def exclude_name(people: tuple[PersonalToken, ...]) -> tuple[PersonalToken, ...]:
-        return tuple(person for person in people if person.name.casefold() != name.casefold())
-
-    previous = tuple(replace(old, people=exclude_name(old.people)) for old in tokens.previous)
-    remaining = replace(tokens, previous=previous, people=exclude_name(tokens.people))
-    if remaining == tokens:
+    people = [*tokens.people, *(person for old in tokens.previous for person in old.people)]
+    digests = {person.digest for person in people if person.name.casefold() == name.casefold()}
+    if not digests:
         raise InputError(f"{name!r} has no token")
-    return remaining
+    return revoke_digests(tokens, digests)
+
+
+def revoke_digests(tokens: Tokens, digests: set[str]) -> Tokens:
+    revoked_digests = tuple(sorted(digests.union(tokens.revoked_digests)))
+    return replace(exclude_tokens(tokens, digests), revoked_digests=revoked_digests)
 
 
 def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequence[int]) -> Tokens:
@@ -123,7 +125,8 @@ def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequenc
     )
     valid_count = sum(old.expires_at > datetime.now(UTC) for old in previous)  # they come first
     kept = previous[: max(valid_count, MAX_PREVIOUS_COUNT)]
-    return replace(generate_tokens(revoked_node_ids), previous=kept)
+    tokens = generate_tokens(revoked_node_ids)
+    return replace(tokens, previous=kept, revoked_digests=current.revoked_digests)
 
 
 def list_token_digests(tokens: Tokens | PreviousTokens) -> set[str]:
