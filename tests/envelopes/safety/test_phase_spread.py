@@ -35,3 +35,13 @@ def test_each_side_has_the_room_of_its_own_extreme(reading_count):
     for side, voltage_pu in ((EXPORT, highest_pu), (IMPORT, lowest_pu)):
         expected_pu = estimate_room_pu(tiers, voltage_pu, voltage_pu)[..., side]
         assert abs(room_pu[..., side] - expected_pu).max() < 1e-4
+
+
+@pytest.mark.parametrize(("side", "voltage_pu"), [(IMPORT, 0.92), (EXPORT, 1.12)])
+def test_single_phase_homes_do_not_hide_the_voltage_of_another_phase(side, voltage_pu):
+    grid = build_coupled_feeder()
+    voltages_pu = np.where(grid.lv.connection_phases == 1, voltage_pu, 1.02).astype(np.float32)
+
+    room_pu = estimate_room_pu(Tiers(grid, Planning()), voltages_pu, voltages_pu)[0, :, :, side]
+
+    assert room_pu[:, 0].max() < 0 < room_pu[:, 1:].min()

@@ -14,6 +14,7 @@ import numpy as np
 from cellvpp.envelopes.safety.excursions import ExcursionDetector
 from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
+from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.residuals import (
     CorrectionFilter,
     OutlierFilter,
@@ -25,7 +26,7 @@ from cellvpp.envelopes.safety.residuals import (
 )
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier, Trees
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
@@ -242,18 +243,15 @@ class StateEstimator:
     def _average_spread_pu(
         self, readings: Readings, residual_pu: Float32Array
     ) -> Float32Array | float:
-        """Return the mean `phase_spread_pu` of each cell's used readings, by home.
+        """Return the mean `phase_spread_pu` of the used readings, by home.
 
         Only polled homes have one, and their residuals are averaged likewise.
         """
         if not readings.phase_spread_pu.any():
             return 0.0
-        trees, is_read = self._tiers.cells.trees, ~np.isnan(residual_pu)
-        sums_pu, counts = (
-            np.add.reduceat(values, trees.connection_start[:-1], dtype=np.float32)
-            for values in (readings.phase_spread_pu * is_read, is_read)
+        return _average_by_phases(
+            self._tiers.cells.trees, readings.phase_spread_pu, ~np.isnan(residual_pu)
         )
-        return np.asarray(trees.expand_to_connections(sums_pu / counts.clip(1)))
 
     def _correct_both_sides(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
         """Take the upper side from each home's highest phase, and the lower from its lowest."""
@@ -363,7 +361,7 @@ class StateEstimator:
         return _Solution(voltage_pu, flow_va, feeder_pu, feeder_va, tap_pu)
 
     def _update_residuals(self, readings: Readings, model_pu: Float32Array) -> Float32Array:
-        """A cell with only stale readings takes their mean, because each saw other loads."""
+        """A cell with only stale readings takes their mean by phase, as each saw other loads."""
         trees = self._tiers.cells.trees
         residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
         is_read = ~np.isnan(readings.voltage_pu)
@@ -380,9 +378,7 @@ class StateEstimator:
             has_none = np.logical_and.reduceat(np.isnan(residual_pu), first_homes)
             is_used = readings.is_stale & is_read & ~np.isnan(stale_pu)
             is_used &= trees.expand_to_connections(has_none)
-            sums_pu = np.add.reduceat(np.where(is_used, stale_pu, 0), first_homes)
-            mean_pu = sums_pu / np.maximum(np.add.reduceat(is_used, first_homes), 1)
-            np.copyto(residual_pu, trees.expand_to_connections(mean_pu), where=is_used)
+            np.copyto(residual_pu, _average_by_phases(trees, stale_pu, is_used), where=is_used)
         self._outliers.limit_outliers(residual_pu, is_new)
         self.is_outlier = self._outliers.is_outlier
         self.residual_pu = residual_pu
@@ -468,6 +464,14 @@ class StateEstimator:
         leading_var, lagging_var = np.moveaxis(tier.unmetered_var, 2, 0)
         flow_var = np.maximum(leading_var + flow_va.imag, lagging_var - flow_va.imag)
         return TierState(room_pu, change[VOLTAGE], flow_w, np.dstack([flow_var] * 2), change[FLOW])
+
+
+def _average_by_phases(trees: Trees, values: Float32Array, is_used: BoolArray) -> Float32Array:
+    """Return the mean of the used `values` of the homes with each home's cell and phases."""
+    cells = np.arange(len(trees.connection_start) - 1).repeat(np.diff(trees.connection_start))
+    groups = cells * len(PHASE_SHARE) + trees.connection_set
+    means = np.bincount(groups, np.where(is_used, values, 0)) / np.bincount(groups, is_used).clip(1)
+    return np.asarray(means[groups], np.float32)
 
 
 def _select_larger_var(first_va: Phasors, second_va: Phasors) -> Phasors:
