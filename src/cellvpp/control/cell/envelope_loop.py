@@ -19,6 +19,7 @@ import numpy as np
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.evidence.record import SentLeases
+from cellvpp.control.cell.frozen_readings import FrozenReadingMemory
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.leasing.readings import ReadingSampler
@@ -85,6 +86,7 @@ class EnvelopeLoop:
         self.alarms = AlarmTable(context, model)
         self._sampler = ReadingSampler(model.tiers, model.register, telemetry, context.timing)
         self._state_estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
+        self._frozen_readings = FrozenReadingMemory(context, state, model, self._state_estimator)
         self._sampled_requests: list[LeaseRequest] = []
         self._grant_request: GrantRequest | None = None
         self._awaited_sample: Sample | None = None  # whose round waits for its plan
@@ -183,6 +185,7 @@ class EnvelopeLoop:
         is_offline = self._telemetry.status == OFFLINE
         yield
         state = yield from self._state_estimator.estimate_state(readings, now_s=now_s)
+        self._frozen_readings.record_readings()
         if bounded := self._model.bounded_state:
             state = restrict_state(bounded, state)
         tiers, register = self._model.tiers, self._model.register

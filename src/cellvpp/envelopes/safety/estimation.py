@@ -35,6 +35,7 @@ from cellvpp.numerics.arrays import (
     Float32Array,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
 
 # Of the relief from volt-var absorption, this much does not count, because a reboot removes it.
@@ -153,6 +154,15 @@ class StateEstimator:
         # Of the newest sample:
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
         self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
+
+    def find_frozen_readings(self, is_selected: BoolArray) -> tuple[Int64Array, Float32Array]:
+        """Return the selected homes whose readings are frozen, and those readings."""
+        homes = np.flatnonzero(self._is_frozen & is_selected)
+        return homes, self._voltage_pu[homes]
+
+    def mark_frozen(self, homes: Int64Array, voltage_pu: Float32Array) -> None:
+        """Ignore each of `homes` until its reading differs from `voltage_pu`."""
+        self._is_frozen[homes], self._voltage_pu[homes] = True, voltage_pu
 
     def estimate_state(
         self, readings: Readings, residual_pu: Float32Array | None = None, now_s: float = 0.0
@@ -367,6 +377,7 @@ class StateEstimator:
         is_read = ~np.isnan(readings.voltage_pu)
         is_polled_again = readings.is_stale & (readings.read_s > self._read_s + _READ_TIME_ERROR_S)
         is_new = is_read & ((readings.voltage_pu != self._voltage_pu) | is_polled_again)
+        has_changed = is_new & ~np.isnan(self._voltage_pu)  # a first reading may be frozen
         np.copyto(self._first_residual_pu, residual_pu, where=is_new)
         np.copyto(self._voltage_pu, readings.voltage_pu, where=is_read)
         np.copyto(self._read_s, readings.read_s, where=is_read)
@@ -379,7 +390,7 @@ class StateEstimator:
             is_used = readings.is_stale & is_read & ~np.isnan(stale_pu)
             is_used &= trees.expand_to_connections(has_none)
             np.copyto(residual_pu, _average_by_phases(trees, stale_pu, is_used), where=is_used)
-        self._outliers.limit_outliers(residual_pu, is_new)
+        self._outliers.limit_outliers(residual_pu, has_changed)
         self.is_outlier = self._outliers.is_outlier
         self.residual_pu = residual_pu
         return residual_pu
