@@ -28,4 +28,7 @@ failover or a return; 209 reports:
 A summary has 96 more bytes for each cell. A new head cannot date the pending lapses, so it takes them for possible but not certain
 for 56 s. If they exceed the target, the plant passes it for that long, and reports say so. A cohort's power is its share of the shard's by count.
 
+On real processes, the first case now stays inside the range, at -0.96 to -1.08 MW once the lapses have begun. Its `shortfall_mw` is
+overstated, at 1.1 MW, because the lapsed homes may return together.
+
 **Test.** `tests/control/estimation/test_offline_homes.py`.
