@@ -9,8 +9,8 @@ so it replaced theirs. An expiry in a survivor's stale table could do the same.
 answers, for at most `renewal_s`. A shard that answers later refuses a table that lacks one of its limits with no later lift or
 replacement, and the dispatcher merges that limit. Waiting without a timeout was rejected: one shard that is down would block every limit.
 
-**Limit.** The table records only its newest lift. If every shard that has a lost limit is unreachable during the wait, and any limit is
-lifted or expires before one returns, that limit is still lost, like an entry of the lost nodes.
+The table also names its newest 256 lifts, in two optional fields. With only the newest lift's version, a late shard's limit was lost
+if any other was lifted first.
 
 **Tests.** `tests/control/limits/test_recovery.py`.
 

@@ -239,6 +239,8 @@ class LimitTable(Entry, frozen=True, tag=30):
     limits: dict[int, OperatorLimit] = {}  # by the version that set each
     deletion_version: int = 0  # the newest that lifted one
     repeat_versions: dict[int, int] = {}  # by key of `limits`: the newest that set it unchanged
+    lift_versions: dict[str, int] = {}  # by name, of the newest lifts, oldest first
+    unnamed_lift_version: int = 0  # the newest that `lift_versions` omits, unless that is empty
 
 
 class OfflineLoads(Entry, frozen=True, tag=32):

@@ -77,3 +77,21 @@ def test_limit_counts_as_lost_only_after_a_recovery_and_if_no_later_command_cove
         LimitTable(recovered, deletion_version=later),
     ):
         assert find_lost_limits(older, newer) == {}
+
+
+@pytest.mark.parametrize(("lifted_name", "expected"), [("other", ("storm",)), ("storm", ())])
+def test_lift_before_the_shards_answer_ends_only_its_own_limit(lifted_name, expected):
+    cluster = start_cluster()
+    set_limit(cluster, feeders=(1,), export_limit_mw=0)
+    cluster.run_for(2)
+    [head] = cluster.list_heads(DISPATCHER_GROUP)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(type(head._limits), "_handle_progress", lambda *_: None)
+        lose_dispatcher_table(cluster)
+        cluster.run_for(cluster.scenario.timing.renewal_s + 1)
+        set_limit(cluster, lifted_name, cells=(0,), export_limit_mw=1)
+        lift_limit(cluster, lifted_name)
+        cluster.run_for(2)
+    cluster.run_for(3)
+
+    assert list_names_by_group(cluster) == {expected}

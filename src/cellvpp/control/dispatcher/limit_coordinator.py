@@ -18,7 +18,7 @@ from cellvpp.control.dispatcher.next_limit_usage import NextLimitUsage
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
-from cellvpp.control.limits.recovery import find_lost_limits, may_precede_loss
+from cellvpp.control.limits.recovery import find_lost_limits, lift_limits, may_precede_loss
 from cellvpp.control.limits.scope import Division, divide_limit
 from cellvpp.grid.ids import ABSENT, AXES
 from cellvpp.leases.terms import LeaseId
@@ -130,9 +130,7 @@ class LimitCoordinator:
     def _delete_limits(self, versions: set[int], on_commit: Callable[[], None]) -> None:
         table = self._proposed
         if versions & table.limits.keys():
-            limits = {key: limit for key, limit in table.limits.items() if key not in versions}
-            version = self._compute_next_version()
-            table = replace(table, version=version, limits=limits, deletion_version=version)
+            table = lift_limits(table, versions, self._compute_next_version())
         self._commit_table(table, on_commit)
 
     def _find_version(self, name: str) -> int:
