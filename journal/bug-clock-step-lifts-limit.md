@@ -14,3 +14,6 @@ by that much, or until the next failover.
 **Not covered.** `--duration` trusts the clock of the operator's machine, and the command prints the resulting time.
 
 **Test.** `tests/control/limits/test_expiry.py`.
+
+**Open.** A head that starts while most clocks are already ahead has no time that it can trust, and ends the limit early:
+`test_limit_outlasts_a_failover_while_every_clock_is_ahead`. No fix was tried.

@@ -19,6 +19,7 @@ from tests.control.cell.test_validation import (
 )
 from tests.control.cluster.test_recovery import accept_lost_disks, lose_disks, start_all_nodes
 from tests.control.support import restart_every_node
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID
 
 FALSE_ID = LeaseId(9, 900)
@@ -90,3 +91,14 @@ def test_snapshot_names_a_gateway_with_false_ids_until_it_is_corrected():
     cluster.network.drop_rules.clear()
     cluster.run_for(20)
     assert load_false_fields() == ()
+
+
+@mark_known_issue("it equals the proof of a real loss")
+def test_id_that_is_first_false_after_a_restart_does_not_stop_the_cluster():
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        node.kill(False)
+    alter_frames(cluster, Telemetry, lambda frame: replace(frame, setpoints_id=FALSE_ID))
+    start_all_nodes(cluster)
+    cluster.run_for(30)
+    assert "waiting" not in {group.state for group in cluster.get_status().groups}

@@ -9,6 +9,7 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import FieldLink
 from tests.control.estimation.test_estimates import LOAD_NOISE_MW, check_range, measure_change_mw
 from tests.control.support import start_cluster
+from tests.known_issues import mark_known_issue
 
 
 def run_partition(event, cut_s, target_mw=-1.0, is_idle=False, failover_s=None):
@@ -82,3 +83,9 @@ def test_large_cohort_keeps_its_expiry_among_many_small_ones():
     assert len(homes.cohorts) == MAX_COHORT_COUNT
     assert sum(cohort.home_count for cohort in homes.cohorts) == 508
     assert max(homes.cohorts) == Cohort(500, 4, 4)
+
+
+@mark_known_issue("a new head cannot date the pending lapses", is_strict=False)
+def test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses():
+    true_mw, _ = run_partition(FieldLink(at_s=2, offline=0.5), 12, failover_s=8)
+    assert true_mw.min() > -1.0 - 2 * LOAD_NOISE_MW

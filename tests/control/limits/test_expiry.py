@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
+from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -43,3 +44,21 @@ def offset_clock(cluster, node, ahead_nodes):
         return cluster.read_wall_clock() + timedelta(hours=node_id in ahead_nodes)
 
     node.settings = dataclasses.replace(node.settings, read_wall_clock=read_wall_clock)
+
+
+@mark_known_issue("a new head has no clock that it can trust")
+def test_limit_outlasts_a_failover_while_every_clock_is_ahead():
+    cluster, ahead_nodes = start_cluster(), set()
+    for node in cluster.nodes:
+        node.kill(False)
+        offset_clock(cluster, node, ahead_nodes)
+        node.start()
+    cluster.wait_until_ready()
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=60)
+    set_limit(cluster, cells=(0,), export_limit_mw=0, expires_at=expires_at)
+    ahead_nodes.update(range(len(cluster.nodes)))
+    cluster.kill_node(cluster.find_head_node(DISPATCHER_GROUP))
+    cluster.run_for(20)
+
+    [head] = cluster.list_heads(DISPATCHER_GROUP)
+    assert head.state.limit_table.limits
