@@ -95,3 +95,19 @@ by 0.15%. Finding the ratings for that grid takes 55 ms instead of 8, when a mod
 
 **Tests.** `test_derate_scales_a_cable_that_carries_less_than_its_transformer`, `test_derate_scales_each_cable_of_the_minimum_cut_in_a_cell`,
 `test_audit_fails_a_derate_that_stops_at_an_oversized_transformer`.
+
+## Single-phase cables, and cables behind an LV switch
+
+**Found by** an independent test of that fix. After a derate to 0.5, a single-phase cable of 46 kVA still exported 30.8 kW, and a cable of
+100 kVA behind an LV switch 78.9 kW.
+
+**Cause.** The planner and the audit added the ratings of cables on different phases. Only MV switches continued a derate.
+
+**Fix.** Both take the cut of each phase. A derate continues past an LV switch, and past a rating that is above the cut of any phase in use.
+On real processes the two cables now export 18.3 and 43.9 kW.
+
+**Cost.** In a generated three-phase grid of 200,000 homes, derates reach 9 more cables, and no feeder's derated rating changes. Finding the
+ratings takes 187 ms instead of 69.
+
+**Tests.** `test_derate_scales_single_phase_cables_that_each_carry_less_than_a_phase`, `test_derate_scales_the_cables_behind_an_lv_switch`,
+`test_audit_does_not_add_the_ratings_of_cables_on_different_phases`.

@@ -257,10 +257,54 @@ def test_derate_scales_each_cable_of_the_minimum_cut_in_a_cell(tmp_path, line_kv
 
 
 def test_audit_fails_a_derate_that_stops_at_an_oversized_transformer(tmp_path, monkeypatch):
-    monkeypatch.setattr(substations, "_reduce_to_cuts", lambda lv: lv)
+    monkeypatch.setattr(substations, "_reduce_to_cuts", lambda lv: (lv, lv))
     branches = ["line,grid,end,1,1,", "t,end,cell-0,0.004,0.004,500"]
     branches += ["cable,cell-0,cell,0.004,0.004,100"]
 
     records, _ = run_derate(prepare_network(tmp_path, 11, branches))
 
     assert {finding.counter for finding in audit_run(records).findings} == {"headroom"}
+
+
+def prepare_single_phase_cables(directory):
+    """Each phase has a cable of 46 kVA with 40 kW of solar, behind 100 kVA of the transformer."""
+    lines = [
+        "New Circuit.example basekv=11 pu=1 bus1=grid MVAsc3=1000 MVAsc1=1000",
+        "New Transformer.t buses=[grid bar] conns=[delta wye] kvs=[11 0.41] kvas=[300 300] xhl=2",
+    ]
+    for phase in (1, 2, 3):
+        bus = f"end{phase}.{phase}"
+        lines.append(
+            f"New Line.cable{phase} phases=1 bus1=bar.{phase} bus2={bus} r1=0.2 x1=0.08 r0=0.4"
+            " x0=0.16 c1=0 c0=0 length=0.03 units=km normamps=200 emergamps=200"
+        )
+        for index in range(4):
+            terminal = f"{phase}-{index} phases=1 bus1={bus} kv=0.23"
+            lines += [f"New Load.h{terminal} kw=1", f"New PVSystem.pv{terminal} kva=10 pmpp=10"]
+    lines += ["Set voltagebases=[11 0.41]", "Calcvoltagebases"]
+    (path := directory / "master.dss").write_text("\n".join(lines))
+    return prepare_grid(GridSpec(network=str(path)), Planning(), directory)[0]
+
+
+def test_derate_scales_single_phase_cables_that_each_carry_less_than_a_phase(tmp_path):
+    records, held_kw = run_derate(prepare_single_phase_cables(tmp_path))
+
+    assert 40 < held_kw[-1] <= FACTOR * 3 * 46 < max(held_kw)
+    assert audit_run(records).findings == []
+
+
+def test_audit_does_not_add_the_ratings_of_cables_on_different_phases(tmp_path):
+    grid = open_grid(prepare_single_phase_cables(tmp_path)).grid
+
+    assert compute_derate_ratings_va(grid) == pytest.approx([46_000], rel=1e-3)
+
+
+def test_derate_scales_the_cables_behind_an_lv_switch(tmp_path):
+    branches = ["line,grid,end,1,1,", "t,end,cell,0.004,0.004,", "switch,cell,cell-pillar,0,0,190"]
+    branches += [f"{name},cell-pillar,cell-{name},0.004,0.004,100" for name in "ab"]
+    home_counts = (("cell-a", 18), ("cell-b", 1), ("cell", 1))
+
+    records, held_kw = run_derate(prepare_network(tmp_path, 11, branches, home_counts))
+
+    assert 40 < held_kw[-1] <= FACTOR * 100 + 20 < max(held_kw)  # two homes are not on cable a
+    assert audit_run(records).findings == []

@@ -73,15 +73,19 @@ def _compute_cell_ratings_va(grid: Grid, cell: int) -> tuple[float, float]:
 
 
 def _compute_carried_va(lv: Forest, cell: int) -> Float64Array:
-    """Return the maximum flow through each branch of `cell` to its homes and fixed power."""
+    """Return the maximum flow of any one phase through each branch of `cell`."""
     buses = slice(*lv.bus_start[cell : cell + 2])
     parents, ratings_va = lv.parent[buses], lv.rating_va[buses]
-    carried_va = np.zeros(len(parents))
-    carried_va[lv.connection_bus[slice(*lv.connection_start[cell : cell + 2])]] = np.inf
-    carried_va[np.flatnonzero(lv.fixed_power[:, buses].any(axis=(0, 2)))] = np.inf
+    phase_count = lv.resistance_pu.shape[1]
+    carried_va = np.zeros((len(parents), phase_count))
+    for home in range(*lv.connection_start[cell : cell + 2]):
+        mask = lv.connection_phases[home] if phase_count > 1 else 1
+        phases = [phase for phase in range(phase_count) if mask >> phase & 1]
+        carried_va[lv.connection_bus[home], phases] = np.inf
+    carried_va[np.nonzero(lv.fixed_power[:, buses].any(axis=0))] = np.inf
     for bus in reversed(range(len(parents))):
         if ratings_va[bus] < UNRATED_VA:
-            carried_va[bus] = min(carried_va[bus], ratings_va[bus])
+            carried_va[bus] = np.minimum(carried_va[bus], ratings_va[bus])
         if parents[bus] >= 0:
             carried_va[parents[bus]] += carried_va[bus]
-    return carried_va
+    return np.asarray(carried_va.max(axis=1))

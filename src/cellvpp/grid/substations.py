@@ -16,7 +16,7 @@ from cellvpp.grid.equipment import Substations
 from cellvpp.grid.ids import IdList, create_ids
 from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
 from cellvpp.grid.selection import select_elements
-from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
 
 # A branch that drops less at its rating counts as a switch, such as 1 milliohm at 400 A and 4 kV.
 _MAX_SWITCH_DROP_PU: Final = 3e-4
@@ -59,8 +59,8 @@ def find_outlets(grid: Grid) -> tuple[Int64Array, Int64Array]:
 class ExitBranches(NamedTuple):
     """What derates scale: the first rating on each path from a feeder's start to its homes.
 
-    The next ratings are scaled too if they carry less together, so the scaled ratings include a
-    minimum cut of the feeder. They are also scaled behind a substation or a switch.
+    The next ratings are scaled too if they carry less together on some phase, so the scaled ratings
+    include a minimum cut of the feeder. They are also scaled behind a substation or a switch.
     """
 
     buses: Int64Array  # the MV buses whose branch has such a rating, parents first
@@ -70,7 +70,7 @@ class ExitBranches(NamedTuple):
     cell_rating_va: Float64Array  # per phase; with no rating in the cell, that of the devices
     first_buses: Int64Array  # (feeders,)
     capacity_va: Float64Array  # (feeders,) of the scaled ratings; infinite if the bus is shared
-    is_oversized: BoolArray  # (LV buses,) the branch is unrated, or those below it carry less
+    is_oversized: BoolArray  # (LV buses,) unrated, a switch, or above the cut below it
 
 
 def find_exit_branches(grid: Grid) -> ExitBranches:
@@ -82,8 +82,8 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     is_rated = mv.rating_va < UNRATED_VA
     rating_va = np.where(is_rated, mv.rating_va, np.inf)
     home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
-    lv = _reduce_to_cuts(grid.lv)
-    rated_cell_va = _compute_cell_ratings_va(lv, np.where(home_w > 0, np.inf, 0))
+    weakest, lv = _reduce_to_cuts(grid.lv)
+    rated_cell_va = _compute_cell_ratings_va(weakest, np.where(home_w > 0, np.inf, 0))
     is_final = is_rated & (rating_va <= _sum_cuts_va(parents, rating_va, cell_buses, rated_cell_va))
     is_final &= ~_mark_supply_equipment(grid, parents, cell_buses)
     is_first = np.isin(np.arange(len(parents)), first_buses)
@@ -101,6 +101,7 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     cut_va = np.minimum(rating_va, _sum_cuts_va(parents, rating_va, cell_buses, scaled_cell_va))
     capacity_va = cut_va[first_buses]
     capacity_va[np.setdiff1d(find_suppliers(grid)[feeders], feeders)] = np.inf
+    is_lv_switch = _mark_switches(grid.lv)
     return ExitBranches(
         buses,
         mv.bus_start.searchsorted(buses, side="right") - 1,
@@ -109,36 +110,51 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         cell_va[cells],
         first_buses,
         capacity_va,
-        (lv.rating_va < grid.lv.rating_va) | (lv.rating_va >= UNRATED_VA),
+        (weakest.rating_va < grid.lv.rating_va) | (lv.rating_va >= UNRATED_VA) | is_lv_switch,
     )
 
 
-def _reduce_to_cuts(lv: Forest) -> Forest:
-    """Lower each rating to the minimum cut of the paths to the homes and fixed power below it."""
-    parents, buses = _list_global_buses(lv)
-    buses = np.union1d(buses, np.flatnonzero(lv.fixed_power.any(axis=(0, 2))))
-    is_rated = lv.rating_va < UNRATED_VA
-    rating_va = np.where(is_rated, lv.rating_va, np.inf)
-    cut_va = _sum_cuts_va(parents, rating_va, buses, np.full(len(buses), np.inf))
-    is_reduced = is_rated & (cut_va > 0) & (cut_va < rating_va)
-    return lv._replace(rating_va=np.where(is_reduced, cut_va, lv.rating_va).astype(np.float32))
+def _reduce_to_cuts(lv: Forest) -> tuple[Forest, Forest]:
+    """Lower each rating to the minimum cut below it: of its weakest phase, and of its strongest."""
+    cuts_va, is_rated = _sum_phase_cuts_va(lv), lv.rating_va < UNRATED_VA
+    weakest, strongest = (
+        lv._replace(rating_va=np.where(is_rated, np.fmin(cut_va, lv.rating_va), lv.rating_va))
+        for cut_va in (np.fmin.reduce(cuts_va), np.fmax.reduce(cuts_va))
+    )
+    return weakest, strongest
+
+
+def _sum_phase_cuts_va(lv: Forest) -> Float32Array:
+    """Return the cuts to the homes and fixed power, of shape (P, buses). NaN is an unused phase."""
+    parents, home_buses = _list_global_buses(lv)
+    rating_va = np.where(lv.rating_va < UNRATED_VA, lv.rating_va, np.inf)
+    phase_count, cuts_va = lv.resistance_pu.shape[1], []
+    _, fixed_buses, fixed_phases = np.nonzero(lv.fixed_power)
+    for phase in range(phase_count):
+        is_on_phase = (lv.connection_phases >> phase & 1 > 0) | (phase_count == 1)
+        buses = np.union1d(home_buses[is_on_phase], fixed_buses[fixed_phases == phase])
+        cuts_va.append(_sum_cuts_va(parents, rating_va, buses, np.full(len(buses), np.inf)))
+    return np.where(np.array(cuts_va) > 0, cuts_va, np.nan).astype(np.float32)
 
 
 def _sum_cuts_va(
     parents: Int64Array, rating_va: Float64Array, cell_buses: Int64Array, cell_va: Float64Array
 ) -> Float64Array:
     """Return the most that the branches and cells below each bus can carry: their minimum cut."""
-    cut_va = np.bincount(cell_buses, cell_va, len(parents) + 1)
+    cut_va = np.bincount(cell_buses, cell_va, len(parents) + 1).astype(np.float64)
     for bus in reversed(range(len(parents))):
         cut_va[parents[bus]] += min(rating_va[bus], cut_va[bus])
     return np.asarray(cut_va[:-1], np.float64)
 
 
+def _mark_switches(forest: Forest) -> BoolArray:
+    impedance_pu = np.hypot(forest.resistance_pu, forest.reactance_pu).max(axis=(1, 2))
+    return np.asarray(impedance_pu * forest.rating_va < _MAX_SWITCH_DROP_PU)
+
+
 def _mark_supply_equipment(grid: Grid, parents: Int64Array, cell_buses: Int64Array) -> BoolArray:
     """Mark switches, substations' transformers, and branches that supply only substations."""
-    mv, busbars = grid.mv, grid.substations.busbar
-    drop_pu = np.hypot(mv.resistance_pu, mv.reactance_pu).max(axis=(1, 2)) * mv.rating_va
-    is_marked: BoolArray = drop_pu < _MAX_SWITCH_DROP_PU
+    is_marked, busbars = _mark_switches(grid.mv), grid.substations.busbar
     if busbars.any():
         is_marked |= (busbars > 0) | ~_mark_paths(np.where(busbars > 0, -1, parents), cell_buses)
     return is_marked
