@@ -16,3 +16,17 @@ power curtailed at noon went from 33.4% to 33.5% and from 33.6% to 34.1%, and th
 With wrong records, 80.3% of energy is withheld instead of 79.9%. The heat wave and the public feeders are unchanged.
 
 **Tests.** `test_low_reading_stops_curtailment_before_the_next_target`, `test_dispatch_curtails_only_the_cells_that_need_no_export_for_their_voltage`.
+
+## Polled homes beside direct ones
+
+**Found by** an independent test of that fix. Polled homes at the end of a weak line stayed at 0.901 pu with their solar power capped.
+
+**Cause.** The estimator drops a cell's stale readings if it has a fresh one, and the detector saw only what was left.
+
+**Fix.** The detector also gets the mean residual of the dropped readings, by phase, without a lone outlier. On real processes the lowest
+voltage is now 0.982 pu.
+
+**Cost.** None measured. Six runs of 2,000 homes, 70% of them polled, have the same tracking error and curtailment as before.
+Two of them are at a voltage limit.
+
+**Test.** `test_polled_homes_mark_an_excursion_beside_direct_ones_unless_alone`.

@@ -287,3 +287,19 @@ def test_limit_does_not_return_to_its_charge_while_another_cell_has_no_room():
 )
 def test_seed_passes_with_readings_that_overstate_the_room(seed):
     assert run_seed(seed).failures == []
+
+
+@pytest.mark.parametrize(("side", "voltage_mpu"), [(IMPORT, 900), (EXPORT, 1120)])
+@pytest.mark.parametrize("outside_count", [0, 1, 10])
+def test_polled_homes_mark_an_excursion_beside_direct_ones_unless_alone(
+    side, voltage_mpu, outside_count
+):
+    shard = Shard(polled_homes=range(10))
+    shard.measure_homes()
+    shard.telemetry.voltage_mpu[:outside_count] = voltage_mpu
+
+    shard.estimate_state()
+
+    expected = np.zeros((2, 2), np.bool_)
+    expected[0, side] = outside_count > 1
+    assert shard.estimator.excursions.is_outside.tolist() == expected.tolist()

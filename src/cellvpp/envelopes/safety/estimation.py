@@ -19,6 +19,7 @@ from cellvpp.envelopes.safety.residuals import (
     CorrectionFilter,
     OutlierFilter,
     find_disputed,
+    find_outliers,
     gather_voltages,
     spread_residuals,
     spread_uniformly,
@@ -201,8 +202,7 @@ class StateEstimator:
             if readings.device_va.any():
                 measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
-            trusted_pu = np.where(self.is_outlier, np.float32(np.nan), residual_pu)
-            spread_pu = self._average_spread_pu(readings, residual_pu)
+            trusted_pu, spread_pu = self._select_excursion_residuals(readings, residual_pu)
             self.excursions.add_sample(
                 trusted_pu, measured.voltage_pu, absorbing.voltage_pu, spread_pu
             )
@@ -249,6 +249,28 @@ class StateEstimator:
             (confirmed_pu - correction_pu).clip(0),
             tuple(cells.voltage_room_pu + np.nan_to_num(correction_pu - pu) for pu in possible_pu),
         )
+
+    def _select_excursion_residuals(
+        self, readings: Readings, residual_pu: Float32Array
+    ) -> tuple[Float32Array, Float32Array | float]:
+        """Return the trusted residuals and their phase spreads, including unused stale readings.
+
+        Fresh readings replace those in the rows, but may all be far from the cell's worst bus.
+        """
+        trees, stale_pu = self._tiers.cells.trees, self._first_residual_pu
+        trusted_pu = np.where(self.is_outlier, np.float32(np.nan), residual_pu)
+        spread_pu = self._average_spread_pu(readings, residual_pu)
+        is_added = readings.is_stale & np.isnan(residual_pu) & ~self.is_outlier
+        is_added &= ~np.isnan(readings.voltage_pu + stale_pu)
+        if not is_added.any():
+            return trusted_pu, spread_pu
+        is_added &= ~find_outliers(trees, np.where(is_added, stale_pu, trusted_pu))
+        mean_pu, mean_spread_pu = (
+            _average_by_phases(trees, values, is_added)
+            for values in (stale_pu, readings.phase_spread_pu)
+        )
+        spread_pu = np.where(is_added, mean_spread_pu, spread_pu)
+        return np.where(is_added, mean_pu, trusted_pu), spread_pu
 
     def _average_spread_pu(
         self, readings: Readings, residual_pu: Float32Array
