@@ -25,3 +25,17 @@ The bound uses the model's ratings, not derated ones.
 phases 283 instead of 1,166. At 97% it leaves 2,616 of 4,195 kW, and on three phases all of it. Export falls by at most 2.2%.
 
 **Tests.** `test_import_in_another_cell_adds_no_current_to_an_overloaded_mv_branch`, `test_overloaded_trunk_leaves_the_export_that_relieves_it`.
+
+## That fix stopped export beside an MV branch at its rating
+
+**Found by** an independent test of the fix. With a spur of 127 kVA to a fixed load of 126.5 kVA, the example network exported -12 kW instead of 81.
+
+**Cause.** While the source's band left it open whether the branch was overloaded, its row had no room. Export on one phase lowers another
+slightly, so that row stopped all export of the feeder.
+
+**Fix.** Every such MV row keeps the room of a surely overloaded branch. On real processes the network exports 81 kW again.
+
+**Cost.** Leases can take an MV branch that load alone fills to 100.1% of its rating. The audit's tolerance stays at 0.2%.
+Import beside such a branch stays withheld, because it does add current.
+
+**Test.** `test_spur_at_its_rating_leaves_the_export_of_its_feeder`.

@@ -1,8 +1,13 @@
 """Export below a feeder branch that load alone overloads, behind delta windings."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+from cellvpp.audit.records import HeldEnvelopes
+from cellvpp.audit.run import audit_run
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
@@ -10,7 +15,10 @@ from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.rows import FeederRows
 from cellvpp.envelopes.safety.sweeps import FLOW
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.run import run_virtual
 from tests.grid.support import build_whole_grid
 
 
@@ -53,3 +61,20 @@ def test_overloaded_trunk_leaves_the_export_that_relieves_it():
     export_w, import_w = allocation.rows.reach.compute_power_w(allocation.limits_w).sum(axis=1)
     assert export_w > load_w.sum()
     assert import_w == 0
+
+
+@pytest.mark.parametrize("rating_kva", [126, 127, 128])
+def test_spur_at_its_rating_leaves_the_export_of_its_feeder(tmp_path, rating_kva):
+    """The spur supplies a fixed load of 126.5 kVA, and no home."""
+    network = shutil.copytree(Path(__file__).parents[3] / "examples/network", tmp_path / "network")
+    branches = network / "branches.csv"
+    branches.write_text(branches.read_text().replace("0.9,0.4,2100", f"0.9,0.4,{rating_kva}"))
+    scenario = Scenario(
+        seed=3, start_time="12:00", duration_s=24, grid=GridSpec(network=str(network))
+    )
+
+    records = run_virtual(scenario, None, lambda _: None)
+
+    held = [each for _, each in records.field if isinstance(each, HeldEnvelopes)]
+    assert held[-1].held_w[EXPORT].sum() > 60_000
+    assert audit_run(records).findings == []

@@ -34,10 +34,12 @@ def compute_feeder_room_pu(tiers: Tiers, state: TierState) -> Float32Array:
 
     A branch's flow rows already stop import below it, and export there relieves it. So its bound
     goes to the bus above it, or above the highest branch on its path that load may overload.
+    Every bound keeps a least room, because export on one phase lowers another slightly.
     """
     planning, parents = tiers.planning, tiers.feeders.trees.branches["parent"]
     state = state._replace(voltage_room_pu=state.voltage_room_pu + tiers.feeder_margin_pu)
-    room_pu = compute_lease_room_pu(state, tiers.feeder_current_rating_va, planning)
+    needed_pu = _compute_needed_pu(state, tiers.feeder_current_rating_va)
+    room_pu = _compute_room_pu(state, needed_pu, _OVERLOADED_ROOM, planning)
     lowest_pu = planning.voltage_min_pu + state.voltage_room_pu[..., IMPORT]
     loading = np.hypot(state.flow_w.clip(0), state.flow_var) / tiers.feeder_current_rating_va
     is_overloaded = loading[..., IMPORT] >= lowest_pu
