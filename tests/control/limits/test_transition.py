@@ -6,6 +6,7 @@ import pytest
 
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import LimitProgress
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
@@ -178,3 +179,29 @@ def test_limit_is_not_met_without_a_report_from_the_shard_of_the_entering_homes(
 
     entered, unchanged = list_limits(cluster).limits
     assert (entered.is_met, entered.unreported_shard_count, unchanged.is_met) == (False, 1, True)
+
+
+@pytest.mark.parametrize("is_online", [True, False])
+def test_limit_set_during_a_hold_reserves_only_the_defaults_that_moving_homes_keep(is_online):
+    grid = GridSpec(homes=240, cells=8, feeders=4, batteries=200, size_skew=0.0)
+    cluster = start_cluster(grid=grid, start_time="12:00")
+    index, _ = compile_move_to_first_feeder(cluster, origin=3)
+    start_change(cluster, index, activation="on_confirmation")
+    change = wait_for_stage(cluster, "prepared")
+    target = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    default_w = target.state.model.pending.arrivals.defaults_w[EXPORT].clip(0).sum()
+    limit_w = int(default_w) + 10_000
+    if not is_online:
+        cluster.network.drop_rules.append(lambda packet: isinstance(packet.message, Envelopes))
+
+    set_limit(cluster, feeders=(0,), export_limit_mw=limit_w / 1e6)
+    cluster.run_for(40)
+
+    reserved_w = target.state.model.pending.arrivals.defaults_w[EXPORT].clip(0).sum()
+    assert default_w > 10_000 and reserved_w == (0 if is_online else default_w)
+    if is_online:
+        assert 0.95 * limit_w < 1e6 * list_limits(cluster).limits[0].permitted_export_mw <= limit_w
+        cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
+        wait_for_stage(cluster, "active")
+        cluster.run_for(30)
+        assert list_limits(cluster).limits[0].is_met

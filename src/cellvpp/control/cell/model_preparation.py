@@ -25,7 +25,7 @@ from cellvpp.numerics.arrays import Int64Array, UInt8Array
 from cellvpp.protocol.entries import AbortModel, LimitTable, PrepareModel
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress
-from cellvpp.protocol.model_change import NO_MOVED_HOMES
+from cellvpp.protocol.model_change import NO_MOVED_HOMES, MovedHomes
 
 
 class ModelPreparation:
@@ -95,6 +95,8 @@ class ModelPreparation:
         if assessment.is_ready and fits_limits and pending.arrivals is None:
             entry = replace(pending, arrivals=neighbours.departures)
             self._context.commit(entry, self.send_progress)
+        elif arrivals := self._lower_arrivals(pending):
+            self._context.commit(replace(pending, arrivals=arrivals), self.send_progress)
         else:
             self.send_progress()
         return Caps(*map(np.minimum, desired, assessment.caps))
@@ -118,6 +120,22 @@ class ModelPreparation:
             departures = pending.arrivals or command.departures
             return Neighbours(departures, command.requested_defaults, command.rating_factor)
         return Neighbours(pending.arrivals or NO_MOVED_HOMES, NO_MOVED_HOMES, pending.rating_factor)
+
+    def _lower_arrivals(self, pending: PrepareModel) -> MovedHomes | None:
+        """Return the logged arrivals with the lower defaults that their shards have since reported.
+
+        The default of a home that leaves can only fall, so every report is an upper bound.
+        """
+        logged, command = pending.arrivals, self._commands.get(pending.change_id)
+        if logged is None or command is None:
+            return None
+        reported, default_w = command.departures, logged.defaults_w.copy()
+        _, indices, reported_indices = np.intersect1d(logged.ids, reported.ids, return_indices=True)
+        default_w[:, indices] = np.minimum(
+            default_w[:, indices], reported.defaults_w[:, reported_indices]
+        )
+        is_lower = (default_w < logged.defaults_w).any()
+        return logged._replace(defaults_w=default_w) if is_lower else None
 
     def _find_fitted_version(self, pending: PrepareModel) -> int:
         """Return the version of the newest limit table whose next parts the charges fit.
