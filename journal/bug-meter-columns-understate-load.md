@@ -13,3 +13,21 @@
 **Cost.** The first kind of table gets 36 kW instead of 76 in that case. Four kinds are refused.
 
 **Tests:** `tests/grid/series/test_hidden_load.py`.
+
+## Found by an independent test of that fix
+
+**Near variants still understated load** (66 to 76 kW where 4 to 37 is safe), because the checks matched whole names.
+
+| table | fix |
+| --- | --- |
+| `Grid Consumption` beside `Solar` | the rule is inverted: only a plain name of load counts as gross |
+| `channel` = 1 with `Direction` = Export; `Type` = Solar; `kWh Received` | every unread column is checked against the channels of its own rows |
+| `MeterMultiplier`, `Mult`, a multiplier in a wide table, `power_of_ten_multiplier` = 1 | titles are searched by word, and an exponent must be 0 |
+| daily columns from 00:30 to 23:30 | refused, as such rows are |
+
+**It refused unambiguous tables,** which are read again: targets from 00:05, a time titled `From` or `beginning`, undated steps at 08:00
+and 16:00, `Tariff` = Feed-in beside `Import` and `Export`, a `price multiplier`, and a `CT ratio` of `1:1`.
+
+**Limit.** The reader knows a list of English words. A column that it does not recognise is ignored, and listed.
+
+**Tests:** the same file, and the last four in `test_interval_ends.py`.

@@ -13,3 +13,6 @@ column. `W`, `Wh` and `MW` count as units only if the column's title or its othe
 
 **Tests:** `test_unknown_column_that_contradicts_the_assumed_unit_is_refused`, `test_code_that_is_spelled_like_a_unit_is_ignored`,
 `test_reading_with_a_blank_unit_among_energy_readings_is_refused`.
+
+**Caused by the fix,** and found by an independent test: `Community` = `W` and `Unit no` = `W` were refused as columns of units. Those titles
+no longer count. A row with neither a reading nor a unit was refused as a second series, and is now a gap. Both tests are in `test_hidden_load.py`.

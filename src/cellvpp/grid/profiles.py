@@ -14,6 +14,7 @@ from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.names import NO_NAMES, NameArray
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.cells import MAX_CELL_COUNT
+from cellvpp.grid.series.channels import find_channel_kind, has_ambiguous_direction, is_gross_load
 from cellvpp.grid.series.gaps import insert_gaps, mark_replaced_times
 from cellvpp.grid.series.readings import DAY_S, Series, SeriesFile, infer_interval_s
 from cellvpp.grid.tables import normalise_name
@@ -21,17 +22,10 @@ from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array
 
 MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
 STANDBY_NOTE: Final = f"assumed: readings from -{MAX_STANDBY_W} W to 0 are 0"
-# In order of precedence. E and B are the NMI suffixes of import and export.
-_CHANNEL_PATTERNS: Final = {
-    "export": re.compile(r"^b\w$|export|feed_?in|^((energy|power)_)?to_grid"),
-    "solar": re.compile("solar|generation|(^|_)pv(_|$)"),
-    "load": re.compile(r"^e\w$|import|consumption|load|usage|demand|^((energy|power)_)?from_grid"),
-}
-_GRID_IMPORT: Final = re.compile(r"^e\w$|import|from_grid")  # net of the home's own solar power
 # A title that has only the words of a quantity, and so names no meter.
 _SITE_TITLE: Final = re.compile(
-    r"((export(s|ed)?|feed_?in|solar|generation|pv|import(s|ed)?|consumption|load|usage|demand"
-    r"|grid|site|total|general|active|energy|power|to|from)(_|$))+"
+    r"((export(s|ed)?|feed_?in|solar|generat(ion|ed)|production|pv|import(s|ed)?|consumption|load"
+    r"|usage|demand|grid|site|total|general|active|energy|power|to|from)(_|$))+"
 )
 
 
@@ -103,7 +97,7 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
     for name, channel in file.absent_channels:
         statement = f"warning: NMIConfiguration lists {channel.upper()}, which has no readings"
         file.findings.add(statement, name)
-        if not is_solar or _find_kind(channel) == "export":
+        if not is_solar or find_channel_kind(channel) == "export":
             net_names.add(name)
     names, titles = zip(*(channels[0][:2] for channels in by_meter), strict=True)
     return Profiles(
@@ -126,7 +120,7 @@ def _join_site_columns(file: SeriesFile) -> list[Series]:
     """Columns such as `Import` and `Export` in a table with no meter are one site's channels."""
     labels = [normalise_name(series.name) for series in file.series]
     is_channel = [
-        bool(not series.channel and _SITE_TITLE.fullmatch(label) and _find_kind(label))
+        bool(not series.channel and _SITE_TITLE.fullmatch(label) and find_channel_kind(label))
         for series, label in zip(file.series, labels, strict=True)
     ]
     if sum(is_channel) < 2:
@@ -138,17 +132,13 @@ def _join_site_columns(file: SeriesFile) -> list[Series]:
     ]
 
 
-def _find_kind(channel: str) -> str:
-    return next((kind for kind, each in _CHANNEL_PATTERNS.items() if each.search(channel)), "")
-
-
 def _select_channels(
     path: Path, file: SeriesFile, is_solar: bool
 ) -> tuple[list[list[Series]], set[str]]:
     """Return the series to sum for each meter, and the names of the meters that export."""
     by_meter: dict[str, dict[str, list[Series]]] = defaultdict(lambda: defaultdict(list))
     for series in _join_site_columns(file):
-        by_meter[series.name.casefold()][_find_kind(series.channel)].append(series)
+        by_meter[series.name.casefold()][find_channel_kind(series.channel)].append(series)
     selected, net_names = [], set()
     for by_kind in by_meter.values():
         channels = [series for each in by_kind.values() for series in each]
@@ -165,7 +155,7 @@ def _select_channels(
             selected.append(chosen)
             is_exporting = any((series.power_w > 0).any() for series in by_kind["export"])
             is_self_supplied = any((each.power_w > 0).any() for each in by_kind["solar"]) and any(
-                _GRID_IMPORT.search(series.channel) for series in chosen
+                not is_gross_load(series.channel) for series in chosen
             )
             if (is_exporting or is_self_supplied) and not (is_solar and by_kind["solar"]):
                 net_names.add(chosen[0].name)
@@ -178,9 +168,9 @@ def _select_channels(
 def _check_summands(path: Path, channels: list[Series]) -> None:
     """Only registers, such as E1 and E2, are certain to measure different circuits."""
     labels = [series.channel for series in channels]
-    if "received" in labels:
+    for label in filter(has_ambiguous_direction, labels):
         raise InputError(
-            f"{path}: the channel received of {channels[0].title} could be import or export; "
+            f"{path}: the channel {label} of {channels[0].title} could be import or export; "
             "name it one of those"
         )
     if labels[1:] and max(map(len, labels)) > 2:

@@ -83,7 +83,7 @@ class DeskTable(Table, frozen=True):
         if self.targets_file is None:
             return self
         path = directory / self.targets_file
-        file = read_series(path, ("export_change", "net_export"))
+        file = read_series(path, ("export_change", "net_export"), is_relative=True)
         try:
             targets = msgspec.convert(_list_target_rows(file), tuple[Target, ...])
             return DeskTable(self.interval_s, targets, regulation_mw=self.regulation_mw)

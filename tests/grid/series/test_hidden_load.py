@@ -1,5 +1,6 @@
 """A table never gives a home less load than it has: it is bounded, or the table is refused."""
 
+import numpy as np
 import pytest
 
 from cellvpp.errors import InputError
@@ -8,7 +9,16 @@ from tests.grid.series.test_titles import read_table, read_text
 
 @pytest.mark.parametrize(
     ("title", "solar_kw", "is_net"),
-    [("import", 5, True), ("From grid", 5, True), ("import", 0, False), ("consumption", 5, False)],
+    [
+        ("import", 5, True),
+        ("From grid", 5, True),
+        ("import", 0, False),
+        ("consumption", 5, False),
+        ("Grid Consumption", 5, True),
+        ("GridUsage", 5, True),
+        ("Net load", 5, True),
+        ("Total home consumption", 5, False),
+    ],
 )
 def test_import_beside_solar_power_is_a_lower_bound(tmp_path, title, solar_kw, is_net):
     row = f"home,0,{solar_kw}"
@@ -26,6 +36,18 @@ def test_import_beside_solar_power_is_a_lower_bound(tmp_path, title, solar_kw, i
         ("multiplier,kWh", "10,1", "multiplier is not 1"),
         ("CT Ratio,kWh", "200:5,1", "CT Ratio is not 1"),
         ("Note,Received (kWh)", "a,1", "could be import or export"),
+        ("channel,kWh", "kWh Received,1", "could be import or export"),
+        ("channel,Direction,kWh", "1,Export,1", "Direction has Export.* instead of the present"),
+        ("channel,Type,kWh", "1,Export,1", "Type has Export"),
+        ("Type,Usage (kWh)", "Solar Export,1", "Type has Solar Export"),
+        ("Type,kWh", "Solar,1", "Type has Solar"),
+        ("Flow,kWh", "Received,1", "Flow has Received"),
+        ("MeterMultiplier,kWh", "10,1", "MeterMultiplier is not 1"),
+        ("Multiplier (CT),kWh", "10,1", "is not 1"),
+        ("Mult,kWh", "40,1", "Mult is not 1"),
+        ("Meter constant,kWh", "40,1", "Meter constant is not 1"),
+        ("multiplier,kWh", '"1,000",1', "multiplier is not 1"),
+        ("powerOfTenMultiplier,kWh", "1,1", "powerOfTenMultiplier is not 0"),
     ],
 )
 def test_column_that_changes_the_meaning_of_readings_is_refused(tmp_path, titles, cells, message):
@@ -33,7 +55,21 @@ def test_column_that_changes_the_meaning_of_readings_is_refused(tmp_path, titles
         read_table(tmp_path, f"time,nmi,{titles}", f"home,{cells}", f"home,{cells}")
 
 
-@pytest.mark.parametrize(("title", "cell"), [("Type", "Import"), ("Multiplier", "1.0")])
+@pytest.mark.parametrize(
+    ("title", "cell"),
+    [
+        ("Type", "Import"),
+        ("Multiplier", "1.0"),
+        ("CT ratio", "1:1"),
+        ("CT ratio", "N/A"),
+        ("price multiplier", "1.5"),
+        ("power_of_ten_multiplier", "0"),
+        ("Impact ratio", "3"),
+        ("Tariff", "Solar"),
+        ("Type", "Non-solar"),
+        ("channel,Tariff", "E1,Feed-in"),
+    ],
+)
 def test_column_that_changes_nothing_is_ignored(tmp_path, title, cell):
     profiles = read_table(tmp_path, f"time,nmi,{title},kW", f"home,{cell},1", f"home,{cell},2")
 
@@ -49,3 +85,31 @@ def test_24_00_that_a_spreadsheet_has_saved_as_a_date_ends_the_day(tmp_path, tit
 
     assert actual.times_s.tolist() == expected.times_s.tolist()
     assert actual.power_w.tolist() == expected.power_w.tolist()
+
+
+def test_tariff_beside_titles_that_name_the_channels_is_ignored(tmp_path):
+    header = "time,nmi,Tariff,Import (kW),Export (kW)"
+
+    profiles = read_table(tmp_path, header, "home,Feed-in,1,0", "home,Feed-in,2,0")
+
+    assert profiles.power_w.tolist() == [[1000], [2000]]
+
+
+def test_multiplier_of_a_wide_table_is_no_meter(tmp_path):
+    with pytest.raises(InputError, match="Multiplier is not 1"):
+        read_table(tmp_path, "time,home (kW),Multiplier", "1,10", "2,10")
+
+
+@pytest.mark.parametrize("title", ["Community", "Unit no"])
+def test_title_that_only_contains_the_word_unit_has_no_units(tmp_path, title):
+    profiles = read_table(tmp_path, f"time,nmi,value,{title}", "home,1,W", "home,2,W")
+
+    assert profiles.power_w.tolist() == [[1000], [2000]]
+
+
+def test_row_without_a_reading_or_a_unit_is_a_gap(tmp_path):
+    rows = (f"home,2026-07-01 {hour}:00,{'1,kWh' if hour != 14 else ','}" for hour in range(12, 22))
+
+    profiles = read_text(tmp_path, "\n".join(["nmi,time,value,unit", *rows]))
+
+    assert np.array_equal(profiles.power_w[:, 0], [1000, 1000, np.nan, *[1000] * 7], equal_nan=True)

@@ -4,6 +4,7 @@ import pytest
 
 from cellvpp.errors import InputError
 from cellvpp.grid.series import read_series
+from cellvpp.simulator.targets import DeskTable
 
 
 def list_rows(meter, hours):
@@ -69,3 +70,36 @@ def test_meter_that_resumes_at_a_final_midnight_shifts_no_other(tmp_path, omitte
     file = read_rows(tmp_path, [*list_rows("a", [*range(1, 24), 0]), *rows])
 
     assert [get_power_kw(file, "a", time_h) for time_h in (0, 17, 23)] == [1, 18, 0]
+
+
+@pytest.mark.parametrize(
+    "title", ["From", "timestamp (from)", "time (interval beginning)", "interval beginning"]
+)
+def test_synonym_of_start_decides_for_starts(tmp_path, title):
+    (path := tmp_path / "loads.csv").write_text(
+        f"{title},a\n2026-07-01 01:00,1\n2026-07-01 02:00,2"
+    )
+
+    assert get_power_kw(read_series(path), "a", 1) == 1
+
+
+def test_undated_steps_of_power_are_starts(tmp_path):
+    (path := tmp_path / "loads.csv").write_text("time,a\n08:00,1\n16:00,2")
+
+    assert get_power_kw(read_series(path), "a", 8) == 1
+
+
+def test_daily_table_without_a_midnight_is_refused(tmp_path):
+    (path := tmp_path / "loads.csv").write_text("nmi,date,unit,0:30,1:00\na,2026-07-01,kW,1,2")
+
+    with pytest.raises(InputError, match="from 0:30 could be the starts or the ends"):
+        read_series(path)
+
+
+def test_targets_may_start_one_interval_after_midnight(tmp_path):
+    text = "timestamp,export_change_mw\n2026-07-01 00:05,1\n2026-07-01 00:10,2"
+    (tmp_path / "targets.csv").write_text(text)
+
+    desk = DeskTable(targets_file="targets.csv").read_targets_file(tmp_path)
+
+    assert [(target.at_s, target.power_mw) for target in desk.targets] == [(0, 1), (300, 2)]

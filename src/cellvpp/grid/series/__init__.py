@@ -18,12 +18,17 @@ from cellvpp.grid.tables import read_text
 
 
 def read_series(
-    path: Path, names: Collection[str] = (), home_names: NameArray = NO_NAMES
+    path: Path,
+    names: Collection[str] = (),
+    home_names: NameArray = NO_NAMES,
+    *,
+    is_relative: bool = False,
 ) -> SeriesFile:
     """Return every series of active power in a CSV table or a NEM12 file, or raise `InputError`.
 
     With `names`, read only the columns that have one of them, normalised, and a unit. A column
-    whose title is in `home_names` has that home's readings.
+    whose title is in `home_names` has that home's readings. With `is_relative`, the caller counts
+    time from the first row, so the starts and the ends of intervals are equivalent.
     """
     text = read_text(path)
     if not names and (header := NEM_HEADER.search(text[:4096])):
@@ -31,4 +36,4 @@ def read_series(
     cells = split_cells(path, text)
     home_keys = {name.decode().casefold() for name in home_names.tolist()}
     cells = replace(cells, columns=[mark_home_column(each, home_keys) for each in cells.columns])
-    return read_series_table(cells.select_columns(names) if names else cells)
+    return read_series_table(cells.select_columns(names) if names else cells, is_relative)

@@ -25,7 +25,7 @@ SECONDS_BY_COLUMN: Final = {"time_s": 1, "at_s": 1, "time_min": 60, "time_h": 36
 # In order of precedence, without spaces or punctuation.
 _NAMES_BY_ROLE: Final = {
     Role.START: "timestamp datetime intervalstart intervalstarttime startdatetime starttime "
-    "periodstart start from localtime readingdatetime readingtime readtime time",
+    "periodstart intervalbeginning start from localtime readingdatetime readingtime readtime time",
     Role.END: "intervalend intervalending intervalendtime enddatetime endtime periodend end to",
     Role.DATE: "date intervaldate startdate readdate readingdate",
     Role.METER: "connectionpoint home homeid nmi mpan icp name site siteid customer customerid "
@@ -76,6 +76,11 @@ _OTHER_QUANTITY: Final = re.compile(
     r"(voltage|volts|current|amps|frequency|power_factor|cost|price|tariff|rate|temp|temperature"
     r"|humidity|irradiance|soc|state_of_charge)(_(\w{1,3}|cents|dollars|deg_?[cf]))*"
 )
+MULTIPLIER_TITLE: Final = re.compile(  # searched in the result of `split_words`
+    r"multiplier|scal(e|ing)_?factor|power_?of_?(ten|10)"
+    r"|(^|_)(mult|exponent|[cpv]t_?ratio|(meter|ct)_?(constant|factor))(_|$)"
+)
+_WORD_BOUNDARY: Final = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])")
 _POWER_UNIT: Final = re.compile(r"(?i)(?<![a-z/])(?<!per )[km]?wh?(?![a-z])")  # not c/kWh
 _ASCII_BRACKETS: Final = str.maketrans("\uff08\uff09\uff3b\uff3d", "()[]")  # from full width
 _SPREADSHEET_MIDNIGHT: Final = re.compile(r"(0?1/0?1/1900|1900-01-01) 0?0:00(:00)?")  # was 24:00
@@ -90,6 +95,11 @@ class Column(NamedTuple):
     unit: str = ""  # in lower case; of a time column, its time zone
     rank: int = 0  # the lowest among the columns of a role is used
     is_home: bool = False  # the title is a home's name, so its words name no quantity
+
+
+def split_words(title: str) -> str:
+    """Return `normalise_name(title)`, with camel case split too, as in MeterMultiplier."""
+    return normalise_name(_WORD_BOUNDARY.sub(" ", title))
 
 
 def normalise_units(text: str) -> str:
@@ -125,7 +135,8 @@ def interpret_title(position: int, title: str) -> Column:
         role, rank = _ROLE_BY_NAME[key]
         if role != Role.METER or not _TITLE.fullmatch(title):
             return Column(position, title, role, title, zone, rank)
-    if _OTHER_QUANTITY.fullmatch(name) and not _POWER_UNIT.search(title):
+    is_other = _OTHER_QUANTITY.fullmatch(name) or MULTIPLIER_TITLE.search(split_words(title))
+    if is_other and not _POWER_UNIT.search(title):
         return Column(position, title, Role.LABEL, title)
     if quality := _QUALITY.fullmatch(name):
         return Column(position, title, Role.QUALITY, quality[1])

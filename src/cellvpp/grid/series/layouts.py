@@ -48,9 +48,10 @@ _STATED_UNIT: Final = re.compile(r"\b(?:[km]wh?|wh|(?<=in )w|(?<=\()w(?=\)))\b")
 _END_QUALIFIER: Final = re.compile(
     r"(?i)[(\[](?!.*(start|begin)).*(?<![a-z])(end(s|ed|ing)?|eoi)(?![a-z])|[(\[]to[)\]]"
 )
+_START_TITLE: Final = re.compile(r"(?i)start|begin|^from\b|[(\[]from[)\]]")
 _RATE_UNIT: Final = re.compile(r"(?i)(?<![a-z])[km]?wh? ?(/|per) ?(h|hr|hour)(?![a-z])")
 _LEADING_UNIT: Final = re.compile(r"[km]?wh?(?=$|/|[ _]per\b| ?\()")  # as in kWh/hh
-_UNIT_TITLE: Final = re.compile(r"(?i)unit|uom")
+_UNIT_TITLE: Final = re.compile(r"(?i)unit(?!y|ies|ed|[ _]?(no|number|id)\b)|uom")
 _MIN_REGISTER_STEP_COUNT: Final = 23
 _STATED_INTERVAL: Final = re.compile(r"\b([1-9]\d{0,3})[ -]?min")
 
@@ -65,7 +66,7 @@ class _Axis(NamedTuple):
     has_dates: bool = False
 
 
-def read_series_table(cells: Cells) -> SeriesFile:
+def read_series_table(cells: Cells, is_relative: bool) -> SeriesFile:
     findings, default_unit = Findings(), "kw"
     if clocks := [column for column in cells.columns if CLOCK.fullmatch(column.title)]:
         cells, default_unit = _stack_daily_table(cells, clocks), ""
@@ -76,7 +77,9 @@ def read_series_table(cells: Cells) -> SeriesFile:
         return SeriesFile([], findings, time_column.title, has_clock_times)
     groups = list(_group_rows(cells, meter_column))
     if has_clock_times:
-        axis = _read_clock_axis(cells, time_column, [rows for _, rows in groups], findings)
+        axis = _read_clock_axis(
+            cells, time_column, [rows for _, rows in groups], findings, is_relative
+        )
         values = cells.parse_columns(columns)
     else:
         numbers = cells.parse_columns([time_column, *columns])
@@ -92,6 +95,9 @@ def read_series_table(cells: Cells) -> SeriesFile:
     _apply_quality_flags(cells, columns, values)
     _check_assumed_unit(cells, columns, values, groups)
     check_unread_columns(cells, columns)
+    is_sampled = axis.has_dates or bool(meter_column)
+    if is_sampled:
+        groups = _drop_blank_groups(groups, values)
     series = []
     for column, column_values in zip(columns, values, strict=True):
         for (meter, channel, unit), rows in groups:
@@ -109,7 +115,6 @@ def read_series_table(cells: Cells) -> SeriesFile:
             )
             readings = sort_readings(cells.path, readings, findings, axis.is_naive)
             series.append(_convert_to_power(cells, readings, unit, axis.is_interval_end))
-    is_sampled = axis.has_dates or bool(meter_column)
     return SeriesFile(series, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
 
 
@@ -120,6 +125,11 @@ def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:
     times_s = [clock.since_midnight.total_seconds() for clock in parsed]
     ends_at_midnight = times_s[-2:] == [max(times_s, default=0), 0]
     is_interval_end = len(times_s) > 1 and (ends_at_midnight or DAY_S in times_s)
+    if not is_interval_end and min(times_s, default=0) == infer_interval_s(np.unique(times_s)):
+        raise InputError(
+            f"{cells.path}: the columns from {clocks[0].title} could be the starts or the ends of "
+            "intervals, because none is a midnight; add a column 00:00 before them, or 24:00 after"
+        )
     stacked = cells.stack_columns(clocks, "end" if is_interval_end else "start")
     if ends_at_midnight:
         stacked.texts[-1] = "24:00"
@@ -156,7 +166,7 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
 
 
 def _read_clock_axis(
-    cells: Cells, column: Column, groups: list[Int64Array], findings: Findings
+    cells: Cells, column: Column, groups: list[Int64Array], findings: Findings, is_relative: bool
 ) -> _Axis:
     times_s, origin, has_dates, is_utc = parse_clock_times(cells, column)
     if has_dates:
@@ -164,13 +174,18 @@ def _read_clock_axis(
     is_interval_end = column.role == Role.END or bool(_END_QUALIFIER.search(column.title))
     if (moved_s := move_final_midnights(times_s, groups)) is not None:
         times_s = moved_s
-    if not (is_interval_end or "start" in column.title.lower()):
+    if not (is_interval_end or _START_TITLE.search(column.title)):
         lacks_first_midnight = times_s.min() == infer_interval_s(times_s)
         ends_at_midnight = moved_s is not None or not times_s.max() % DAY_S
         is_interval_end = lacks_first_midnight and ends_at_midnight
+        has_energy = any(
+            each.unit.endswith("h") or each.role == Role.UNIT for each in cells.columns
+        )
+        # Undated steps of power that are longer than any meter's interval hold until the next.
+        is_step_profile = not (has_dates or has_energy) and times_s.min() > HOUR_S
         if is_interval_end:
             findings.add("assumed: times are the ends of intervals, since the last is a midnight")
-        elif lacks_first_midnight:
+        elif lacks_first_midnight and not (is_relative or is_step_profile):
             raise InputError(
                 f"{cells.path}: {column.title} could be the starts or the ends of intervals, "
                 "because the first is one interval after midnight and the last is no midnight; "
@@ -213,6 +228,16 @@ def _group_rows(cells: Cells, meter_column: Column | None) -> Iterator[_Group]:
                 f"{cells.get_location(rows[0])}: unit {unit!r} is unknown; write kW, kWh or kvarh"
             )
         yield (meter, normalise_name(channel), normalise_name(unit)), rows
+
+
+def _drop_blank_groups(groups: list[_Group], values: Float64Array) -> list[_Group]:
+    """Rows with neither a unit nor a reading are gaps in their channel, and no second series."""
+    channels_with_unit = {key[:2] for key, _ in groups if key[2]}
+    return [
+        (key, rows)
+        for key, rows in groups
+        if key[2] or key[:2] not in channels_with_unit or not np.isnan(values[:, rows]).all()
+    ]
 
 
 def _apply_quality_flags(cells: Cells, columns: list[Column], values: Float64Array) -> None:

@@ -1,0 +1,32 @@
+"""What a meter's channel measures, by its normalised name."""
+
+import re
+from typing import Final
+
+# In order of precedence. E and B are the NMI suffixes of import and export.
+_PATTERN_BY_KIND: Final = {
+    "export": re.compile(r"^b\w$|export|feed_?in|^((energy|power)_)?to_grid"),
+    "solar": re.compile("solar|generat(ion|ed)|production|(^|_)pv(_|$)"),
+    "load": re.compile(r"^e\w$|import|consumption|load|usage|demand|^((energy|power)_)?from_grid"),
+}
+_GROSS_LOAD: Final = re.compile(
+    r"((consumption|load|usage|demand|home|house|household|site|total|gross|active|energy|power"
+    r"|k?wh?|\d+)_?)+"
+)
+_UNKNOWN_DIRECTION: Final = re.compile("received|reverse")
+
+
+def find_channel_kind(channel: str) -> str:
+    """Return "export", "solar", "load", or "" if the name does not say."""
+    return next((kind for kind, each in _PATTERN_BY_KIND.items() if each.search(channel)), "")
+
+
+def is_gross_load(channel: str) -> bool:
+    """Return whether it includes what solar power supplies, unlike `import` or `grid_usage`."""
+    return bool(_GROSS_LOAD.fullmatch(channel))
+
+
+def has_ambiguous_direction(channel: str) -> bool:
+    """Return whether the direction depends on the point of view, as for `kwh_received`."""
+    is_named = find_channel_kind(channel) or "from_grid" in channel
+    return not is_named and bool(_UNKNOWN_DIRECTION.search(channel))
