@@ -228,10 +228,16 @@ class Client:
     async def get_history_repairs(self) -> RepairStatus:
         return await self._get("/v1/history/repairs", RepairStatus)
 
-    async def derate_feeder(self, feeder_id: int, factor: float) -> views.FeederView:
-        """Scale the feeder's ratings. If this request is delayed, it cannot undo a later one."""
-        version = (await self.get_feeder(feeder_id)).rating_version
-        body = _validate_input(schemas.Derate, factor=float(factor), rating_version=version)
+    async def derate_feeder(
+        self, feeder_id: int, factor: float, *, rating_version: int | None = None
+    ) -> views.FeederView:
+        """Scale the feeder's ratings. If this request is delayed, it cannot undo a later one.
+
+        It is a conflict unless the feeder has `rating_version`, by default the present one.
+        """
+        if rating_version is None:
+            rating_version = (await self.get_feeder(feeder_id)).rating_version
+        body = _validate_input(schemas.Derate, factor=float(factor), rating_version=rating_version)
         return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
 
     async def list_limits(self) -> LimitList:

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from cellvpp.api.errors import ApiError
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.live import derates
 from cellvpp.simulator.scenario import Scenario
@@ -19,19 +20,31 @@ from tests.simulator.test_field_events import LAYOUT
         ({1: 0.5}, [0.5, 0.5]),
         ({1: 0.875}, [0.75, 0.875]),
         ({3: 0.25}, [0.75, 0.25]),
+        ({3: 0.75}, [0.75, 0.75]),
     ],
 )
+@pytest.mark.parametrize("is_concurrent", [False, True])
 @run_async
 async def test_lowest_derate_holds_and_the_operators_remains(
-    monkeypatch, factors_by_time, expected
+    monkeypatch, factors_by_time, expected, is_concurrent
 ):
-    feeder, posted = SimpleNamespace(rating_factor=1.0), []
+    """With `is_concurrent`, the operator's derate arrives between the read and the post."""
+    feeder, posted, pending = SimpleNamespace(rating_factor=1.0, rating_version=0), [], []
+
+    def store_factor(factor):
+        feeder.rating_factor = factor
+        feeder.rating_version += 1
 
     async def apply_operator_derate(_clock, time_s):
-        feeder.rating_factor = factors_by_time.get(time_s, feeder.rating_factor)
+        if time_s in factors_by_time:
+            (pending.append if is_concurrent else store_factor)(factors_by_time[time_s])
 
-    async def derate_feeder(_feeder_id, factor):
-        feeder.rating_factor = factor
+    async def derate_feeder(_feeder_id, factor, rating_version=None):
+        if pending:
+            store_factor(pending.pop())
+        if rating_version not in (None, feeder.rating_version):
+            raise ApiError("conflict", "rating_version is outdated")
+        store_factor(factor)
         posted.append(factor)
         return feeder
 
@@ -43,3 +56,16 @@ async def test_lowest_derate_holds_and_the_operators_remains(
     await derates.post_derates(client, writer, Scenario(events=(event,)), LAYOUT, 0)
 
     assert posted == expected
+
+
+@run_async
+async def test_conflict_without_another_derate_is_raised(monkeypatch):
+    monkeypatch.setattr(derates, "sleep_until", AsyncMock())
+    client = Mock(
+        get_feeder=AsyncMock(return_value=SimpleNamespace(rating_factor=1.0, rating_version=0)),
+        derate_feeder=AsyncMock(side_effect=ApiError("conflict", "a model change is open")),
+    )
+    scenario = Scenario(events=(DerateFeeders(at_s=1, feeders=1, factor=0.75),))
+
+    with pytest.raises(ApiError, match="model change"):
+        await derates.post_derates(client, Mock(), scenario, LAYOUT, 0)
