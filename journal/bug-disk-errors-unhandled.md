@@ -11,3 +11,7 @@ their own files and directories before the output gets its name. A disk error is
 **Cost.** 0.25 s for 2,000 files that are already on disk (`sync_tree` on this project's test machine).
 
 **Test.** `tests/deployment/test_disk_errors.py`.
+
+**Caused by the fix,** and found by an independent test: `backup` into a directory of mode 0333 failed after the rename, and left a complete
+backup unregistered. A directory must be readable for `fsync`, so such a parent falls back to `os.sync`, which waits for every mount.
+`test_output_directory_is_synced_in_a_write_only_parent` shows it.

@@ -61,6 +61,22 @@ def test_output_directory_does_not_appear_if_one_file_cannot_be_synced(tmp_path,
     assert not list(tmp_path.iterdir())
 
 
+def test_output_directory_is_synced_in_a_write_only_parent(tmp_path, monkeypatch):
+    def open_path(path, *arguments, **options):  # file modes do not apply to root
+        if path == tmp_path:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return original_open(path, *arguments, **options)
+
+    original_open, synced_paths = os.open, []
+    monkeypatch.setattr(os, "open", open_path)
+    monkeypatch.setattr(os, "sync", lambda: synced_paths.extend(tmp_path.rglob("*")))
+
+    with create_output_directory(tmp_path / "backup") as staging_path:
+        (staging_path / "file").touch()
+
+    assert tmp_path / "backup/file" in synced_paths
+
+
 def test_full_disk_during_a_restore_prints_one_line(tmp_path, monkeypatch, capsys):
     monkeypatch.setattr("cellvpp.cli.restore.restore_cluster", Mock(side_effect=FULL_DISK))
 

@@ -92,7 +92,10 @@ def create_output_directory(path: Path) -> Iterator[Path]:
         finally:
             shutil.rmtree(staging.path)
         for parent in staging.path.parents[: 1 + new_parent_count]:
-            LocalFileSystem().sync_directory(parent)
+            try:
+                LocalFileSystem().sync_directory(parent)
+            except PermissionError:  # `fsync` needs read permission, which the rename does not
+                os.sync()
 
 
 def _compute_digest(path: Path) -> str:
