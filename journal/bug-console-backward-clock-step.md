@@ -11,3 +11,8 @@ computer sleeps, which would hide a suspension.
 **Cost.** None: without a step, the clock equals `Date.now()`.
 
 **Test:** `test_target_expires_and_data_is_stale_after_a_backward_clock_step`.
+
+**Incomplete at first.** An independent test stepped the clock between two loads of the page. The saved expiry was then an hour ahead, and an
+expired target was posted again after an outage. The saved state now has its own wall time, so the next load detects the step and keeps
+the remaining duration. A step shorter than the reload itself goes undetected, and extends the expiry by no more than that.
+`test_target_expires_after_a_backward_clock_step_between_two_loads` shows it.

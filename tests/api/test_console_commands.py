@@ -100,6 +100,24 @@ def test_target_expires_and_data_is_stale_after_a_backward_clock_step(page):
     expect(page.locator("#notice")).to_contain_text("stopped renewing: the target expired")
 
 
+def test_target_expires_after_a_backward_clock_step_between_two_loads(page):
+    hold_target(page, -0.2)
+    module_url = re.compile(r"/console/clock\.js")
+    now_s = page.evaluate("Date.now() / 1000")
+
+    def step_clock(route):  # the old load has ended, and the new one has not read the clock
+        page.clock.set_fixed_time(now_s - 3600)
+        route.continue_()
+
+    page.route(module_url, step_clock, times=1)
+    with expect_post(page, -0.2):
+        page.reload()
+    page.context.set_offline(True)
+    expect(page.locator("#notice")).to_contain_text("The renewal failed")
+    fail_attempts_past_expiry(page)
+    expect(page.locator("#notice")).to_contain_text("stopped renewing: the target expired")
+
+
 def test_target_is_not_posted_under_the_next_token(page, data_directory):
     hold_target(page, -0.2)
     refusal = {"message": "unknown token", "outcome_unknown": False}

@@ -13,5 +13,12 @@ export function getMonotonicTimeMs() {
   return current.wallMs + offsetMs;
 }
 
-/** A new load of the page starts with an offset of 0, so it takes a wall time as it is. */
 export const convertToWallTimeMs = (monotonicMs) => monotonicMs - offsetMs;
+
+/** Convert a wall time that the previous load of the page saved at the wall time `savedAtMs`. */
+export function convertSavedTimeMs(wallMs, savedAtMs) {
+  const nowMs = getMonotonicTimeMs();
+  const elapsedMs = convertToWallTimeMs(nowMs) - savedAtMs;
+  // After a backward step between the loads, this load's age is the best measure of that interval.
+  return nowMs + wallMs - savedAtMs - (elapsedMs < 0 ? performance.now() : elapsedMs);
+}

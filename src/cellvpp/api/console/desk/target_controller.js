@@ -5,7 +5,7 @@
 
 import { describeFailure } from "../actions.js";
 import { sleep } from "../api.js";
-import { convertToWallTimeMs, getMonotonicTimeMs } from "../clock.js";
+import { convertSavedTimeMs, convertToWallTimeMs, getMonotonicTimeMs } from "../clock.js";
 import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import { transferState } from "./reload_state.js";
@@ -42,6 +42,10 @@ export class TargetController {
   constructor(store, showNotice) {
     this.store = store;
     this.showNotice = showNotice;
+    if (this.#interrupted) {
+      const { expiresAtMs = 0, savedAtMs = 0 } = this.#interrupted;
+      this.#interrupted.expiresAtMs = convertSavedTimeMs(expiresAtMs, savedAtMs);
+    }
     this.#timer.onmessage = () => this.#renewTarget();
     addEventListener("beforeunload", (event) => this.renewedTarget && event.preventDefault());
   }
@@ -127,7 +131,7 @@ export class TargetController {
   /** Continue the renewal that a reload has interrupted. The store must have the reports. */
   resumeRenewal() {
     if (!this.#interrupted?.target) return;
-    const { target, sequence, expiresAtMs = 0 } = this.#interrupted;
+    const { target, sequence, expiresAtMs } = this.#interrupted;
     this.#setTarget(target, sequence, expiresAtMs);
     this.#renewTarget();
   }
@@ -145,8 +149,9 @@ export class TargetController {
       expiresAtMs: this.#expiresAtMs,
     };
     const state = this.#pendingPost ?? this.#interrupted ?? held;
+    const savedAtMs = convertToWallTimeMs(getMonotonicTimeMs());
     const expiresAtMs = convertToWallTimeMs(state.expiresAtMs ?? 0);
-    return { ...state, expiresAtMs, requestIds: this.#requestIds };
+    return { ...state, expiresAtMs, savedAtMs, requestIds: this.#requestIds };
   }
 
   #getDueTarget() {
