@@ -17,3 +17,8 @@ A head that restarts counts again from zero, as it does for downtime.
 
 **Tests.** `test_node_that_restarts_in_a_loop_is_replaced`, `test_replicas_return_once_a_restart_loop_has_ended`,
 `test_looping_node_that_seldom_connects_is_replaced` and `test_brief_or_infrequent_restarts_move_no_replica`.
+
+**Caused by the fix,** and found by an independent test of drains: one restart and then 62 s of maintenance counted as a loop, and another
+node's drain was refused with a false count of reachable nodes. One outage now adds at most half of `replace_after_s`, so a loop by downtime
+needs two long outages or three restarts. A longer outage is replaced as any other. A refusal names each looping node and its remaining time.
+See `test_restart_followed_by_maintenance_is_no_loop` and `test_refused_drain_names_the_looping_node_and_the_remaining_time`.

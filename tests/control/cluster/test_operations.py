@@ -166,6 +166,28 @@ def test_looping_node_that_seldom_connects_is_replaced():
     assert describe_nodes(cluster, observer)[node].replica_count == 0
 
 
+def test_restart_followed_by_maintenance_is_no_loop():
+    cluster = start_cluster(0, 4, replace_after_s=10.0)
+    cluster.run_for(2.0)  # a review records the first process
+    restart_periodically(cluster, 3, 1, 3.0)
+    cluster.kill_node(3)
+    cluster.run_for(12.0)
+    cluster.start_node(3)
+    cluster.run_for(3.0)
+    assert cluster.processes[0].operations.describe_node_shortage(2) is None
+
+
+def test_refused_drain_names_the_looping_node_and_the_remaining_time():
+    cluster = start_cluster(0, 4, replace_after_s=10.0)
+    cluster.run_for(2.0)  # a review records the first process
+    restart_periodically(cluster, 3, 5, 3.0)
+    operations = cluster.processes[0].operations
+    with pytest.raises(InputError, match=r"2 stable nodes .* node 3 has restarted .* [78] s; wait"):
+        operations.set_drained(2, True)
+    cluster.run_for(9.0)
+    assert operations.describe_node_shortage(2) is None
+
+
 @pytest.mark.parametrize(("count", "period_s"), [(3, 1.5), (4, 8.0)])
 def test_brief_or_infrequent_restarts_move_no_replica(count, period_s):
     cluster = start_cluster(0, 4, replace_after_s=5.0)

@@ -87,9 +87,18 @@ class ClusterOperations:
         remaining_count = len(self._list_remaining_nodes(node))
         if remaining_count >= self._replica_count:
             return None
+        loops, peers = self._restart_loops, self._peers
+        exclusions = [
+            f"; node {other} has restarted repeatedly, and counts once it has run for another "
+            f"{max(loops.get_remaining_s(other, self._next_review_s), 0) + REVIEW_INTERVAL_S:.0f} s"
+            for other in sorted(self.nodes.keys() - {node})
+            if loops.is_looping(other) and peers.is_reachable(other) and not peers.is_drained(other)
+        ]
+        advice = "wait, or add a node" if exclusions else "add a node first"
         return (
-            f"draining node {node} would leave {remaining_count} reachable nodes for "
-            f"{self._replica_count} replicas; add a node first"
+            f"draining node {node} would leave {remaining_count} "
+            f"{'stable' if exclusions else 'reachable'} nodes for "
+            f"{self._replica_count} replicas{''.join(exclusions)}; {advice}"
         )
 
     def has_heard_earlier_drains(self, node: int) -> bool:

@@ -14,6 +14,7 @@ class _Restarts:
     first_s: float = float("-inf")
     last_s: float = float("-inf")
     downtime_s: float = 0.0
+    outage_s: float = 0.0  # the part of `downtime_s` since the last restart
 
 
 class RestartLoops:
@@ -33,19 +34,26 @@ class RestartLoops:
             if peer.boot_id != restarts.boot_id:
                 restarts.first_s = restarts.first_s if restarts.count else now_s
                 restarts.boot_id, restarts.last_s = peer.boot_id, now_s
-                restarts.count += 1
+                restarts.count, restarts.outage_s = restarts.count + 1, 0.0
             if not peer.is_reachable:
-                restarts.downtime_s += interval_s
+                added_s = min(interval_s, self._timeout_s / 2 - restarts.outage_s)
+                restarts.downtime_s += added_s
+                restarts.outage_s += added_s
             elif now_s - restarts.last_s >= self._timeout_s:
-                restarts.count, restarts.downtime_s = 0, 0.0
+                restarts.count, restarts.downtime_s, restarts.outage_s = 0, 0.0, 0.0
 
     def is_looping(self, node: int) -> bool:
         """Return whether three restarts span the timeout, or two add up to as much downtime.
 
         A process that fails early connects to only some peers, so a peer can miss most restarts.
+        One outage, such as maintenance, adds at most half of the timeout.
         """
         if (restarts := self._restarts.get(node)) is None:
             return False
         if restarts.count >= 3 and restarts.last_s - restarts.first_s >= self._timeout_s:
             return True
         return restarts.count >= 2 and restarts.downtime_s >= self._timeout_s
+
+    def get_remaining_s(self, node: int, now_s: float) -> float:
+        """Return how much longer the process of a looping `node` must run to end the loop."""
+        return self._restarts[node].last_s + self._timeout_s - now_s
