@@ -16,12 +16,6 @@ at least one inaccurate report, and the longest run of them was 12 s.
 Of the 137 short seeds from 9,820,000 to 9,820,999 with a polled fraction of 1, two do not recover: 9820250 and 9820579. Both also fail
 the looser check.
 
-## What now fails
-
-In seed 7113072, field links with 6 s of delay make six reports in a row inaccurate. Setpoints of earlier targets arrive late and move
-reachable homes against the new one, by up to 18 kW on 33 homes, while `delivered_mw` is about 0. The range holds the truth in five of the six.
-The cause is not traced further, and no fix was tried.
-
-**Expected failure:** `test_reports_are_accurate_while_setpoints_arrive_late`. That seed's test of defaults keeps the limit of 30 s.
+The limit of 16 s failed seed 7113072, whose cause is [fixed](bug-late-setpoints-in-reports.md).
 
 **Cost.** None to dispatch, because only checks changed. Their running time was not measured.

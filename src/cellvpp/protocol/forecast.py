@@ -30,6 +30,7 @@ class Estimate(NamedTuple):
     expected_w: Float64Array  # of all homes
     delivered_w: Float64Array  # the part from the setpoints of reachable homes
     polled_w: Float64Array  # the part from the caps that reachable polled homes hold
+    uncertain_polled_w: Float64Array  # the part from their unfetched and unverified caps
     fallback_w: Float64Array  # the part from certain lapses
     squared_spans_w2: Float64Array  # of the homes in `independent_w`
     saturation_w2: Float64Array  # the same of reachable devices, which a step of load may clip
@@ -37,6 +38,7 @@ class Estimate(NamedTuple):
     common_w: Float64Array  # (rows, 2) the same for unreachable homes that may move together
     bias_w: Float64Array  # (rows, 2) the error of the model of the reachable homes
     error_w: Float64Array  # (rows, 2) the part of that by which `delivered_w` is often wrong
+    late_w: Float64Array  # (rows, 2) the most that earlier setpoints make on slow links
 
 
 class Forecast(NamedTuple):
@@ -50,7 +52,7 @@ class Forecast(NamedTuple):
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((6, row_count)), *np.zeros((4, row_count, 2)))
+    return Estimate(*np.zeros((7, row_count)), *np.zeros((5, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

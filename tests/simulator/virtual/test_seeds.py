@@ -62,9 +62,7 @@ def test_basic_seed_has_true_reports_and_recovers(seed):
 
 
 @pytest.mark.parametrize("seed", [7113072, 7115291])
-def test_seed_passes_with_defaults_that_fall_over_a_slow_link(monkeypatch, seed):
-    # `test_reports_are_accurate_while_setpoints_arrive_late` has the limit of 16 s.
-    monkeypatch.setattr("cellvpp.audit.false_report.MAX_INACCURATE_S", 30.0)
+def test_seed_passes_with_defaults_that_fall_over_a_slow_link(seed):
     assert run_seed(seed).failures == []
 
 

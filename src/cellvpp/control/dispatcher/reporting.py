@@ -19,6 +19,7 @@ from cellvpp.market.shortfall import (
     compute_excess_doubt_w,
 )
 from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float64Array
+from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
 
@@ -46,11 +47,7 @@ def build_report(
 
     expected_w = round(float(estimate.expected_w)) + pending_w
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
-    direct_w = round(float(estimate.delivered_w))
-    if estimate.error_w.any() and pending_w * target_w < 0:
-        direct_w += pending_w
-    else:  # an exact field reports no more than its setpoints
-        direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
+    direct_w = _add_change_w(round(float(estimate.delivered_w)), pending_w, target_w, estimate)
     saturation_w = combine_spans_w(estimate.saturation_w2)
     error_w = estimate.error_w + _estimate_clipping_w(market, offers, direct_w, saturation_w)
     other_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
@@ -58,9 +55,12 @@ def build_report(
     discount_w, excess_w = compute_excess_doubt_w(
         np.array([error_w, error_w + other_w]), expected_w, market.home_count
     )
-    if direct_w * target_w >= 0:  # doubt never reverses the direction
-        discount_w = discount_w.clip(max=abs(direct_w))
+    if direct_w * target_w >= 0:  # only earlier setpoints can reverse the direction
+        discount_w = discount_w.clip(max=abs(direct_w) + estimate.late_w)
     direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
+    if estimate.uncertain_polled_w * target_w < 0:  # such caps count only against the target
+        uncertain_w = round(float(estimate.uncertain_polled_w))
+        direct_w = _add_change_w(direct_w, uncertain_w, target_w, estimate)
     delivered_w = direct_w + polled_w
     deviation = compute_deviation(
         target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
@@ -124,6 +124,13 @@ def build_report(
         polled_mw=convert_to_mega(polled_w),
         capped_mw=convert_to_mega(offers.capped_w.sum()),
     )
+
+
+def _add_change_w(direct_w: int, change_w: int, target_w: int, estimate: Estimate) -> int:
+    """Add an expected `change_w`. An exact field's power stays between 0 and its setpoints."""
+    if estimate.error_w.any() and change_w * target_w < 0:
+        return direct_w + change_w
+    return sorted([0, direct_w + change_w, direct_w])[1]
 
 
 def _estimate_clipping_w(

@@ -40,6 +40,7 @@ class _Steps(NamedTuple):
     start_s: Float64Array
     change_w: Float64Array
     reported_w: Float64Array  # the part of that which counts in `Estimate.polled_w`
+    uncertain_w: Float64Array  # and in `Estimate.uncertain_polled_w`
 
 
 class CapEstimator:
@@ -61,7 +62,7 @@ class CapEstimator:
         self._is_online = np.zeros(home_count, np.bool_)
         self._responses = np.full((2, home_count), np.nan, np.float32)  # 1 or 0 once verified
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
-        self._steps = _Steps(np.zeros(0, np.int64), *np.zeros((3, 0)))
+        self._steps = _Steps(np.zeros(0, np.int64), *np.zeros((4, 0)))
         self._estimate = create_estimate(len(telemetry.home_counts))  # without the steps
         self._outages = OutageEstimator(devices, telemetry, timing, terms, digest)
         self.capped_w = np.zeros(len(telemetry.home_counts), np.int64)  # see `Offers`
@@ -132,14 +133,17 @@ class CapEstimator:
         )
         self.held_bins_w = self._outages.bin_held_caps(held, now_s)
         ending_w = inherited.change_w * (inherited.expiry_s < now_s + horizon_s)
-        parts = [_Steps(inherited.cells, inherited.expiry_s, -ending_w, np.zeros_like(ending_w))]
+        parts = [
+            _Steps(inherited.cells, inherited.expiry_s, -ending_w, *np.zeros((2, len(ending_w))))
+        ]
         for start_s, step_w, is_reported in (
             (fetched_s, held_w - initial_w, True),
             (expiry_s, kept_w - held_w, True),
             (due_s, retained_w - kept_w, True),
             (due_s, next_w - retained_w, False),
         ):
-            steps = _Steps(cells, start_s, step_w, step_w * weights * is_reported)
+            reported_w = step_w * weights * is_reported
+            steps = _Steps(cells, start_s, step_w, reported_w, step_w * is_online - reported_w)
             indices = np.flatnonzero((step_w != 0) & (start_s < now_s + horizon_s))
             parts.append(_Steps._make(values[indices] for values in steps))
         self._steps = map_fields(lambda *values: np.concatenate(values), *parts)
@@ -150,6 +154,7 @@ class CapEstimator:
         estimate.expected_w[:] = self._sum_by_cell(cells, initial_w)
         estimate.expected_w[:] += self._sum_by_cell(inherited.cells, inherited.change_w)
         estimate.polled_w[:] = self._sum_by_cell(cells, initial_w * weights)
+        estimate.uncertain_polled_w[:] = self._sum_by_cell(cells, initial_w * (is_online - weights))
         estimate.saturation_w2[:] = self._sum_by_cell(cells, independent_w**2)
         # A home that has just started, or restarted, polls before it is due.
         early_w = (next_w - held_w) * (due_s >= now_s + horizon_s)
@@ -190,9 +195,11 @@ class CapEstimator:
         """All steps may be early or late by one dispatch interval, and each one by any time."""
         steps, interval_s = self._steps, self._timing.dispatch_interval_s
         estimate = map_fields(np.copy, self._estimate)
-        made_w = self._compute_progress(time_s) * steps.reported_w
+        progress = self._compute_progress(time_s)
         estimate.expected_w[:] = expected_w = self.predict_change_w(time_s)
-        estimate.polled_w[:] += self._sum_by_cell(steps.cells, made_w)
+        estimate.polled_w[:] += self._sum_by_cell(steps.cells, progress * steps.reported_w)
+        uncertain_w = progress * steps.uncertain_w
+        estimate.uncertain_polled_w[:] += self._sum_by_cell(steps.cells, uncertain_w)
         span_w = steps.change_w * (steps.start_s < time_s + interval_s)
         estimate.saturation_w2[:] += self._sum_by_cell(steps.cells, span_w**2)
         early_w, late_w = map(self.predict_change_w, (time_s + interval_s, time_s - interval_s))

@@ -26,6 +26,12 @@ class CommandHistory:
         weights = np.ones(len(self.band_w)) if is_counted is None else is_counted.astype(np.float64)
         return weights @ self.steps_w
 
+    def compute_range_w(self, from_s: float) -> Float64Array:
+        """Return each cell's largest command since `from_s`, up and down: (cells, 2)."""
+        first = max(int(np.searchsorted(self.sent_s, from_s, side="right")) - 1, 0)
+        commands_w = self.steps_w.sum(axis=2).cumsum(axis=0)[first:]
+        return np.column_stack([(sign * commands_w).max(axis=0, initial=0) for sign in (1, -1)])
+
     def find_steady_kinds(self, from_s: float) -> BoolArray:
         """Mark the kinds whose command has been at least half of the newest since `from_s`."""
         first = int(np.searchsorted(self.sent_s, from_s, side="right")) - 1

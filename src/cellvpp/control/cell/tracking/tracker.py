@@ -25,6 +25,7 @@ from cellvpp.control.cell.tracking.checkpoint import TrackingCheckpoints
 from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceReadings
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
+from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_fraction
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.cell.tracking.readings import (
     CellTotals,
@@ -93,6 +94,7 @@ class Tracker:
         self._unexplained_w = np.zeros(len(home_counts))
         self._detector = FieldDetector(self._is_direct, context.timing.dispatch_interval_s)
         self._link_delays_s: dict[int, float] = {}  # by gateway id
+        self._answer_samples: dict[int, AnswerSample] = {}  # likewise
         self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
         self._expiry_s: float | None = None  # of the newest command, unless that is inherited
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
@@ -110,9 +112,12 @@ class Tracker:
             return
         self._timed_dispatches_s[gateway.id], waited_s = started_s, self._context.now_s - started_s
         is_offering = self._offering.is_offering[gateway.homes] & self._is_direct[gateway.homes]
-        if not (answer_count := int(np.count_nonzero(is_offering & (confirmed_w != NO_ANSWER)))):
+        home_count = int(np.count_nonzero(is_offering))
+        answer_count = int(np.count_nonzero(is_offering & (confirmed_w != NO_ANSWER)))
+        self._answer_samples[gateway.id] = AnswerSample(home_count, answer_count, waited_s)
+        if not answer_count:
             return
-        fraction = answer_count / int(np.count_nonzero(is_offering))
+        fraction = answer_count / home_count
         # If round trips are uniform from zero, the longest is `waited_s / fraction`.
         self._link_delays_s[gateway.id] = min(waited_s / fraction / 4, _MAX_LINK_DELAY_S)
         self._set_link_delay(fmean(self._link_delays_s.values()))
@@ -239,6 +244,7 @@ class Tracker:
                 self._assume_corrections(moving_goal_w, end_s)
             self._predict_response(estimate, answers, fractions, end_s, moving_goal_w is not None)
             self.observer.commands = commands
+            self._add_late_homes(estimate, answers, end_s)
         else:
             estimate.delivered_w[:] = answers.reachable_w
         estimate.expected_w[:] += estimate.delivered_w
@@ -302,6 +308,20 @@ class Tracker:
         estimate.bias_w[:] += bias_w + drift_w
         error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
         estimate.error_w[:] = error_w / len(weights) + drift_w
+
+    def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
+        """A home that the newest setpoints miss at `end_s` holds any unexpired ones, or none."""
+        if not answers.unacknowledged_count.any():
+            return
+        now_s, timing = self._context.now_s, self._context.timing
+        samples = list(self._answer_samples.values())
+        fraction = compute_late_fraction(samples, timing.dispatch_interval_s)
+        range_w = self.observer.commands.compute_range_w(now_s - timing.target_validity_s)
+        range_w *= answers.is_addressed[:, None]
+        estimate.late_w[:] = fraction * range_w
+        error_w = fraction * (range_w - np.outer(estimate.delivered_w, (1, -1))).clip(0)
+        estimate.error_w[:] += error_w
+        estimate.bias_w[:] += error_w
 
     def _find_timely_homes(self) -> BoolArray:
         """Mark the homes that have acknowledged the newest setpoints, or whose readings are recent.
@@ -392,6 +412,7 @@ class Tracker:
     def _reset_response(self) -> None:
         self.observer.reset_response()
         self._link_delays_s.clear()
+        self._answer_samples.clear()
         self._set_link_delay(0.0)
         if not len(self._offering.compliance.unresponsive):
             self.is_learning, self._law.probe_end_s = False, -np.inf

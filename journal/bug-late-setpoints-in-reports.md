@@ -1,0 +1,22 @@
+# `delivered_mw` omitted earlier setpoints and caps that oppose the target
+
+**Found by** basic seed 2485, which passed or failed with any change of timing, and seed 7113072. Both have field links with 6 s of delay.
+
+Each of the 15 inaccurate reports of seed 2485 was compared with the true power by class of home.
+
+| reports | cause | result |
+| --- | --- | --- |
+| 18, 62, 64, 66, 79 | Homes still held earlier setpoints. The link delay was estimated at 1.1 to 2.4 s for a true mean of 3 s or more, without any doubt, and without the gateways at which no home answered. Doubt also could not take `delivered_mw` below zero | fixed |
+| 20, 84, 89 | Polled homes were due to fetch the previous target's caps. Those were in `expected_mw` only, while the setpoints that offset them counted as delivered | fixed |
+| 39, 47, 71, 72 | A cloud, a reboot or an EV surge within the report's own interval. In 71, 30 of 50 homes reboot 3 s after they have acknowledged | cannot be foreseen |
+| 15, 78 | The report lists every cell as unavailable and has `delivered_mw` = 0, while the homes oppose the target. In 15 the outcome misses the cutoff. In 78 a revision just before the cutoff resets the answers, and the outcome leaves before their renewal | open; the range and the shortfall are right |
+| 31 | After a failover, polled homes held 68 kW of caps for a reported 13.5 | not traced further |
+
+**Fix.** `late_homes.py` bounds the fraction of late homes from the final acknowledgements of all gateways. That fraction may hold any
+unexpired command, which widens the range and can reverse `delivered_mw`. Expected caps count in `delivered_mw` if they oppose the target.
+Only reports change: no setpoint, message count or timer does.
+
+**Rejected.** Counting unfetched caps in `polled_mw`, which is documented and checked as fetched caps only.
+
+**Tests.** `tests/control/cell/tracking/test_late_homes.py`, `tests/control/cell/caps/test_opposing_caps.py` and
+`test_reports_are_accurate_while_setpoints_arrive_late`.
