@@ -15,7 +15,7 @@ others waited 30 s, and reports lacked a quarter of the cells or more for 105 s.
 | Every acknowledgement was read at once, and the dispatcher probed its own late shards | while a renewal has waited for 2 s, those after the outcome are queued, and no late shard is probed |
 | An old grant shortened a late round's leases until the node shed renewal, and then it was renewed every 4 s | it is renewed once, when it no longer covers a whole lease |
 
-Four more have their own entries: [rounds for limits](bug-limit-starts-a-round-in-every-shard.md),
+Five more have their own entries: [an activation](bug-activation-loses-the-newest-round.md), [rounds for limits](bug-limit-starts-a-round-in-every-shard.md),
 [a false slow link](bug-overload-looks-like-a-slow-link.md), [a dead gateway](bug-dead-gateway-stops-rounds-of-a-busy-head.md) and [compilation](bug-compilation-starves-nodes.md).
 
 | load, in times the capacity; 1,200 homes for 100 s, one run each | lapses before | after |
@@ -27,7 +27,7 @@ Four more have their own entries: [rounds for limits](bug-limit-starts-a-round-i
 
 **Open:** the last row. At four times the capacity, rounds and setpoints alone fill the node, and a shard's turn comes
 every 14 to 16 s, with a token that is 5 s old. Only dropping dispatches would free more time, and that was not built.
-The other rows have little margin: earlier versions of this fix lapsed 2 to 14 slow homes in them. A slow home's lease counts from
+The other rows also pass at 3.2, 2.2 and 2.3 times the capacity. A slow home's lease counts from
 its own token, which is up to 5 s older than its gateway's.
 
 **Failed:** counting a shard as served from the start of its round. A round that an activation cancelled then counted too.

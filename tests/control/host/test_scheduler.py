@@ -126,3 +126,16 @@ def test_queued_frame_outlives_the_head_of_its_group():
     scheduler.start_task(2, iter([None]), stage=Stage.INPUT)
     scheduler.cancel_group(2)
     assert scheduler.has_ready_task
+
+
+@pytest.mark.parametrize(("start_s", "expected"), [(9.0, [4, 2]), (13.0, [2, 4])])
+def test_new_head_is_not_ranked_by_a_round_that_may_be_undelivered(start_s, expected):
+    scheduler, groups = create_busy_scheduler(), []
+    for scheduler.now_s, group in [(3.0, 4), (4.0, 2), (8.0, 4), (8.0, 4)]:
+        scheduler.record_round(group)
+    scheduler.now_s = start_s
+    for group in (2, 4):
+        scheduler.record_head_start(group, delivery_timeout_s=4.0)
+        scheduler.start_task(group, map(groups.append, [group]), stage=Stage.PENDING)
+    scheduler.finish_tasks()
+    assert groups == expected

@@ -54,6 +54,7 @@ class Scheduler:
         self.load = LoadShedder(now_s)
         self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
         self.round_times_s: dict[int | None, float] = {}  # of each group's newest round here
+        self._previous_round_times_s: dict[int, float] = {}  # of the round before that one
         self.starting_groups: set[int] = set()  # whose new cell head has sent no round yet
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._numbers = itertools.count()  # of timers and tasks
@@ -84,8 +85,19 @@ class Scheduler:
 
     def record_round(self, group: int) -> None:
         """While the node is busy, the other groups' rounds now precede the next of `group`."""
+        if (round_s := self.round_times_s.get(group, -math.inf)) < self.now_s:
+            self._previous_round_times_s[group] = round_s  # one round has a frame per gateway
         self.round_times_s[group] = self.now_s
         self.starting_groups.discard(group)
+
+    def record_head_start(self, group: int, delivery_timeout_s: float) -> None:
+        """Rank a new cell head by the newest round that is at least `delivery_timeout_s` old.
+
+        A gateway that switches its model may drop the envelopes that it has yet to deliver.
+        """
+        self.starting_groups.add(group)
+        if self.round_times_s.get(group, -math.inf) > self.now_s - delivery_timeout_s:
+            self.round_times_s[group] = self._previous_round_times_s[group]
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
