@@ -39,7 +39,7 @@ def test_import_limit_reserves_the_last_load_of_an_unreachable_home():
     assert run_seed(9837, is_basic=True).failures == []
 
 
-@pytest.mark.parametrize("seed", [8702126, 8702281, 11200194, 14000006])
+@pytest.mark.parametrize("seed", [8702126, 8702281, 11200194, 14000006, 31000079])
 def test_plant_meets_its_target_after_every_fault_has_ended(seed):
     assert run_seed(seed).failures == []
 

@@ -12,6 +12,7 @@ from cellvpp.control.dispatcher.cap_planner import CapPlanner
 from cellvpp.control.model_change.state import remap_shares
 from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
+from cellvpp.market.flexibility import HomeLimits, compute_flexibility
 from cellvpp.market.offers import DOWN
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import EV_CHARGER, EXPORT, SOLAR
@@ -100,6 +101,30 @@ def test_offers_use_the_sent_limits_and_held_caps_use_the_fetched_limits():
     offering.update_offers(leases)
     assert 0 < offering.offers.polled_w[:, DOWN].sum() < offered_w / 2
     assert offering.caps.device_change_w.sum() == held_w < 0
+
+
+def test_offers_include_the_surplus_charging_that_a_sent_limit_ends():
+    cluster = start_run({0: 0}, 48).cluster
+    cluster.run_for(44)
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    offering, telemetry = head.envelopes.offering, head.telemetry
+    devices, powers = offering.caps._devices, telemetry.powers
+    is_charger = np.isin(np.arange(len(powers.minimum_w)), devices.indices[EV_CHARGER])
+    powers.minimum_w[is_charger], powers.preferred_w[is_charger] = -7400, 0
+    is_leased = telemetry.status != LAPSED
+    sent_w = np.zeros((2, len(is_leased)), np.int32)
+    sent_w[EXPORT] = 1000
+
+    def compute_offers_w(held_w):
+        limits = HomeLimits(is_leased, np.zeros_like(sent_w[0]), held_w, held_w)
+        flexibility, offers = offering.flexibility, offering.offers
+        compute_flexibility(telemetry.table, powers, limits, is_leased, flexibility, offers)
+        counts = offering.compliance.counts
+        offering.caps.update_offers(limits, sent_w, flexibility, counts, offers, head.context.now_s)
+        return offers.polled_w[:, DOWN].tolist()
+
+    assert compute_offers_w(0 * sent_w) == compute_offers_w(sent_w)
+    assert offering.offers.polled_w[:, DOWN].all()
 
 
 def test_caps_end_one_poll_interval_after_their_target_without_any_node():

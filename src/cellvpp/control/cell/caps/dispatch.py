@@ -16,8 +16,13 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
-from cellvpp.market.flexibility import Flexibility, HomeLimits
-from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
+from cellvpp.market.flexibility import (
+    Flexibility,
+    HomeLimits,
+    compute_flexibility,
+    create_flexibility,
+)
+from cellvpp.market.offers import DOWN, UP, Offers, create_offers, sum_spans
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
@@ -137,8 +142,7 @@ class CapDispatch:
         devices, estimator, telemetry = self._devices, self.estimator, self._telemetry
         reported = devices.gather_powers(telemetry.powers, flexibility.device_baseline_w, limits)
         powers = devices.apply_weather(reported, self._record.weather.values[IRRADIANCE])
-        envelope_w = devices.gather_envelopes(sent_limits_w, limits.load_w)
-        sent = self._powers = powers._replace(envelope_w=envelope_w)
+        sent = self._powers = self._gather_sent_powers(limits._replace(limits_w=sent_limits_w))
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
         estimator.record_telemetry(reported, gains[CAPPED_KINDS])
         next_caps_w = self._sent_caps_w
@@ -199,6 +203,14 @@ class CapDispatch:
         range_w = self._due_range_w[UP if step_w > 0 else DOWN]
         factor = min(abs(step_w) / max(range_w.sum(), 1), 1)
         estimate.bias_w[:, UP if step_w > 0 else DOWN] += factor * range_w
+
+    def _gather_sent_powers(self, limits: HomeLimits) -> PolledPowers:
+        """Return the powers under `limits`, which decide how much surplus solar a home charges."""
+        devices, table, ranges = self._devices, self._telemetry.table, self._telemetry.powers
+        flexibility, offers = create_flexibility(table), create_offers(len(self.is_withdrawn))
+        compute_flexibility(table, ranges, limits, limits.is_offering, flexibility, offers)
+        reported = devices.gather_powers(ranges, flexibility.device_baseline_w, limits)
+        return devices.apply_weather(reported, self._record.weather.values[IRRADIANCE])
 
     def _choose_caps(self, shares: AcceptedShares | None) -> None:
         self._sent_caps_w = np.full_like(self._sent_caps_w, UNKNOWN)
