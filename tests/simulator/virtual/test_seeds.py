@@ -21,7 +21,7 @@ from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 884, 1715, 1857, 2140, 2364, 4206, 4865, 6391, 500931)
 # Replica moves, a slow grant that is not released, and two model changes, of which one aborts.
-RARE_STATE_SEEDS = (26, 42, 53, 9, 112)
+RARE_STATE_SEEDS = (26, 42, 53, 9, 112, 15, 95)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
 RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
