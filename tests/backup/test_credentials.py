@@ -4,10 +4,12 @@ import itertools
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.backup.layout import BackupDirectory
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.tokens import PersonalToken
 from checks.harness.processes import run_cli
 from tests.backup.support import create_operator, run_restore, write_backup
 from tests.deployment.support import interrupt_write
@@ -107,6 +109,8 @@ def test_outdated_copy_with_new_file_times_undoes_no_revocation(
     assert run_cli("token", "revoke", "ann", *options) == 0
     if is_rotated:
         assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
+    for name in ("ann", "bob"):
+        assert run_cli("token", "issue", name, "--permission", "read", *options) == 0
     backup = None if is_copy_backed_up else write_backup(operator, tmp_path / "backup")
     copy = ClusterDirectory(
         shutil.copytree(archive_path, tmp_path / "copy", copy_function=shutil.copy)
@@ -120,7 +124,21 @@ def test_outdated_copy_with_new_file_times_undoes_no_revocation(
     again = run_restore(
         write_backup(restored, tmp_path / "b"), tmp_path / "again", "--data-dir", copy.path
     )
-    assert read_credentials(again) == read_credentials(operator)
+    # `copy` is of another lineage than this backup, so it may override the added people.
+    config, people, shared_token = read_credentials(operator)
+    assert read_credentials(again) in [(config, each, shared_token) for each in (people, ())]
+
+
+def test_backup_does_not_restore_a_token_that_0_4_0_has_revoked(tmp_path):
+    operator = create_operator(tmp_path)
+    tokens = operator.load_tokens()
+    operator.save_tokens(replace(tokens, people=(PersonalToken("ann", "operate", "0" * 64),)))
+    backup = write_backup(operator, tmp_path / "backup")
+    operator.save_tokens(tokens)
+
+    restored = run_restore(backup, tmp_path / "restored", "--data-dir", operator.path)
+
+    assert restored.load_tokens() == tokens
 
 
 def test_repeat_of_an_interrupted_revocation_reaches_the_backup(tmp_path):

@@ -155,6 +155,12 @@ def _merge_tokens(sources: list[ClusterDirectory]) -> Tokens:
         refused_digests |= digests.difference(*map(list_token_digests, tokens.list_unexpired()))
     tokens = min(candidates, key=lambda each: has_shared_token(each, replaced_digests))
     revoked_digests = {digest for each in candidates for digest in each.revoked_digests}
+    # Either of two copies may have issued more. Only 0.4.0 revoked a token without a record.
+    lineage_id = _load_registry(sources[candidates.index(tokens)]).lineage_id
+    for source, other in zip(sources, candidates, strict=True):
+        if (_load_registry(source).lineage_id, other.operate) == (lineage_id, tokens.operate):
+            people = (each for each in other.people if each.issued_at and each not in tokens.people)
+            tokens = replace(tokens, people=(*tokens.people, *people))
     return revoke_digests(exclude_tokens(tokens, refused_digests), revoked_digests)
 
 

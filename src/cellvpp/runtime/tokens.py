@@ -32,12 +32,13 @@ class Caller(NamedTuple):
     name: str | None = None
 
 
-class PersonalToken(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class PersonalToken(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """A named person's token. Reading its SHA-256 `digest` does not let anyone act as them."""
 
     name: str
     permission: Permission
     digest: str
+    issued_at: datetime | None = None  # 0.4.0 stored none
 
 
 class TokenSet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -98,7 +99,7 @@ def add_personal_token(
     if any(person.name.casefold() == name.casefold() for person in tokens.people):
         raise InputError(f"{name!r} already has a token; revoke it first")
     token = _generate_token(revoked_node_ids)
-    person = PersonalToken(name, permission, _compute_digest(token))
+    person = PersonalToken(name, permission, _compute_digest(token), datetime.now(UTC))
     return replace(tokens, people=(*tokens.people, person)), token
 
 
