@@ -10,7 +10,14 @@ restarted, direct homes stopped offsetting the caps. The plant was at -8 kW, whi
 **Fix.** `HomeDigest.held_caps_w`, a new optional field, has the expected change from held caps, in 16 bins of remaining lease. A new head
 expects it of the homes of silent gateways until those leases end, and logs it again.
 
-**Cost.** 64 bytes for each cell in a digest, while caps are held. A digest has no date, so each failover delays the expected end of the
+**Caused by the fix,** and found by an independent test: after all nodes had been down for longer than a lease, the head offset expired caps by
+0.47 MW. The digest now has a date: `test_head_expects_no_cap_that_has_expired_while_every_node_was_down`.
+
+**Open.** Homes behind a gateway that is only partitioned drop their caps at their next poll, and direct homes still offset them: 0.6 MW for a target
+of 0. A head cannot tell that from a dead gateway, whose caps it must offset. Without a failover, that is older than this fix.
+`test_direct_homes_do_not_offset_caps_that_a_partitioned_gateway_has_dropped` is an expected failure.
+
+**Cost.** 64 bytes for each cell in a digest, while caps are held. Each failover delays the expected end of the
 caps by about 4 s: after two, -0.70 MW for a true -0.40 while they end. The range covers that.
 
 **Test.** `test_caps_held_through_a_gateway_outage_are_reported_as_overshoot`, which reported 0.30 MW for a true 1.22, and

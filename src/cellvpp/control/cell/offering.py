@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
+from cellvpp.control.cell.caps.outages import age_held_caps
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.digest import has_changed
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
@@ -35,9 +36,8 @@ class CellOffering:
         self.estimator = HomeEstimator(
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
-        self.caps = create_cap_dispatch(
-            self.record, telemetry, register, context.timing, state.digest
-        )
+        digest = age_held_caps(state.digest, context.settings.read_wall_clock(), context.timing)
+        self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing, digest)
         if self.caps and state.shares:
             age_s = state.shares.estimate_age_s(context.settings.read_wall_clock())
             expiry_s = context.now_s + context.timing.target_validity_s - age_s
@@ -98,6 +98,8 @@ class CellOffering:
         self._estimate_lease_age()
         if has_changed(digest, self._logged_digest):
             self._logged_digest = digest
+            if digest.held_caps_w is not None:
+                digest = replace(digest, held_caps_at=self._context.settings.read_wall_clock())
             self._context.commit(digest, lambda: None)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:

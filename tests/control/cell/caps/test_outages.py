@@ -8,6 +8,7 @@ from cellvpp.protocol.messages import HeadMessage
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 OUTAGE_S = 50
@@ -90,6 +91,35 @@ def test_inherited_caps_pass_through_a_second_failover_and_end_with_their_leases
         # Caps end at 0.035 MW per second. A failover delays the estimate by up to 6 s.
         assert expected_mw == pytest.approx(get_capped_mw(run), abs=2 * 6 * 0.035)
     assert expected_mw == pytest.approx(0, abs=1e-6)
+
+
+def test_head_expects_no_cap_that_has_expired_while_every_node_was_down():
+    run = start_run({0: -9, STOP_S: 0}, 400, FieldLink(at_s=OUTAGE_S, offline=1))
+    run.cluster.run_for(OUTAGE_S)
+    cut_gateway(run)
+    run.cluster.run_for(7)
+    for node in run.cluster.nodes:
+        node.kill(False)
+    run.cluster.run_for(run.cluster.scenario.timing.polled.lease_s + 10)
+    for node in run.cluster.nodes:
+        node.start()
+    run.cluster.run_for(20)
+
+    (head,) = run.cluster.list_heads(CELL_GROUP)
+    estimator = head.envelopes.offering.caps.estimator
+    assert estimator.predict_change_w(head.context.now_s).sum() == 0 == get_capped_mw(run)
+
+
+@mark_known_issue("a head cannot tell a partitioned gateway from a dead one")
+def test_direct_homes_do_not_offset_caps_that_a_partitioned_gateway_has_dropped():
+    run = start_run({0: -9, STOP_S: 0}, 200)
+    run.cluster.run_for(OUTAGE_S)
+    cut_gateway(run)
+    run.cluster.run_for(STOP_S - OUTAGE_S + POLL_INTERVAL_S + 16)
+
+    (head,) = run.cluster.list_heads(CELL_GROUP)
+    expected_w = head.envelopes.offering.caps.estimator.predict_change_w(head.context.now_s).sum()
+    assert expected_w / 1e6 == pytest.approx(get_capped_mw(run), abs=0.1)
 
 
 def test_range_holds_homes_that_drop_their_caps_at_a_gateway_that_is_cut_off():

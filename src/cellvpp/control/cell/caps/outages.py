@@ -4,9 +4,11 @@ A silent gateway may be down, so that its homes keep their caps until their leas
 be only cut off, so that they fetch the last caps that it received, and later none.
 """
 
+from datetime import datetime
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.control.cell.caps.powers import PolledDevices
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -144,6 +146,17 @@ class OutageEstimator:
             for rating_w in self._devices.ratings_w
         )
         return np.asarray(np.clip(self._inherited_w, -down_w, up_w))
+
+
+def age_held_caps(digest: HomeDigest | None, now: datetime, timing: Timing) -> HomeDigest | None:
+    """Advance `held_caps_w` by the whole bins that have passed, as while every node was down."""
+    if not (digest and digest.held_caps_at and timing.polled) or digest.held_caps_w is None:
+        return digest
+    age_s = (now - digest.held_caps_at).total_seconds() - timing.renewal_s / 2
+    bin_count = int(max(age_s, 0) * _EXPIRY_BIN_COUNT / timing.polled.lease_s)
+    remaining_w = digest.held_caps_w[:, bin_count:]
+    padding = (0, 0), (0, _EXPIRY_BIN_COUNT - remaining_w.shape[1])
+    return replace(digest, held_caps_w=np.pad(remaining_w, padding))
 
 
 def _select_larger(first_w: Int32Array, second_w: Int32Array) -> Int32Array:
