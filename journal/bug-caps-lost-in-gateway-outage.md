@@ -14,8 +14,8 @@ direct homes' offset, 60 s later.
    its cap until its lease ends. With shard and gateway cut off, nothing else held them.
 
 **Fix.** Offers, both digests and reports have the change from every cap that may be in force (`capped_mw`), and the console's Stop
-uses it. `caps/outages.py` bounds what a silent gateway's homes hold. A new cell head has the logged caps in its range, but does not
-offset them, as it cannot tell which homes hold them.
+uses it. `caps/outages.py` bounds what a silent gateway's homes hold. A new cell head has the logged caps in its range, and
+[offsets them](bug-failover-hides-cap-overshoot.md).
 
 **Cost.** The range is wider by the caps for up to one polled lease. A cell head logs its digest whenever its caps move by 2%.
 

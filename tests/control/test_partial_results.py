@@ -216,6 +216,7 @@ def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(
     # A report is for the end of its interval, at which the setpoints of the fifth have just ended.
     report = cluster.post_target(0)
     assert report.expected_range_mw[0] <= -1.99
+    assert report.overshoot_mw == -report.expected_mw
     cluster.run_for(4)
     assert measure_change_mw(cluster) > -0.3
     cluster.run_for(0.2)
