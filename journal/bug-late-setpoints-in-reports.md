@@ -16,6 +16,20 @@ Each of the 15 inaccurate reports of seed 2485 was compared with the true power 
 unexpired command, which widens the range and can reverse `delivered_mw`. Expected caps count in `delivered_mw` if they oppose the target.
 Only reports change: no setpoint, message count or timer does.
 
+**Measured**, before and after. A timing variant lengthens the heartbeat by 0 to 4.4%, in steps of 0.4%. Powers are medians per home.
+
+| runs | failed | inaccurate reports | width of the range | overstated shortfall |
+| --- | --- | --- | --- | --- |
+| 12 variants of basic seed 2485 | 5, then 0 | 129, then 80 of 915 | 3,541, then 3,902 W | 968, then 1,175 W |
+| 12 variants of seed 7113072 | 0, then 0 | 60, then 26 of 348 | 836 W in both | 202 W in both |
+| 200 seeds from 35,100,000 | the same 2, not for reports | 178, then 150 of 5,025 | 484, then 536 W | 102, then 127 W |
+
+The table precedes one last change, which lets a new head's doubt reverse `delivered_mw` too. Eleven variants of 2485 had 5 to 7 inaccurate
+reports, and one had 11, against a limit of 10 or 11. The bound is loose on a small plant: for 60 homes with 6 s of delay, `delivered_mw`
+was -84 kW for a true -11, after a step from -100 to 20. Large plants were not measured.
+
+Deferred acknowledgements play no part: none of the 3,428 in the two seeds was deferred.
+
 **Rejected.** Counting unfetched caps in `polled_mw`, which is documented and checked as fetched caps only.
 
 **Tests.** `tests/control/cell/tracking/test_late_homes.py`, `tests/control/cell/caps/test_opposing_caps.py` and

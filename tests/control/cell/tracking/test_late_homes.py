@@ -5,6 +5,7 @@ from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_
 from cellvpp.simulator.field_events import FieldLink
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
+from tests.simulator.virtual.clusters import CELL_GROUP
 
 
 @pytest.mark.parametrize(
@@ -37,3 +38,15 @@ def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints()
     true_mw = measure_change_mw(cluster)
     assert -0.1 < report.delivered_mw <= true_mw < 0
     assert describe_inaccuracy(report, true_mw, 60) is None
+
+
+def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
+    cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)])
+    for _ in range(2):
+        cluster.post_target(-0.1)
+        cluster.run_for(3.6)
+    tracker = cluster.list_heads(CELL_GROUP)[-1].dispatch._tracker
+    tracker._answer_samples.clear()  # as after a failover, which keeps only the mean delay
+    tracker._link_delays_s.clear()
+    report = cluster.post_target(0.04)
+    assert report.delivered_mw < -0.01 < 0 < report.expected_mw

@@ -318,7 +318,8 @@ class Tracker:
         fraction = compute_late_fraction(samples, timing.dispatch_interval_s)
         range_w = self.observer.commands.compute_range_w(now_s - timing.target_validity_s)
         range_w *= answers.is_addressed[:, None]
-        estimate.late_w[:] = fraction * range_w
+        # Until the delay is measured, `_predict_response` assumes that any home may be late.
+        estimate.late_w[:] = (fraction if samples else 1) * range_w
         error_w = fraction * (range_w - np.outer(estimate.delivered_w, (1, -1))).clip(0)
         estimate.error_w[:] += error_w
         estimate.bias_w[:] += error_w
