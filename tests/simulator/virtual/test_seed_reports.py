@@ -55,7 +55,6 @@ def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 
 
-@mark_known_issue("`delivered_mw` omits old setpoints that arrive late", is_strict=False)
 def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
 
