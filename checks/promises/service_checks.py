@@ -2,7 +2,7 @@
 
 import csv
 from datetime import datetime
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from urllib.parse import parse_qsl, urlsplit
 
 import numpy as np
@@ -58,7 +58,7 @@ def check_leases_continue(record: Record) -> Results:
     shards = list(iterate_shards(record))
     for (shard_id, _), frames in record.group_frames_by_link("Envelopes").items():
         shard = shards[shard_id]
-        for previous, frame in pairwise(list_accepted_rounds(frames)):
+        for previous, frame in list_round_pairs(frames):
             phases = [
                 phase
                 for phase in record.phases
@@ -66,20 +66,22 @@ def check_leases_continue(record: Record) -> Results:
             ]
             if all(phase.is_tolerated for phase in phases):
                 is_leased = shard.find_leased_homes(previous.delivered_s, frame.delivered_s)
-                lowest_w = np.minimum(previous["export_limit_w"], frame["export_limit_w"])
+                # An overtaken round says nothing of which homes are online now.
+                current = previous if frame["lease_id"] < previous["lease_id"] else frame
+                lowest_w = np.minimum(previous["export_limit_w"], current["export_limit_w"])
                 is_online = lowest_w != UNKNOWN
                 count = (is_online & ~is_leased).sum()
                 yield count == 0, f"{count} homes had lapsed at {frame.delivered_s:.2f} s"
 
 
-def list_accepted_rounds(frames: list[Frame]) -> list[Frame]:
-    """Return one link's rounds as they arrived, without those that a newer one had overtaken."""
-    rounds: list[Frame] = []
-    for frame in sorted(frames, key=lambda each: each.delivered_s):
-        is_newest = not rounds or frame["lease_id"] >= rounds[-1]["lease_id"]
-        if is_newest and frame.delivered_s < np.inf:
-            rounds.append(frame)
-    return rounds
+def list_round_pairs(frames: list[Frame]) -> list[tuple[Frame, Frame]]:
+    """Pair each delivered round of one link with the newest one that had arrived before it."""
+    delivered = [frame for frame in frames if frame.delivered_s < np.inf]
+    delivered.sort(key=lambda each: each.delivered_s)
+    newest = accumulate(
+        delivered, lambda old, new: max(new, old, key=lambda each: each["lease_id"])
+    )
+    return list(zip(newest, delivered[1:], strict=False))
 
 
 def check_readings_arrive(record: Record) -> Results:

@@ -1,7 +1,7 @@
 from math import inf
 
 from checks.promises.record import Frame
-from checks.promises.service_checks import list_accepted_rounds
+from checks.promises.service_checks import list_round_pairs
 
 
 def test_round_that_a_partition_held_back_is_not_taken_for_the_previous_one():
@@ -9,4 +9,4 @@ def test_round_that_a_partition_held_back_is_not_taken_for_the_previous_one():
         Frame(0, 0.0, {"lease_id": lease_id}, delivered_s)
         for lease_id, delivered_s in (([8, 4], 51), ([9, 1], 48), ([9, 2], inf), ([9, 3], 52))
     )
-    assert list_accepted_rounds([held, first, lost, second]) == [first, second]
+    assert list_round_pairs([held, first, lost, second]) == [(first, held), (first, second)]
