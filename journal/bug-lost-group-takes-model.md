@@ -17,3 +17,15 @@ no longer occurs. `checks.model_changes.lost_shard` requires every file on every
 
 **Cost.** Each host stores and receives the whole of each change, instead of its shards' part.
 The time of a large change was not measured.
+
+## Regression: the loss of a site blocked every model change
+
+**Found by** an independent test of operations, on real processes, with four nodes on three sites. After the loss of the site with two, every
+group served, but each change aborted with "too few nodes got its files".
+
+**Cause.** The required majority counted nodes that were down.
+
+**Fix.** A change also proceeds once every reachable node with a replica has its files. Each group still needs its head and a majority
+of its replicas. The other nodes fetch the files when they return.
+
+**Test.** `test_change_is_activated_after_the_loss_of_a_site_with_half_of_the_nodes`.

@@ -104,3 +104,22 @@ def test_status_names_a_head_that_lacks_its_model_and_other_files_are_still_fetc
     assert all("its head, node" in problems[shard.cell_group] for shard in lost_shards)
     assert all(kept_shard.bundle_digest in node.settings.store for node in cluster.nodes)
     assert kept_shard.cell_group not in problems
+
+
+def test_change_is_activated_after_the_loss_of_a_site_with_half_of_the_nodes():
+    scenario = Scenario(
+        grid=GridSpec(homes=120, cells=6, feeders=6), cluster=ClusterTable(nodes=4, sites=3)
+    )
+    timing = ConsensusTiming(heartbeat_s=0.2)
+    cluster = VirtualCluster(scenario, consensus_timing=timing, shard_count=6)
+    cluster.wait_until_ready()
+    index = compile_change(cluster, replaced_transformers=6)
+    for node_id in (0, 1):
+        assert cluster.settings.nodes[node_id].site == "site-0"
+        cluster.kill_node(node_id)
+    cluster.run_for(10)
+
+    start_change(cluster, index, activation="at_once", timeout_s=10)
+
+    wait_for_stage(cluster, "active")
+    assert {2, 3}.issubset(list_complete_nodes(cluster, index))

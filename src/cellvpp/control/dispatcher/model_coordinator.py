@@ -230,7 +230,7 @@ class ChangeCoordinator:
             error = error or _find_unprepared_removal(context.topology.index, index, change.options)
         if error := error or context.catalog.find_error(change.model):
             self._abort_change(change, error)
-        elif not missing and self._is_stored_on_majority():
+        elif not missing and self._has_enough_copies():
             is_forced = change.options.activation == "at_once"
             self._commit_change(replace(change, stage="activating" if is_forced else "preparing"))
         elif self._is_overdue(change, DISTRIBUTION_TIMEOUT_S):
@@ -295,11 +295,16 @@ class ChangeCoordinator:
         loaded = [node for node in nodes if group in self._loaded_groups.get(node, ())]
         return 2 * len(loaded) > len(nodes) and self._context.get_head(group) in loaded
 
-    def _is_stored_on_majority(self) -> bool:
-        """Return whether most nodes that hold any replica have every file of the new model."""
+    def _has_enough_copies(self) -> bool:
+        """Return whether most nodes with a replica, or all reachable ones, have every new file.
+
+        One site can hold half of the nodes, and every group survives its loss.
+        """
         groups = range(self._context.topology.group_count)
         nodes = {node for group in groups for node in self._context.list_nodes(group)}
-        return 2 * sum(bool(self._loaded_groups.get(node)) for node in nodes) > len(nodes)
+        missing = [node for node in nodes if not self._loaded_groups.get(node)]
+        is_majority = 2 * len(missing) < len(nodes)
+        return is_majority or not any(map(self._context.is_node_reachable, missing))
 
     def _list_unready_gateways(self) -> list[int]:
         until_s, now_s = self._unready_until_s, self._context.now_s

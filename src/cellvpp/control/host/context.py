@@ -47,6 +47,7 @@ class HeadContext:
         self.send_to_head: Callable[[RoleMessage | HeadToken], None] = self._send_versioned
         self.catalog = catalog
         self.list_nodes = replicas.list_nodes
+        self.is_node_reachable = replicas.peers.is_reachable
         self.high_water = replicas.high_water
         self.send_to_node = outbox.send_to_node
         self.broadcast = outbox.broadcast
