@@ -14,3 +14,23 @@ If no node remembers the move, `recover` still requires the retired first nodes 
 **Test.** `test_group_that_left_its_first_nodes_restarts_after_the_loss_of_every_replica`.
 
 **Cost.** None.
+
+## Regression: `recover` emptied a group whose nodes were only down
+
+**Found by** an independent test of operations, on real processes. After `grow` and a power failure, only the first hosts returned.
+`recover`, naming no node, restarted three moved groups empty, and every report was lost when the added hosts returned.
+
+**Cause.** A node knew the added nodes only from their connections, and forgot them at a restart, so `recover` found no unreachable node.
+The fix above then created empty replicas over the tombstones.
+
+**Fix.** Every node stores the added nodes that any claim has listed, in a new optional field of the high-water marks, before it writes
+a tombstone. Peers exchange them. If no node knows where a waiting group was, drained nodes must be named too. The command also
+requires the name of each node of `cluster.toml` that the answering node does not know.
+
+**Limit.** The tombstones of earlier releases name no nodes. Until a group on the added nodes has had a head after the upgrade, only the
+command's check of `cluster.toml` applies, which `POST /v1/recovery` does not make.
+
+**Tests.** `test_recovery_is_refused_while_added_nodes_are_down_after_a_restart`, `test_added_nodes_can_be_named_as_lost_after_a_restart`,
+`tests/cli/test_recover.py`.
+
+**Cost.** One log record on each node for each added node. `status` lists a retired added node after a restart too.

@@ -269,3 +269,64 @@ def test_group_that_left_its_first_nodes_restarts_after_the_loss_of_every_replic
     group = describe_group(cluster, survivor)
     assert group.state == "healthy"
     assert first_nodes.isdisjoint(group.replicas)
+
+
+def move_group_and_restart_first_nodes(drained_nodes=()):
+    """Return a cluster whose group is on nodes 3 to 5, which are down and in no cluster file."""
+    cluster = start_cluster(heartbeat_s=0.2, head_return_s=0.1)
+    for _ in range(3):
+        cluster.add_node()
+    cluster.run_for(3.0)
+    for node in range(3):
+        cluster.processes[3].operations.set_drained(node, True)
+    cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
+    for node in range(3, 6):
+        cluster.kill_node(node)
+    for node in [0, 1, 2, *drained_nodes]:
+        cluster.call_host(0, lambda host, node=node: host.set_drained(node, node in drained_nodes))
+    cluster.run_for(3.0)
+    del cluster.infos[3:]
+    for node in range(3):
+        cluster.kill_node(node)
+    for node in range(3):
+        cluster.start_node(node)
+    cluster.run_for(LEASE_EXPIRY_S + 2)
+    return cluster
+
+
+@pytest.mark.parametrize("drained_nodes", [(), (3, 4, 5)])
+def test_recovery_is_refused_while_added_nodes_are_down_after_a_restart(drained_nodes):
+    cluster = move_group_and_restart_first_nodes(drained_nodes)
+    with pytest.raises(InputError, match=r"nodes \[3, 4, 5\] are unreachable"):
+        force_recovery(cluster, 0, [])
+
+
+def test_added_nodes_can_be_named_as_lost_after_a_restart():
+    cluster = move_group_and_restart_first_nodes()
+    cluster.checks_safety = False
+    force_recovery(cluster, 0, [3, 4, 5])
+    assert cluster.run_until(cluster.list_servers, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
+
+
+@pytest.mark.parametrize("rank", range(3))
+def test_isolated_replacement_does_not_restart_an_empty_group_alone(rank):
+    cluster = start_cluster(0, 4, heartbeat_s=0.2)
+    lost_nodes = list(cluster.placement[0])
+    [survivor] = {0, 1, 2, 3}.difference(lost_nodes)
+    cluster.run_for(3.0)
+    for node in lost_nodes:
+        cluster.kill_node(node)
+    cluster.run_for(LEASE_EXPIRY_S + 10)
+    force_recovery(cluster, survivor, lost_nodes)
+    for node in lost_nodes:
+        cluster.restart_node(node, VirtualDisk())
+    cluster.run_for(5.0)
+    isolated_node = lost_nodes[rank]
+    cluster.isolate_node(isolated_node)
+    cluster.run_for(2 * LEASE_EXPIRY_S)
+
+    [head] = cluster.list_servers()
+    assert head != isolated_node
+    assert describe_group(cluster, isolated_node).state == "waiting"
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy)

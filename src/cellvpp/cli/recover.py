@@ -13,6 +13,7 @@ from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run
 from cellvpp.cli.output import print_next_command
 from cellvpp.cli.status import format_groups
 from cellvpp.cli.wait import POLL_INTERVAL_S
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
 from cellvpp.protocol.views import Status
 
@@ -36,7 +37,12 @@ def run_command(
             "recovery discards what only the lost nodes had logged, and is unsafe if they still "
             "run behind a partition; make sure that they are stopped and pass --accept-data-loss"
         )
-    status = run_with_client(data_directory, partial(_start_recovery, node_ids=lost_node_ids or []))
+    directory = ClusterDirectory(data_directory)
+    nodes = directory.load_config().nodes if directory.cluster_file.exists() else ()
+    start_recovery = partial(
+        _start_recovery, node_ids=lost_node_ids or [], configured_ids={node.id for node in nodes}
+    )
+    status = run_with_client(data_directory, start_recovery)
     typer.echo(format_groups(status))
     typer.echo(
         "The groups re-form once the old leases have expired, even if you stop this command."
@@ -46,13 +52,23 @@ def run_command(
     print_next_command("status", "--data-dir", data_directory)
 
 
-async def _start_recovery(client: Client, node_ids: list[int]) -> Status:
-    """The answering node may be the one that is cut off, so ask the named nodes themselves."""
-    urls = {*client.config.urls, *(node.url for node in (await client.get_status()).nodes)} - {""}
+async def _start_recovery(client: Client, node_ids: list[int], configured_ids: set[int]) -> Status:
+    """The answering node may be the one that is cut off, so ask the named nodes themselves.
+
+    It may also not know the added nodes among `configured_ids`, which are those of `cluster.toml`.
+    """
+    nodes = (await client.get_status()).nodes
+    unknown_ids = configured_ids.difference(node.id for node in nodes)
+    if unnamed_ids := sorted(unknown_ids.difference(node_ids)):
+        raise InputError(
+            f"nodes {unnamed_ids} of cluster.toml are unreachable, and may have more complete "
+            "logs; start them, or name them as lost too"
+        )
+    urls = {*client.config.urls, *(node.url for node in nodes)} - {""}
     running_ids = await asyncio.gather(*(_probe_node(client, url) for url in urls))
     if named_ids := sorted(set(node_ids).intersection(running_ids)):
         raise InputError(f"nodes {named_ids} answer this client, so they cannot be declared lost")
-    return await client.recover_groups(node_ids)
+    return await client.recover_groups([node for node in node_ids if node not in unknown_ids])
 
 
 async def _probe_node(client: Client, url: str) -> int | None:

@@ -4,7 +4,7 @@ The live voters of a group without a leader campaign in the order of its placeme
 apart. So votes do not split, and a dead node's groups spread as the placement spreads them.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import Final
@@ -20,6 +20,7 @@ from cellvpp.consensus.messages import VoteRequest
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.recovery import Recovery
 from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.storage import RecoveryDecision
 from cellvpp.consensus.timing import ConsensusTiming
 
 TICKS_PER_RANK: Final = 2
@@ -203,15 +204,16 @@ class Elections:
             or recovery.compute_lease_wait_s(group, decision, self._prepare_reformation(replica))
         ):
             return None
-        return self._plan_reformation(replica, decision.lost_nodes)
+        return self._plan_reformation(replica, decision)
 
     def _plan_reformation(
-        self, replica: Replica, lost_nodes: Collection[int] = ()
+        self, replica: Replica, decision: RecoveryDecision | None = None
     ) -> Membership | None:
         """Return the present incarnations of the required nodes, if all are reachable or lost."""
         peers, membership = self._peers, self._prepare_reformation(replica)
         missing = {node for node in membership.reformation_nodes if not peers.is_reachable(node)}
-        if not missing.issubset(lost_nodes) or not self._has_heard_cluster():
+        may_omit = decision is not None and decision.may_omit_nodes(missing, membership)
+        if (missing and not may_omit) or not self._has_heard_cluster():
             return None
         if missing:
             electorate = create_unanimous_membership(peers.list_reachable_members(membership.nodes))

@@ -144,7 +144,11 @@ def _describe_loss(
     if not (missing_nodes or recovery.may_lack_entries(group, log.last, membership)):
         return None
     decision = recovery.get_decision(group)
-    if decision and log.last >= decision.last and missing_nodes.issubset(decision.lost_nodes):
+    if (
+        decision
+        and log.last >= decision.last
+        and decision.may_omit_nodes(missing_nodes, membership)
+    ):
         if wait_s := math.ceil(recovery.compute_lease_wait_s(group, decision, membership)):
             return "recovering", f"leases that its log lacks may be live for another {wait_s} s"
         return "electing", "it continues from its most advanced log"

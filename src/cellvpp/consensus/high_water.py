@@ -5,7 +5,7 @@ they have seen. The marks travel with each announcement, so a node with an empty
 before it campaigns.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import Final
 
 from msgspec.structs import replace
@@ -43,6 +43,12 @@ class HighWaterTracker:
             self.marks = replace(self.marks, recoveries=known | newer)
         return bool(newer)
 
+    def merge_added_nodes(self, nodes: Set[int]) -> None:
+        """Write new `nodes` at once, so that they precede the tombstone of a moved group."""
+        if not nodes <= self.marks.added_nodes:
+            self.marks = replace(self.marks, added_nodes=self.marks.added_nodes.union(nodes))
+            self.write_changes()
+
     def merge_sequence(self, sequence: int) -> None:
         if sequence > self.marks.sequence:
             self.marks = replace(self.marks, sequence=sequence)
@@ -58,6 +64,7 @@ class HighWaterTracker:
         if (
             marks.terms is not written.terms
             or marks.recoveries is not written.recoveries
+            or marks.added_nodes is not written.added_nodes
             or marks.model_version > written.model_version
             or marks.sequence >= next_sequence
         ):

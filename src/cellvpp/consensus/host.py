@@ -92,7 +92,8 @@ class ReplicaHost:
         self.peers = peers = Peers(outbox, timing, recovered)
         self.high_water = peers.high_water
         self._batch_drain_counts = peers.drain_counts  # as of the newest write batch
-        for node in sorted({node for nodes in placement.values() for node in nodes}):
+        self._first_nodes = {node for nodes in placement.values() for node in nodes}
+        for node in sorted(self._first_nodes | self.high_water.marks.added_nodes):
             peers.add_node(node)
         self._directory = Directory(placement, peers)
         self.recovery = Recovery(replicas, peers, self._directory, timing, lease_expiry_s)
@@ -272,6 +273,7 @@ class ReplicaHost:
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if announcement := self.peers.handle_heartbeat(sender, heartbeat):
             for claim in announcement.claims:
+                self._remember_nodes(claim.membership.nodes)
                 self._table.handle_claim(claim)
                 known_term = self._directory.claims[claim.group].term
                 if claim.term < known_term:
@@ -283,7 +285,15 @@ class ReplicaHost:
             self._merge_marks(marks)
         self._handle_peer_changes()
 
+    def _remember_nodes(self, nodes: Iterable[int]) -> None:
+        """`nodes` may hold the only logs, though this host's cluster file omits them."""
+        added_nodes = set(nodes) - self._first_nodes
+        self.high_water.merge_added_nodes(added_nodes)
+        for node in sorted(added_nodes):
+            self.peers.add_node(node)
+
     def _merge_marks(self, marks: HighWaterMarks) -> None:
+        self._remember_nodes(marks.added_nodes)
         self.high_water.merge_sequence(marks.sequence)
         self.high_water.merge_model_version(marks.model_version)
         self.peers.announce_recoveries(marks.recoveries)

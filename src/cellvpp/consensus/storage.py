@@ -68,6 +68,15 @@ class RecoveryDecision(NamedTuple):
     lost_nodes: tuple[int, ...] = ()
     restart_nodes: tuple[int, ...] = ()  # replace the first placement if no log has survived
 
+    def may_omit_nodes(self, nodes: set[int], membership: Membership) -> bool:
+        """Return whether `membership` may re-form without `nodes`.
+
+        If no log has survived, each replacement of a lost node can campaign, so a majority must
+        take part. Otherwise both sides of a partition would form the group.
+        """
+        has_majority = 2 * len(nodes) < len(membership.reformation_nodes)
+        return nodes.issubset(self.lost_nodes) and (has_majority or self.last != ORIGIN)
+
 
 class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
     """The highest term in which each group has served, and the highest dispatch sequence."""
@@ -76,6 +85,7 @@ class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
     sequence: int
     recoveries: dict[int, RecoveryDecision] = {}  # by group
     model_version: int = 0  # the highest that may have been activated
+    added_nodes: frozenset[int] = frozenset()  # have held a replica, but not in the first placement
 
 
 Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord | HighWaterMarks

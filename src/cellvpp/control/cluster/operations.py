@@ -132,13 +132,15 @@ class ClusterOperations:
         for node in lost_nodes:
             self._check_lost_node(node)
         groups = {
-            group: health.replicas
+            group: health
             for group, health in self._replicas.describe_cluster().groups.items()
             if health.state in ("waiting", "recovering")
         }
         if not groups:
             raise InputError("no group waits for a lost node or a lost log")
-        members = {node for nodes in groups.values() for node in nodes}
+        members = {node for health in groups.values() for node in health.replicas}
+        if not all(health.epoch for health in groups.values()):
+            members.update(peers.by_node)  # the group may be on any node, even a drained one
         if unnamed_nodes := sorted(
             node
             for node in (members | peers.by_node.keys()).difference(lost_nodes)

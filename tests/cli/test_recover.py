@@ -1,0 +1,46 @@
+"""`cellvpp recover` accounts for nodes that only the operator's cluster file knows."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from cellvpp.api.client import Client
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterConfig, NodeConfig
+from cellvpp.protocol.views import Status
+from checks.harness.processes import run_async
+from tests.cli.test_api_commands import run_command, start_cluster_in
+
+
+@pytest.mark.parametrize(("named_ids", "expected"), [([], 2), ([3], 2), ([3, 4], 0)])
+@run_async
+async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
+    tmp_path, monkeypatch, capsys, named_ids, expected
+):
+    nodes = tuple(
+        NodeConfig(node_id, "site", "host", "127.0.0.1", 7000 + node_id, 8000 + node_id)
+        for node_id in range(5)
+    )
+    config = ClusterConfig(
+        cluster_id="cluster",
+        model_digest="model",
+        tls=False,
+        replicas=3,
+        placement=((0, 1, 2),),
+        nodes=nodes,
+        gateways=(),
+    )
+    known_nodes = [Mock(id=node_id, url="") for node_id in range(3)]
+    status = Status(node=0, dispatcher_head=0, nodes=known_nodes, groups=[])
+    recover_groups = AsyncMock(return_value=status)
+    monkeypatch.setattr(Client, "get_status", AsyncMock(return_value=status))
+    monkeypatch.setattr(Client, "recover_groups", recover_groups)
+    async with start_cluster_in(tmp_path):
+        ClusterDirectory(tmp_path).save_config(config)
+        assert await run_command(tmp_path, "recover", *named_ids, "--accept-data-loss") == expected
+
+    if expected:
+        assert "4] of cluster.toml are unreachable" in capsys.readouterr().err
+        recover_groups.assert_not_called()
+    else:
+        recover_groups.assert_awaited_once_with([])
