@@ -61,3 +61,8 @@ def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage():
 @pytest.mark.parametrize("seed", VOLT_VAR_SEEDS.values(), ids=VOLT_VAR_SEEDS)
 def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
     assert list_safety_failures(seed) == []
+
+
+@mark_known_issue("the newest grants omit part of a cut-off cell's defaults", is_strict=False)
+def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():
+    assert list_safety_failures(35100148) == []
