@@ -2,12 +2,14 @@
 
 **Found by** seed 35100148, from 9d7e4431 on. That commit only adds a poll, so it probably changes the timing and is not the cause.
 
-**How it showed.** Every home is polled, one of two cells is cut off for 299 s, and a change to a lower voltage limit is aborted. The feeder's last
+**How it showed.** Every home is polled, one of two cells is cut off for 299 s, and a change to a lower voltage limit is being prepared. The feeder's last
 round before a loss of quorum of 140 s computes grants of 7.85 kW. Its homes hold defaults of 13.7 kW, and the model's are 17.2 kW. The published
 headroom, which also counts older grants, stays at 32 kW. The audit finds no voltage or rating violation.
 
-**Cause.** Not traced. The rounds alternate between 32 and 7.85 kW, so one that leaves out a cell may give it less than its charged defaults.
+**Cause.** While a change lowers the defaults, a round gives absent cells the lowered ones as `Ledger.limits`. The ledger still charges the old ones.
+If the charges do not fit, `compute_fitting_totals` falls back to `Ledger.limits`, and so omits that charge from the computed headroom.
 
-**Open.** No fix was tried, so there is no cost.
+**Open.** Taking the larger of `limits` and `default_charges`, as for present cells, is untried. It raises a figure that the audit compares with, so it
+needs an independent check. There is no cost yet.
 
 **Expected failure:** `test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off`.
