@@ -13,3 +13,8 @@ network's, so none is sent. A site meter's voltage takes precedence over a devic
 
 **Tests.** `test_both_extremes_of_the_phases_are_reported`, `test_each_side_has_the_room_of_its_own_extreme`,
 `tests/control/cell/test_phase_voltages.py`.
+
+**Regression.** An independent test of this fix had one of eight homes post a false 0.6 pu on one phase, which stopped the import and
+export of its feeder. Only the highest phase was checked for outliers, and the mean spread gave the error to every home. Each home's own
+lowest-phase residual now passes a second `OutlierFilter` before any mean. See
+`test_false_voltage_of_one_home_is_not_averaged_into_others` and `test_low_phase_counts_unless_new_readings_contradict_its_only_home`.

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.offline import estimate_state
-from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.plans.offline import estimate_state, run_steps
+from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.envelopes.safety.test_voltage_band import LIGHT_LOAD_W, build_coupled_feeder
@@ -45,3 +45,43 @@ def test_single_phase_homes_do_not_hide_the_voltage_of_another_phase(side, volta
     room_pu = estimate_room_pu(Tiers(grid, Planning()), voltages_pu, voltages_pu)[0, :, :, side]
 
     assert room_pu[:, 0].max() < 0 < room_pu[:, 1:].min()
+
+
+def estimate_polled_rooms_pu(highest_pu, lowest_pu, is_repolled=True):
+    """Return the room of both tiers after three samples of the same voltages."""
+    tiers = Tiers(build_coupled_feeder(), Planning())
+    estimator = StateEstimator(tiers)
+    for time_s in (0, 10, 20):
+        readings = Readings.from_load(tiers, LIGHT_LOAD_W)._replace(
+            voltage_pu=highest_pu,
+            phase_spread_pu=np.nan_to_num(highest_pu - lowest_pu),
+            is_stale=np.ones(90, bool),
+            read_s=np.full(90, time_s * is_repolled),
+        )
+        state = run_steps(estimator.estimate_state(readings, now_s=time_s))
+    return state.cells.voltage_room_pu, state.feeders.voltage_room_pu
+
+
+@pytest.mark.parametrize(("high_pu", "low_pu"), [(1.02, 0.6), (1.25, 1.02), (1.25, 1.25)])
+def test_false_voltage_of_one_home_is_not_averaged_into_others(high_pu, low_pu):
+    grid, true_pu = build_coupled_feeder(), np.full(90, 1.02, np.float32)
+    homes = np.flatnonzero(grid.lv.connection_phases[: grid.lv.connection_start[1]] == 1)
+    true_pu[homes[2:]] = np.nan
+    highest_pu, lowest_pu = true_pu.copy(), true_pu.copy()
+    highest_pu[homes[0]], lowest_pu[homes[0]] = high_pu, low_pu
+
+    rooms_pu = estimate_polled_rooms_pu(highest_pu, lowest_pu)
+
+    expected_rooms_pu = estimate_polled_rooms_pu(true_pu, true_pu)
+    for room_pu, expected_pu in zip(rooms_pu, expected_rooms_pu, strict=True):
+        assert abs(room_pu - expected_pu).max() < 0.01
+
+
+@pytest.mark.parametrize(("home_count", "is_repolled"), [(9, True), (1, False)])
+def test_low_phase_counts_unless_new_readings_contradict_its_only_home(home_count, is_repolled):
+    highest_pu = np.full(90, 1.02, np.float32)
+    lowest_pu = np.where(np.arange(90) < home_count, np.float32(0.6), highest_pu)
+
+    room_pu, _ = estimate_polled_rooms_pu(highest_pu, lowest_pu, is_repolled)
+
+    assert room_pu[..., IMPORT].min() < 0

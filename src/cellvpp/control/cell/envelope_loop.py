@@ -232,7 +232,8 @@ class EnvelopeLoop:
             # Growth is shed with replanning, because its checks are a sixth of a round.
             target = target._replace(limits=np.minimum(desired_w, issuer.compute_held_limits()))
         self._has_new_plan = False
-        observation = Observation(sample.readings, self._state_estimator.residual_pu, sample.rows)
+        readings = sample.readings._replace(phase_spread_pu=self._state_estimator.phase_spread_pu)
+        observation = Observation(readings, self._state_estimator.residual_pu, sample.rows)
         describe_homes = partial(self.limits.describe_homes, sample.requests.need_w)
         target = yield from self.preparation.cap_round(
             target, self._telemetry.status, observation, describe_homes

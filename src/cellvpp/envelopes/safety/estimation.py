@@ -150,11 +150,14 @@ class StateEstimator:
         self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
         self._least_correction_pu = -tiers.cell_prior_pu[..., ::-1]
         self._confirmation = CorrectionFilter(tiers.cell_prior_pu)
-        self._outliers = OutlierFilter(tiers.cells.trees)
+        self._outliers = OutlierFilter(tiers.cells.trees)  # of each home's highest phase
+        self._low_outliers = OutlierFilter(tiers.cells.trees)  # and of its lowest
         self.excursions = ExcursionDetector(tiers.cells.trees, tiers.planning)
         # Of the newest sample:
         self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
-        self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
+        # By which the lowest phase's residual is below that. NaN where only the highest was used.
+        self.phase_spread_pu: Float32Array = np.zeros(home_count, np.float32)
+        self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)  # on either phase
 
     def find_frozen_readings(self, is_selected: BoolArray) -> tuple[Int64Array, Float32Array]:
         """Return the selected homes whose readings are frozen, and those readings."""
@@ -168,7 +171,10 @@ class StateEstimator:
     def estimate_state(
         self, readings: Readings, residual_pu: Float32Array | None = None, now_s: float = 0.0
     ) -> Generator[None, None, State]:
-        """`residual_pu`, from the estimator of another model, replaces the voltage readings."""
+        """`residual_pu`, from the estimator of another model, replaces the voltage readings.
+
+        `readings` must then have that estimator's `phase_spread_pu`.
+        """
         tiers = self._tiers
         idle = measured = self._solve_tiers(readings.uncontrolled_va)
         model_pu = np.dstack([idle.voltage_pu, -idle.voltage_pu])
@@ -206,6 +212,7 @@ class StateEstimator:
             self.excursions.add_sample(
                 trusted_pu, measured.voltage_pu, absorbing.voltage_pu, spread_pu
             )
+            readings = readings._replace(phase_spread_pu=self.phase_spread_pu)
             yield
         correction_pu, feeder_correction_pu, is_unread, possible_pu = self._correct_both_sides(
             readings, residual_pu
@@ -252,19 +259,21 @@ class StateEstimator:
 
     def _select_excursion_residuals(
         self, readings: Readings, residual_pu: Float32Array
-    ) -> tuple[Float32Array, Float32Array | float]:
+    ) -> tuple[Float32Array, Float32Array]:
         """Return the trusted residuals and their phase spreads, including unused stale readings.
 
         Fresh readings replace those in the rows, but may all be far from the cell's worst bus.
         """
         trees, stale_pu = self._tiers.cells.trees, self._first_residual_pu
         trusted_pu = np.where(self.is_outlier, np.float32(np.nan), residual_pu)
-        spread_pu = self._average_spread_pu(readings, residual_pu)
+        spread_pu = self.phase_spread_pu
         is_added = readings.is_stale & np.isnan(residual_pu) & ~self.is_outlier
         is_added &= ~np.isnan(readings.voltage_pu + stale_pu)
         if not is_added.any():
             return trusted_pu, spread_pu
-        is_added &= ~find_outliers(trees, np.where(is_added, stale_pu, trusted_pu))
+        high_pu = np.where(is_added, stale_pu, trusted_pu)
+        low_pu = high_pu - np.where(is_added, readings.phase_spread_pu, spread_pu)
+        is_added &= ~(find_outliers(trees, high_pu) | find_outliers(trees, low_pu))
         mean_pu, mean_spread_pu = (
             _average_by_phases(trees, values, is_added)
             for values in (stale_pu, readings.phase_spread_pu)
@@ -272,26 +281,13 @@ class StateEstimator:
         spread_pu = np.where(is_added, mean_spread_pu, spread_pu)
         return np.where(is_added, mean_pu, trusted_pu), spread_pu
 
-    def _average_spread_pu(
-        self, readings: Readings, residual_pu: Float32Array
-    ) -> Float32Array | float:
-        """Return the mean `phase_spread_pu` of the used readings, by home.
-
-        Only polled homes have one, and their residuals are averaged likewise.
-        """
-        if not readings.phase_spread_pu.any():
-            return 0.0
-        return _average_by_phases(
-            self._tiers.cells.trees, readings.phase_spread_pu, ~np.isnan(residual_pu)
-        )
-
     def _correct_both_sides(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
         """Take the upper side from each home's highest phase, and the lower from its lowest."""
-        spread_pu = self._average_spread_pu(readings, residual_pu)
-        if not np.any(spread_pu):
-            return self._compute_corrections(readings, residual_pu)
-        low = self._compute_corrections(readings, residual_pu - spread_pu)
-        high = self._compute_corrections(readings, residual_pu)
+        if not readings.phase_spread_pu.any():
+            return self._compute_corrections(readings, residual_pu, self._outliers)
+        low_pu = residual_pu - readings.phase_spread_pu
+        low = self._compute_corrections(readings, low_pu, self._low_outliers)
+        high = self._compute_corrections(readings, residual_pu, self._outliers)
         is_upper = SIDE_SIGNS > 0
         undisputed_pu = [np.full_like(high.cell_pu, np.nan)] * 2
         pairs = zip(
@@ -304,13 +300,15 @@ class StateEstimator:
             [np.where(is_upper, *pair) for pair in pairs if high.possible_pu or low.possible_pu],
         )
 
-    def _compute_corrections(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
+    def _compute_corrections(
+        self, readings: Readings, residual_pu: Float32Array, outliers: OutlierFilter
+    ) -> _Corrections:
         tiers = self._tiers
         correction_pu, feeder_pu, is_unread = self._spread_residuals(residual_pu)
         possible_pu: list[Float32Array] = []
         cell_start, trees = tiers.grid.mv.connection_start, tiers.cells.trees
         is_disputed = find_disputed(trees, residual_pu, cell_start, tiers.cell_prior_pu)
-        is_disputed |= self.is_outlier & ~np.isnan(residual_pu)
+        is_disputed |= outliers.is_outlier & ~np.isnan(residual_pu)
         if is_disputed.any():
             correction_pu, feeder_pu, possible_pu = self._separate_disputed(
                 readings, residual_pu, is_disputed, correction_pu
@@ -406,16 +404,40 @@ class StateEstimator:
         is_frozen = self._is_frozen = self._is_frozen & ~is_new
         is_frozen |= abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
         residual_pu[is_frozen | readings.is_stale] = np.nan
-        if readings.is_stale.any():
+        is_used = readings.is_stale & is_read
+        if is_used.any():
             first_homes, stale_pu = trees.connection_start[:-1], self._first_residual_pu
             has_none = np.logical_and.reduceat(np.isnan(residual_pu), first_homes)
-            is_used = readings.is_stale & is_read & ~np.isnan(stale_pu)
             is_used &= trees.expand_to_connections(has_none)
-            np.copyto(residual_pu, _average_by_phases(trees, stale_pu, is_used), where=is_used)
-        self._outliers.limit_outliers(residual_pu, has_changed)
-        self.is_outlier = self._outliers.is_outlier
+            np.copyto(residual_pu, stale_pu, where=is_used)
+        low_pu = residual_pu - readings.phase_spread_pu
+        self._filter_residuals(residual_pu, self._outliers, has_changed, is_used)
+        self.is_outlier, self.phase_spread_pu = self._outliers.is_outlier, np.zeros_like(low_pu)
+        has_spread = readings.phase_spread_pu.any()
+        if has_spread or self._low_outliers.is_outlier.any():
+            self._filter_residuals(low_pu, self._low_outliers, has_changed, is_used)
+            self.is_outlier = self.is_outlier | self._low_outliers.is_outlier
+        if has_spread:
+            self.phase_spread_pu = np.where(np.isnan(residual_pu), 0, residual_pu - low_pu)
         self.residual_pu = residual_pu
         return residual_pu
+
+    def _filter_residuals(
+        self,
+        residual_pu: Float32Array,
+        outliers: OutlierFilter,
+        has_changed: BoolArray,
+        is_stale: BoolArray,
+    ) -> None:
+        """Limit the outliers of `residual_pu`, then average its other stale values, in place.
+
+        A mean that included an outlier would copy it to other homes, which would then confirm it.
+        """
+        outliers.limit_outliers(residual_pu, has_changed)
+        if is_stale.any():
+            is_averaged = is_stale & ~outliers.is_outlier & ~np.isnan(residual_pu)
+            mean_pu = _average_by_phases(self._tiers.cells.trees, residual_pu, is_averaged)
+            np.copyto(residual_pu, mean_pu, where=is_averaged)
 
     def _spread_residuals(
         self, residual_pu: Float32Array
