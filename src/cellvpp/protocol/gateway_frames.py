@@ -41,6 +41,7 @@ VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offli
 # Bits of `Telemetry.cap_flags`.
 PREFERRED_LOWER_BOUND: Final = 1  # without its cap, the device may reach its rating
 CAP_UNCONFIRMED: Final = 2  # the home may not hold the reported cap
+PREFERRED_OUTDATED: Final = 4  # the limit at which that lower bound was read has risen
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`

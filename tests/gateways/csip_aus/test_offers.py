@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 
 from cellvpp.numerics.arrays import UNKNOWN
-from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, LEASED, PREFERRED_LOWER_BOUND
+from cellvpp.protocol.gateway_frames import (
+    CAP_UNCONFIRMED,
+    LEASED,
+    PREFERRED_LOWER_BOUND,
+    PREFERRED_OUTDATED,
+)
 from checks.harness.csip_aus import DEVICE_ROLE, Gateway
 
 
@@ -17,10 +22,10 @@ def create_gateway(tmp_path, meter_count, **ratings_w):
     return gateway
 
 
-def run_polls(gateway, load_w, device_powers_w, count=3, **caps_w):
+def run_polls(gateway, load_w, device_powers_w, count=3, export_w=5000, **caps_w):
     """Return the telemetry after `count` polls with an import limit of 1,500 W."""
     for _ in range(count):
-        gateway.send_lease(int(gateway.now_s), export_w=5000, **caps_w)
+        gateway.send_lease(int(gateway.now_s), export_w=export_w, **caps_w)
         gateway.send_response()
         gateway.now_s += 300
         gateway.send_reading(sum(device_powers_w) - load_w)
@@ -140,3 +145,29 @@ def test_cap_stays_as_unconfirmed_if_the_control_that_lifts_it_has_no_response(t
 
     telemetry = gateway.get_telemetry()
     assert (telemetry.generation_cap_w[0], telemetry.cap_flags[0]) == (0, CAP_UNCONFIRMED)
+
+
+@pytest.mark.parametrize(("export_w", "is_outdated"), [(2000, False), (2300, False), (5000, True)])
+def test_lower_bound_is_outdated_from_a_rise_of_its_limit_until_an_uncapped_reading(
+    tmp_path, export_w, is_outdated
+):
+    gateway = create_gateway(tmp_path, 1, solar_w=5000)
+    run_polls(gateway, 0, [2000], export_w=2000)
+    telemetry = run_polls(gateway, 0, [0], export_w=2000, generation_cap_w=0)
+    assert telemetry.cap_flags[0] == PREFERRED_LOWER_BOUND
+
+    for _ in range(2):
+        telemetry = run_polls(gateway, 0, [0], export_w=export_w, generation_cap_w=0)
+        assert telemetry.cap_flags[0] == PREFERRED_LOWER_BOUND | is_outdated * PREFERRED_OUTDATED
+
+    run_polls(gateway, 0, [4500])
+    telemetry = run_polls(gateway, 0, [0], generation_cap_w=0)
+    assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (4500, 0)
+
+
+def test_lower_bound_that_was_read_after_a_fast_ramp_is_not_outdated(tmp_path):
+    gateway = create_gateway(tmp_path, 1, solar_w=8000)
+    run_polls(gateway, 0, [2000], export_w=2000)
+    run_polls(gateway, 0, [5000], count=1)
+    telemetry = run_polls(gateway, 0, [0], generation_cap_w=0)
+    assert (telemetry.preferred_w[0], telemetry.cap_flags[0]) == (5000, PREFERRED_LOWER_BOUND)

@@ -72,6 +72,8 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "charging_read_s": -np.inf,
     "available_least_w": np.nan,  # the magnitude that was read, if the estimate is the rating
     "charging_least_w": np.nan,
+    "available_limit_w": np.nan,  # the export or import limit at the time of each one's reading
+    "charging_limit_w": np.nan,
 }
 TIME_COLUMNS: Final = {name for name in CLIENT_COLUMNS if name.endswith("_s")} - {
     "reading_duration_s"

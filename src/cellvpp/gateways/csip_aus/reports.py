@@ -32,6 +32,7 @@ from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
     OFFLINE,
     PREFERRED_LOWER_BOUND,
+    PREFERRED_OUTDATED,
     VOLT_VAR_DISABLED,
     Acknowledgement,
     HomeRegister,
@@ -42,6 +43,9 @@ from cellvpp.protocol.gateway_frames import (
 
 POWER_TOLERANCE_W: Final = 50  # a reading this close to a limit counts as being at that limit
 _MAX_AGE_S: Final = 86_400
+# A lower bound is outdated once a higher limit allows this fraction of the rating more. Limits
+# vary a little between polls, and a new reading interrupts the cap.
+_MAX_UNREAD_FRACTION: Final = 0.1
 
 
 class _DeviceEstimate(NamedTuple):
@@ -51,6 +55,7 @@ class _DeviceEstimate(NamedTuple):
     offered_w: Float64Array  # the power that a cap can remove; NaN if no reading shows it
     read_s: Float64Array  # of the reading that is repeated; NaN unless a cap hides the power
     is_lower_bound: BoolArray  # a limit hid the power before its cap did
+    is_outdated: BoolArray  # that limit has risen since
 
 
 class ShardRegister:
@@ -86,8 +91,7 @@ class ShardReport:
         self._is_online &= register.frame.lease_class == POLLED_CLASS
         self._is_leased = rows["started_expiry_s"] > now_s
         self._is_overdue = find_overdue_responses(rows, now_s)
-        caps_w = get_followed_limits_w(rows, now_s)[:, 2:].T
-        self._has_cap = dict(zip(("available", "charging"), np.isfinite(caps_w), strict=True))
+        self._followed_w = get_followed_limits_w(rows, now_s).T
         has_reading = self._is_online & (rows["reading_expiry_s"] > now_s)
         self._age_ms = np.where(has_reading, 1000 * (now_s - rows["reading_s"]), np.nan)
         for name in READING_COLUMNS:
@@ -130,8 +134,9 @@ class ShardReport:
             (SOLAR, self._update_available_w()),
             (EV_CHARGER, self._update_charging_w()),
         ):
-            preferred_w[kind], offered_w[kind], read_s[kind], is_lower_bound = estimate
+            preferred_w[kind], offered_w[kind], read_s[kind], is_lower_bound, is_outdated = estimate
             cap_flags[kind, is_lower_bound] |= PREFERRED_LOWER_BOUND
+            cap_flags[kind, is_outdated] |= PREFERRED_OUTDATED
         self._homes.rows["estimated_load_w"][register.indices] = self._load_w
         preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
         preferred_age_s = (token.time_s - read_s[register.devices]).clip(0, _MAX_AGE_S)
@@ -314,11 +319,20 @@ class ShardReport:
         self._homes.rows[f"{name}_read_s"][indices] = read_s
         least_w = np.where(is_hidden, rows[f"{name}_least_w"], least_w)
         self._homes.rows[f"{name}_least_w"][indices] = least_w
-        is_lower_bound = (is_hidden | self._has_cap[name]) & ~np.isnan(least_w)
+        side = ("available", "charging").index(name)
+        limit_w, cap_w = self._followed_w[side::2]
+        # `_limits_w` assumes the slowest ramp, so a reading above it shows the limit better.
+        read_limit_w = np.fmax(self._limits_w[side], -self._site_w if side else self._site_w)
+        read_limit_w = np.where(is_hidden, rows[f"{name}_limit_w"], read_limit_w)
+        self._homes.rows[f"{name}_limit_w"][indices] = read_limit_w
+        is_lower_bound = (is_hidden | np.isfinite(cap_w)) & ~np.isnan(least_w)
+        margin_w = _MAX_UNREAD_FRACTION * abs(power_w)
+        is_outdated = is_lower_bound & (least_w + margin_w < abs(power_w))
+        is_outdated &= (limit_w >= 0) & (limit_w > read_limit_w + margin_w)
         power_w = np.where(is_lower_bound, np.copysign(least_w, power_w), power_w)
         offered_w = np.where(is_offered | is_hidden, power_w, np.nan)
         read_s = np.where(is_hidden, read_s, np.nan)
-        return _DeviceEstimate(power_w, offered_w, read_s, is_lower_bound)
+        return _DeviceEstimate(power_w, offered_w, read_s, is_lower_bound, is_outdated)
 
 
 def _encode_values(values: NDArray[Any]) -> Int32Array:

@@ -6,7 +6,12 @@ from msgspec.structs import replace
 
 from cellvpp.market.offers import UP
 from cellvpp.numerics.arrays import EV_CHARGER, SOLAR, UNKNOWN
-from cellvpp.protocol.gateway_frames import CAP_UNCONFIRMED, PREFERRED_LOWER_BOUND, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    CAP_UNCONFIRMED,
+    PREFERRED_LOWER_BOUND,
+    PREFERRED_OUTDATED,
+    Telemetry,
+)
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
 from tests.control.cell.test_validation import alter_frames
@@ -84,6 +89,15 @@ def test_lower_bound_is_delivered_and_the_range_covers_the_rating():
     assert after.polled_mw == pytest.approx(before.polled_mw, rel=0.1)
     assert after.capped_mw < 1.3 * before.capped_mw < 0
     assert after.expected_range_mw[0] < after.expected_mw + after.capped_mw - before.capped_mw
+
+
+def test_cap_of_a_device_with_an_outdated_lower_bound_is_lifted():
+    cluster = start_run({0: -9}, 160).cluster
+    cluster.run_for(60)
+    assert get_offering(cluster).caps.device_change_w.sum() < -500_000
+    set_cap_flags(cluster, PREFERRED_LOWER_BOUND | PREFERRED_OUTDATED)
+    cluster.run_for(POLL_INTERVAL_S + 16)
+    assert get_offering(cluster).caps.device_change_w.sum() == 0
 
 
 def test_cap_that_has_hidden_a_charger_for_long_is_lifted():

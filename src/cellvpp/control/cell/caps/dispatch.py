@@ -35,7 +35,7 @@ from cellvpp.numerics.arrays import (
 )
 from cellvpp.protocol.entries import AcceptedShares, HomeDigest
 from cellvpp.protocol.forecast import Estimate, compute_leads_s
-from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, Envelopes
+from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, PREFERRED_OUTDATED, Envelopes
 from cellvpp.protocol.timing import Timing
 
 # Dispatches per rotation, about 4 hours. It is prime, so turns do not repeat daily.
@@ -157,6 +157,7 @@ class CapDispatch:
         is_offering = (telemetry.status[devices.homes] == LAPSED) | is_leased
         is_offering &= np.isfinite(estimator.fetched_s) & self._is_dispatchable
         is_observed = devices.compute_unobserved_durations_s() < self._max_unobserved_s
+        is_observed &= ~devices.find_flagged_devices(PREFERRED_OUTDATED)
         self._is_offering = is_offering & is_observed & ~self.is_withdrawn[devices.cells].T
         self._offers_w = sent.compute_offers_w() * self._is_offering
         offers.polled_w[:] = self._sum_by_cell(self._offers_w * estimator.gains).T
