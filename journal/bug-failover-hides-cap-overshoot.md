@@ -11,7 +11,9 @@ restarted, direct homes stopped offsetting the caps. The plant was at -8 kW, whi
 expects it of the homes of silent gateways until those leases end, and logs it again.
 
 **Caused by the fix,** and found by an independent test: after all nodes had been down for longer than a lease, the head offset expired caps by
-0.47 MW. The digest now has a date: `test_head_expects_no_cap_that_has_expired_while_every_node_was_down`.
+0.47 MW. The digest now has a date: `test_head_expects_no_cap_that_has_expired_while_every_node_was_down`. Another test then showed
+that steady caps, which logged no digest, passed for expired: -8 kW for a target of 0. While caps are held, a digest is now logged in each sixteenth of
+a polled lease: `test_digest_of_steady_caps_is_never_older_than_a_bin_and_a_round`.
 
 **Open.** Homes behind a gateway that is only partitioned drop their caps at their next poll, and direct homes still offset them: 0.6 MW for a target
 of 0. A head cannot tell that from a dead gateway, whose caps it must offset. Without a failover, that is older than this fix.

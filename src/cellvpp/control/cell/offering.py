@@ -49,7 +49,7 @@ class CellOffering:
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
         # (cells, 2) by direction, where it would worsen a voltage that is beyond its limit.
         self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)
-        self.offered_s = -np.inf
+        self.offered_s = self._held_caps_due_s = -np.inf
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # in force
@@ -96,9 +96,12 @@ class CellOffering:
             digest = replace(digest, held_caps_w=self.caps.estimator.held_bins_w)
         self._estimate_lost_offers()
         self._estimate_lease_age()
-        if has_changed(digest, self._logged_digest):
+        is_due = digest.held_caps_w is not None and now_s >= self._held_caps_due_s
+        if is_due or has_changed(digest, self._logged_digest):
             self._logged_digest = digest
-            if digest.held_caps_w is not None:
+            if digest.held_caps_w is not None and (terms := self._context.timing.polled):
+                # Homes renew steady caps, so an old digest would pass for expired ones.
+                self._held_caps_due_s = now_s + terms.lease_s / digest.held_caps_w.shape[1]
                 digest = replace(digest, held_caps_at=self._context.settings.read_wall_clock())
             self._context.commit(digest, lambda: None)
 

@@ -136,3 +136,14 @@ def test_reports_have_no_caps_once_every_home_has_polled():
     _, reports = finish_run(start_run({0: -9, STOP_S: 0}, STOP_S + POLL_INTERVAL_S + 16))
     assert reports[13].capped_mw <= reports[13].polled_mw < -0.5
     assert reports[-1].capped_mw == 0
+
+
+def test_digest_of_steady_caps_is_never_older_than_a_bin_and_a_round():
+    run = start_run({0: -9}, 400)
+    run.cluster.run_for(2 * POLL_INTERVAL_S)
+    timing = run.cluster.scenario.timing
+    for _ in range(10):
+        run.cluster.run_for(8)
+        (head,) = run.cluster.list_heads(CELL_GROUP)
+        age = run.cluster.read_wall_clock() - head.state.digest.held_caps_at
+        assert age.total_seconds() <= timing.polled.lease_s / 16 + timing.renewal_s + 1
