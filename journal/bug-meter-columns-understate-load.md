@@ -10,6 +10,9 @@
 | a daily table whose `24:00` a spreadsheet saved as `1/01/1900 0:00` | the column was ignored, so the others became starts | read as 24:00 |
 | times from 00:30, with a partial last day | they fit both starts and ends, and were read as starts with a note | refused |
 
+**Failed attempt.** Taking `Production` and `Generated` as solar power. They also name a net meter's export register, and an independent test got 76 kW
+where 36 is safe. They are refused again, and only a plain title such as `price multiplier` is exempt as money.
+
 **Cost.** The first kind of table gets 36 kW instead of 76 in that case. Four kinds are refused.
 
 **Tests:** `tests/grid/series/test_hidden_load.py`.

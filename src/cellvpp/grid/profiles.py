@@ -24,7 +24,7 @@ MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
 STANDBY_NOTE: Final = f"assumed: readings from -{MAX_STANDBY_W} W to 0 are 0"
 # A title that has only the words of a quantity, and so names no meter.
 _SITE_TITLE: Final = re.compile(
-    r"((export(s|ed)?|feed_?in|solar|generat(ion|ed)|production|pv|import(s|ed)?|consumption|load"
+    r"((export(s|ed)?|feed_?in|solar|generation|pv|import(s|ed)?|consumption|load"
     r"|usage|demand|grid|site|total|general|active|energy|power|to|from)(_|$))+"
 )
 

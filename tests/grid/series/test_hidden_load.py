@@ -113,3 +113,14 @@ def test_row_without_a_reading_or_a_unit_is_a_gap(tmp_path):
     profiles = read_text(tmp_path, "\n".join(["nmi,time,value,unit", *rows]))
 
     assert np.array_equal(profiles.power_w[:, 0], [1000, 1000, np.nan, *[1000] * 7], equal_nan=True)
+
+
+@pytest.mark.parametrize("title", ["Production", "Generated"])
+def test_register_that_may_be_export_or_solar_power_is_refused(tmp_path, title):
+    with pytest.raises(InputError):
+        read_table(tmp_path, f"time,nmi,Consumption (kW),{title} (kW)", "home,0,3", "home,0,3")
+
+
+def test_multiplier_with_a_money_word_among_others_is_refused(tmp_path):
+    with pytest.raises(InputError, match="Pulse rate multiplier"):
+        read_table(tmp_path, "time,nmi,Pulse rate multiplier,kW", "home,10,1", "home,10,1")

@@ -6,7 +6,7 @@ from typing import Final
 # In order of precedence. E and B are the NMI suffixes of import and export.
 _PATTERN_BY_KIND: Final = {
     "export": re.compile(r"^b\w$|export|feed_?in|^((energy|power)_)?to_grid"),
-    "solar": re.compile("solar|generat(ion|ed)|production|(^|_)pv(_|$)"),
+    "solar": re.compile("solar|generation|(^|_)pv(_|$)"),
     "load": re.compile(r"^e\w$|import|consumption|load|usage|demand|^((energy|power)_)?from_grid"),
 }
 _GROSS_LOAD: Final = re.compile(

@@ -11,7 +11,9 @@ from cellvpp.grid.series.channels import find_channel_kind, has_ambiguous_direct
 from cellvpp.grid.series.columns import MULTIPLIER_TITLE, Column, Role, find_column, split_words
 from cellvpp.grid.tables import normalise_name
 
-_MONEY_TITLE: Final = re.compile(r"(^|_)(price|tariff|cost|rate|charge)s?(_|multiplier|$)")
+_MONEY_TITLE: Final = re.compile(
+    r"((import|export|peak)_)?(price|tariff|cost|rate|charge)s?_?multiplier"
+)
 _EXPONENT_TITLE: Final = re.compile(r"power_?of_?(ten|10)|exponent")
 _NO_VALUE: Final = r"|-+|n/?a|none|null"
 _UNITY: Final = re.compile(rf"(?i)x?1(?!,000$)([.,]0*)?x?|([1-9]\d*) ?[:/] ?\2{_NO_VALUE}")
@@ -40,7 +42,7 @@ def check_unread_columns(cells: Cells, columns: list[Column]) -> None:
 
 def _check_multiplier(cells: Cells, column: Column) -> None:
     title = split_words(column.title)
-    if not MULTIPLIER_TITLE.search(title) or _MONEY_TITLE.search(title):
+    if not MULTIPLIER_TITLE.search(title) or _MONEY_TITLE.fullmatch(title):
         return
     neutral_value, pattern = (0, _ZERO) if _EXPONENT_TITLE.search(title) else (1, _UNITY)
     if not all(map(pattern.fullmatch, cells.factorise_column(column)[0])):
