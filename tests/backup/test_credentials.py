@@ -124,9 +124,7 @@ def test_outdated_copy_with_new_file_times_undoes_no_revocation(
     again = run_restore(
         write_backup(restored, tmp_path / "b"), tmp_path / "again", "--data-dir", copy.path
     )
-    # `copy` is of another lineage than this backup, so it may override the added people.
-    config, people, shared_token = read_credentials(operator)
-    assert read_credentials(again) in [(config, each, shared_token) for each in (people, ())]
+    assert read_credentials(again) == read_credentials(operator)
 
 
 def test_backup_does_not_restore_a_token_that_0_4_0_has_revoked(tmp_path):

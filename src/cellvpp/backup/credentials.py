@@ -101,7 +101,7 @@ def merge_credentials(
     restored.save_config(
         replace(restored.load_config(), nodes=nodes, gateways=gateways, revoked_nodes=revoked_nodes)
     )
-    restored.save_tokens(_merge_tokens(sources))
+    restored.save_tokens(_merge_tokens(sources, backup))
     registries = list(map(_load_registry, sources))
     paths = [*(path for each in registries for path in each.paths), str(backup.path.resolve())]
     replaced_digests = {digest for source in sources for digest in _list_replaced_digests(source)}
@@ -144,7 +144,7 @@ def _list_sources(
     return sources
 
 
-def _merge_tokens(sources: list[ClusterDirectory]) -> Tokens:
+def _merge_tokens(sources: list[ClusterDirectory], backup: BackupDirectory) -> Tokens:
     """Return the first tokens that no source has replaced, without those that any one refuses."""
     replaced_digests: set[str] = set()
     refused_digests: set[str] = set()
@@ -156,9 +156,10 @@ def _merge_tokens(sources: list[ClusterDirectory]) -> Tokens:
     tokens = min(candidates, key=lambda each: has_shared_token(each, replaced_digests))
     revoked_digests = {digest for each in candidates for digest in each.revoked_digests}
     # Either of two copies may have issued more. Only 0.4.0 revoked a token without a record.
-    lineage_id = _load_registry(sources[candidates.index(tokens)]).lineage_id
+    chosen = sources[candidates.index(tokens)]
+    lineage_ids = {_load_registry(each).lineage_id for each in (chosen, backup.operator)}
     for source, other in zip(sources, candidates, strict=True):
-        if (_load_registry(source).lineage_id, other.operate) == (lineage_id, tokens.operate):
+        if _load_registry(source).lineage_id in lineage_ids and other.operate == tokens.operate:
             people = (each for each in other.people if each.issued_at and each not in tokens.people)
             tokens = replace(tokens, people=(*tokens.people, *people))
     return revoke_digests(exclude_tokens(tokens, refused_digests), revoked_digests)
