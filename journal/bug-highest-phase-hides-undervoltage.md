@@ -18,3 +18,7 @@ network's, so none is sent. A site meter's voltage takes precedence over a devic
 export of its feeder. Only the highest phase was checked for outliers, and the mean spread gave the error to every home. Each home's own
 lowest-phase residual now passes a second `OutlierFilter` before any mean. See
 `test_false_voltage_of_one_home_is_not_averaged_into_others` and `test_low_phase_counts_unless_new_readings_contradict_its_only_home`.
+
+**Open.** With polls of 300 s, an independent test found that one false low phase stops its whole feeder for 100 s. The outlier's trusted gap grows in
+each round, before another home can post. Growing it per poll is untried, and would also delay the relief of a true undervoltage that one
+home shows. It has no expected-failure test.

@@ -30,6 +30,10 @@ was -84 kW for a true -11, after a step from -100 to 20. Large plants were not m
 
 Deferred acknowledgements play no part: none of the 3,428 in the two seeds was deferred.
 
+**Cost, and open.** An independent test found a steady target reported 24% short with delays of up to 4 s, and 35% with 4.5 s. `compute_range_w` always
+includes 0, as if a late home held no setpoints. Leaving 0 out while the earlier ones are still valid is untried. The fix stays, because the old error
+overstated delivery. `test_steady_target_over_slow_links_has_no_shortfall` is an expected failure.
+
 **Rejected.** Counting unfetched caps in `polled_mw`, which is documented and checked as fetched caps only.
 
 **Tests.** `tests/control/cell/tracking/test_late_homes.py`, `tests/control/cell/caps/test_opposing_caps.py` and

@@ -5,6 +5,7 @@ from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_
 from cellvpp.simulator.field_events import FieldLink
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 
@@ -50,3 +51,12 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     tracker._link_delays_s.clear()
     report = cluster.post_target(0.04)
     assert report.delivered_mw < -0.01 < 0 < report.expected_mw
+
+
+@mark_known_issue("a late home counts as holding no setpoints, although it holds equal ones")
+def test_steady_target_over_slow_links_has_no_shortfall():
+    cluster = start_small_cluster([FieldLink(at_s=1, delay_s=4.5)])
+    for _ in range(6):
+        report = cluster.post_target(-0.05)
+        cluster.run_for(2)
+    assert report.delivered_mw == pytest.approx(measure_change_mw(cluster), rel=0.1)
