@@ -11,7 +11,7 @@ _MAX_SWITCH_DROP_PU: Final = 3e-4  # at the branch's rating
 
 
 def compute_derate_ratings_va(grid: Grid) -> Float64Array:
-    """Return the most per phase that the ratings which each feeder's derate scales can carry."""
+    """Return the most that the ratings which each feeder's derate scales can carry, over P."""
     return np.array([_compute_feeder_rating_va(grid, each) for each in range(grid.feeder_count)])
 
 
@@ -33,7 +33,8 @@ def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
     has_cell, is_direct = np.zeros((2, len(parents)), np.bool_)
     for cell in range(*mv.connection_start[feeder : feeder + 2]):
         bus = mv.connection_bus[cell]
-        capacity_va[bus] += _compute_cell_ratings_va(grid, cell)
+        used_fraction = _compute_used_fraction(grid.lv, cell)
+        capacity_va[bus] += np.multiply(_compute_cell_ratings_va(grid, cell), used_fraction)
         has_cell[bus] = is_direct[bus] = True
     for bus in reversed(np.arange(len(parents))):
         is_direct[bus] &= not is_busbar[bus]
@@ -48,6 +49,13 @@ def _compute_feeder_rating_va(grid: Grid, feeder: int) -> float:
             has_cell[parent] |= has_cell[bus]
             is_direct[parent] |= is_direct[bus]
     return float(capacity_va[is_outlet.argmax(), 0])
+
+
+def _compute_used_fraction(lv: Forest, cell: int) -> float:
+    """Return the fraction of the P phases on which `cell` has a home."""
+    phase_count = int(lv.resistance_pu.shape[1])
+    mask = np.bitwise_or.reduce(lv.connection_phases[slice(*lv.connection_start[cell : cell + 2])])
+    return min(int(mask).bit_count(), phase_count) / phase_count
 
 
 def _compute_cell_ratings_va(grid: Grid, cell: int) -> tuple[float, float]:

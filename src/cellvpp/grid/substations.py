@@ -15,8 +15,16 @@ from cellvpp.errors import InputError
 from cellvpp.grid.equipment import Substations
 from cellvpp.grid.ids import IdList, create_ids
 from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
+from cellvpp.grid.port_phases import count_used_ports
 from cellvpp.grid.selection import select_elements
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    PHASORS,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 
 # A branch that drops less at its rating counts as a switch, such as 1 milliohm at 400 A and 4 kV.
 _MAX_SWITCH_DROP_PU: Final = 3e-4
@@ -69,7 +77,7 @@ class ExitBranches(NamedTuple):
     cell_feeders: Int64Array
     cell_rating_va: Float64Array  # per phase; with no rating in the cell, that of the devices
     first_buses: Int64Array  # (feeders,)
-    capacity_va: Float64Array  # (feeders,) of the scaled ratings; infinite if the bus is shared
+    capacity_va: Float64Array  # (feeders,) mean phase's scaled cut; infinite for a shared bus
     is_oversized: BoolArray  # (LV buses,) unrated, a switch, or above the cut below it
 
 
@@ -84,7 +92,8 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     home_w = homes.battery_w + np.maximum(homes.solar_w, homes.ev_charger_w)
     weakest, lv = _reduce_to_cuts(grid.lv)
     rated_cell_va = _compute_cell_ratings_va(weakest, np.where(home_w > 0, np.inf, 0))
-    is_final = is_rated & (rating_va <= _sum_cuts_va(parents, rating_va, cell_buses, rated_cell_va))
+    port_counts = count_used_ports(grid)
+    is_final = is_rated & _mark_bottlenecks(mv, rating_va, rated_cell_va, port_counts)
     is_final &= ~_mark_supply_equipment(grid, parents, cell_buses)
     is_first = np.isin(np.arange(len(parents)), first_buses)
     is_open = np.zeros(len(parents) + 1, np.bool_)  # the next rating below the bus is scaled
@@ -97,7 +106,7 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
     buses = np.flatnonzero(is_scaled & _mark_paths(parents, cell_buses))
     cells = np.flatnonzero(is_open[cell_buses] & (cell_va > 0))
     rating_va[~is_scaled] = np.inf
-    scaled_cell_va = np.where(is_open[cell_buses], cell_va, np.inf)
+    scaled_cell_va = np.where(is_open[cell_buses], cell_va * port_counts.mean(axis=0), np.inf)
     cut_va = np.minimum(rating_va, _sum_cuts_va(parents, rating_va, cell_buses, scaled_cell_va))
     capacity_va = cut_va[first_buses]
     capacity_va[np.setdiff1d(find_suppliers(grid)[feeders], feeders)] = np.inf
@@ -112,6 +121,28 @@ def find_exit_branches(grid: Grid) -> ExitBranches:
         capacity_va,
         (weakest.rating_va < grid.lv.rating_va) | (lv.rating_va >= UNRATED_VA) | is_lv_switch,
     )
+
+
+def _mark_bottlenecks(
+    mv: Forest, rating_va: Float64Array, cell_va: Float64Array, port_counts: Int64Array
+) -> BoolArray:
+    """Mark the branches that are rated at most the cut below them: in total, and on each phase.
+
+    `cell_va` is for each of a cell's phases, and `port_counts` has shape (P, cells).
+    """
+    parents, cell_buses = _list_global_buses(mv)
+    mean_cut_va = _sum_cuts_va(parents, rating_va, cell_buses, cell_va * port_counts.mean(axis=0))
+    is_bottleneck = rating_va <= mean_cut_va
+    if len(port_counts) > 1:
+        # A single-phase branch is stored with no negative sequence, and a third of its rating.
+        impedance_pu = mv.resistance_pu + 1j * mv.reactance_pu
+        is_single = abs(PHASORS @ impedance_pu @ PHASORS.conj()) < 1e-3 * abs(impedance_pu[:, 0, 0])
+        phase_rating_va = np.where(is_single, 3 * rating_va, rating_va)
+        for counts in port_counts:
+            port_va = np.where(counts > 0, cell_va, 0) * counts
+            cut_va = _sum_cuts_va(parents, phase_rating_va, cell_buses, port_va)
+            is_bottleneck &= (rating_va <= cut_va) | (cut_va == 0)
+    return is_bottleneck
 
 
 def _reduce_to_cuts(lv: Forest) -> tuple[Forest, Forest]:

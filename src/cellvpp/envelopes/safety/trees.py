@@ -22,8 +22,9 @@ from cellvpp.envelopes.safety.network import (
     sum_paths,
     sum_subtrees,
 )
-from cellvpp.envelopes.safety.ports import Coupling, assign_port_phases
+from cellvpp.envelopes.safety.ports import Coupling
 from cellvpp.grid.model import FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
+from cellvpp.grid.port_phases import assign_port_phases
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,

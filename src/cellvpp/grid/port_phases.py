@@ -1,0 +1,45 @@
+"""The feeder phase of each cell's phase."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import PHASORS, BoolArray, Int64Array
+
+_ANGLE_TOLERANCE: Final = 0.01  # radians
+
+
+def assign_port_phases(grid: Grid) -> tuple[Int64Array, BoolArray]:
+    """Return each port's feeder phase, (cells, P), and the trees in which some port has none.
+
+    A phase at the angle a exchanges negative sequence at 2a, so both halves of a centre-tapped
+    winding are one phase. Angles count from a tree's first home, because only differences matter.
+    Transformers that are 30 degrees apart make a tree mixed.
+    """
+    lv, cell_start, phase_count = grid.lv, grid.mv.connection_start, grid.lv.resistance_pu.shape[1]
+    shifts_deg = np.transpose(
+        [np.resize(s, grid.cell_count) for s in grid.supplies.get_shifts_deg()]
+    )
+    squares = (PHASORS * np.exp(1j * np.radians(shifts_deg * (phase_count > 1)))) ** 2
+    is_used = _mark_used_phases(lv)
+    first = squares[cell_start[:-1], is_used[cell_start[:-1]].argmax(axis=1)]
+    squares /= np.exp(1j * np.angle(first**3) / 3).repeat(np.diff(cell_start))[:, None]
+    distances = abs(squares[..., None] - PHASORS**2)
+    is_between = (is_used & (distances.min(axis=2) > _ANGLE_TOLERANCE)).any(axis=1)
+    is_mixed = np.logical_or.reduceat(is_between, cell_start[:-1])
+    return distances.argmin(axis=2)[:, :phase_count], is_mixed
+
+
+def count_used_ports(grid: Grid) -> Int64Array:
+    """Return how many of each cell's phases with a home are on each feeder phase, (P, cells)."""
+    if grid.lv.resistance_pu.shape[1] == 1:
+        return np.ones((1, grid.cell_count), np.int64)
+    port_phases, _ = assign_port_phases(grid)
+    is_on_phase = port_phases == np.arange(3)[:, None, None]
+    return np.asarray((is_on_phase & _mark_used_phases(grid.lv)).sum(axis=2))
+
+
+def _mark_used_phases(lv: Forest) -> BoolArray:
+    masks = np.bitwise_or.reduceat(lv.connection_phases, lv.connection_start[:-1])
+    return np.asarray(masks[:, None] >> np.arange(3) & 1 > 0)
