@@ -27,8 +27,7 @@ The fix above then created empty replicas over the tombstones.
 a tombstone. Peers exchange them. If no node knows where a waiting group was, drained nodes must be named too. The command also
 requires the name of each node of `cluster.toml` that the answering node does not know.
 
-**Limit.** The tombstones of earlier releases name no nodes. Until a group on the added nodes has had a head after the upgrade, only the
-command's check of `cluster.toml` applies, which `POST /v1/recovery` does not make.
+The disks of earlier releases name no added nodes; see [the fix for those](bug-recovery-after-upgrade.md).
 
 **Tests.** `test_recovery_is_refused_while_added_nodes_are_down_after_a_restart`, `test_added_nodes_can_be_named_as_lost_after_a_restart`,
 `tests/cli/test_recover.py`.

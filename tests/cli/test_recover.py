@@ -1,10 +1,11 @@
 """`cellvpp recover` accounts for nodes that only the operator's cluster file knows."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, call
 
 import pytest
 
 from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig, NodeConfig
 from cellvpp.protocol.views import Status
@@ -12,10 +13,11 @@ from checks.harness.processes import run_async
 from tests.cli.test_api_commands import run_command, start_cluster_in
 
 
+@pytest.mark.parametrize("accepts_unknown_ids", [False, True])
 @pytest.mark.parametrize(("named_ids", "expected"), [([], 2), ([3], 2), ([3, 4], 0)])
 @run_async
 async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
-    tmp_path, monkeypatch, capsys, named_ids, expected
+    tmp_path, monkeypatch, capsys, named_ids, expected, accepts_unknown_ids
 ):
     nodes = tuple(
         NodeConfig(node_id, "site", "host", "127.0.0.1", 7000 + node_id, 8000 + node_id)
@@ -32,7 +34,8 @@ async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
     )
     known_nodes = [Mock(id=node_id, url="") for node_id in range(3)]
     status = Status(node=0, dispatcher_head=0, nodes=known_nodes, groups=[])
-    recover_groups = AsyncMock(return_value=status)
+    errors = [] if accepts_unknown_ids else [ApiError("not_found", "there is no node 3")]
+    recover_groups = AsyncMock(side_effect=[*errors, status])
     monkeypatch.setattr(Client, "get_status", AsyncMock(return_value=status))
     monkeypatch.setattr(Client, "recover_groups", recover_groups)
     async with start_cluster_in(tmp_path):
@@ -43,4 +46,4 @@ async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
         assert "4] of cluster.toml are unreachable" in capsys.readouterr().err
         recover_groups.assert_not_called()
     else:
-        recover_groups.assert_awaited_once_with([])
+        assert recover_groups.await_args_list == [call([3, 4]), *[call([])] * len(errors)]

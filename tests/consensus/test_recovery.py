@@ -1,6 +1,7 @@
 """A group that may lack a committed entry waits for an operator, and then for old leases."""
 
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.consensus.membership import Membership
 from cellvpp.errors import InputError
@@ -306,6 +307,74 @@ def test_added_nodes_can_be_named_as_lost_after_a_restart():
     cluster.checks_safety = False
     force_recovery(cluster, 0, [3, 4, 5])
     assert cluster.run_until(cluster.list_servers, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
+
+
+def upgrade_after_a_move(is_outdated=False):
+    """Return a cluster whose group is on nodes 3 to 5, which are down and which no disk lists.
+
+    If `is_outdated`, node 2 was down during the move, and has a log instead of a tombstone.
+    """
+    cluster = start_cluster(heartbeat_s=0.2, head_return_s=0.1)
+    cluster.run_for(1.0)
+    if is_outdated:
+        cluster.kill_node(2)
+    for _ in range(3):
+        cluster.add_node()
+    cluster.run_for(3.0)
+    for node in range(3):
+        cluster.processes[3].operations.set_drained(node, True)
+    cluster.run_until(lambda: sorted(describe_group(cluster, 3).replicas) == [3, 4, 5], 120)
+    cluster.run_for(1.0)
+    cluster.commit_command()
+    for node in range(3, 6):
+        cluster.kill_node(node)
+
+    def remove_added_nodes(host):
+        host.high_water.marks = replace(host.high_water.marks, added_nodes=frozenset())
+        host.high_water.write_changes()
+
+    for node in cluster.processes:
+        cluster.isolate_node(node)
+    cluster.run_for(1.0)
+    for node in cluster.processes:
+        cluster.call_host(node, remove_added_nodes)
+    cluster.run_for(1.0)
+    del cluster.infos[3:]
+    for node in range(3):
+        cluster.kill_node(node)
+    cluster.cut_links.clear()
+    for node in range(3):
+        cluster.start_node(node)
+    cluster.run_for(LEASE_EXPIRY_S + 2)
+    assert list(cluster.get_host(0).describe_cluster().nodes) == [0, 1, 2]
+    return cluster
+
+
+@pytest.mark.parametrize("is_outdated", [False, True])
+@pytest.mark.parametrize("node", [0, 2])
+def test_recovery_is_refused_while_tombstones_show_a_move_to_unknown_nodes(node, is_outdated):
+    cluster = upgrade_after_a_move(is_outdated)
+    for named_nodes in ([], [3], [3, 3, 3]):
+        with pytest.raises(InputError, match="added nodes that have not connected"):
+            force_recovery(cluster, node, named_nodes)
+    cluster.run_for(2 * LEASE_EXPIRY_S)
+    for _ in range(3):
+        cluster.add_node()
+    cluster.run_until(cluster.is_served)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
+
+
+def test_unknown_nodes_can_be_named_as_lost_if_tombstones_show_a_move():
+    cluster = upgrade_after_a_move()
+    cluster.checks_safety = False
+    force_recovery(cluster, 0, [3, 4, 5])
+    assert cluster.run_until(cluster.list_servers, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
+
+
+def test_unknown_node_cannot_be_named_if_known_nodes_account_for_every_replica():
+    cluster = move_group_and_restart_first_nodes()
+    with pytest.raises(InputError, match="there is no node 6"):
+        force_recovery(cluster, 0, [3, 4, 5, 6])
 
 
 @pytest.mark.parametrize("rank", range(3))

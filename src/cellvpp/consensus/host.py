@@ -96,7 +96,9 @@ class ReplicaHost:
         for node in sorted(self._first_nodes | self.high_water.marks.added_nodes):
             peers.add_node(node)
         self._directory = Directory(placement, peers)
-        self.recovery = Recovery(replicas, peers, self._directory, timing, lease_expiry_s)
+        self.recovery = Recovery(
+            replicas, self._table.tombstones, peers, self._directory, timing, lease_expiry_s
+        )
         self._elections = Elections(replicas, peers, self._directory, random, timing, self.recovery)
         self._pauses = PauseGuard(replicas, peers, self._directory, timing)
         self._maintenance = Maintenance(replicas, peers, self._directory, timing, self.recovery)

@@ -128,6 +128,7 @@ class Survey(msgspec.Struct, frozen=True, array_like=True):
     logs: dict[int, LogSummary]  # by group
     live_nodes: frozenset[int]  # which it hears, or has only just lost
     lease_expiry_s: float  # the longest of the models that it knows
+    removals: dict[int, Position]  # its tombstones, of the groups for which it has heard no claim
 
 
 class HeadRank(NamedTuple):

@@ -18,7 +18,7 @@ from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import LogSummary, Survey
 from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.replica import Replica
-from cellvpp.consensus.storage import RecoveryDecision
+from cellvpp.consensus.storage import RecoveryDecision, TombstoneRecord
 from cellvpp.consensus.timing import ConsensusTiming
 
 # A shorter outage changes no survey, so an ordinary failover costs no extra announcement.
@@ -32,6 +32,7 @@ class Recovery:
     def __init__(
         self,
         replicas: dict[int, Replica],
+        tombstones: dict[int, TombstoneRecord],
         peers: Peers,
         directory: Directory,
         timing: ConsensusTiming,
@@ -39,6 +40,7 @@ class Recovery:
     ) -> None:
         self.own_lease_expiry_s = lease_expiry_s
         self._replicas = replicas
+        self._tombstones = tombstones
         self._peers = peers
         self._high_water = peers.high_water
         self._directory = directory
@@ -69,7 +71,12 @@ class Recovery:
             for node, peer in peers.by_node.items()
             if peer.is_heard or peers.get_state_age_s(node) < SURVEY_DELAY_S
         )
-        peers.announce_survey(Survey(logs, live_nodes, self.own_lease_expiry_s))
+        removals = {
+            group: tombstone.vote_floor
+            for group, tombstone in self._tombstones.items()
+            if not self._directory.claims[group].term
+        }
+        peers.announce_survey(Survey(logs, live_nodes, self.own_lease_expiry_s, removals))
         for _, survey in self._list_surveys():
             self._live_ticks.update(dict.fromkeys(survey.live_nodes, peers.tick_count))
         self._review_decisions()
@@ -118,6 +125,21 @@ class Recovery:
         """Return the most advanced log that a reachable node has announced as leaderless."""
         logs = [survey.logs[group] for _, survey in self._list_surveys() if group in survey.logs]
         return max(logs, key=lambda log: log.last, default=None)
+
+    def count_unknown_replicas(self, group: int) -> int:
+        """Return how many replicas of `group`, at least, are on nodes that this one does not know.
+
+        A tombstone beyond every reachable log shows a configuration that no such log names. Nodes
+        with tombstones are not in it. Releases up to 0.4.0 stored no list of the added nodes.
+        """
+        removals = [
+            survey.removals[group] for _, survey in self._list_surveys() if group in survey.removals
+        ]
+        log = self.find_best_log(group)
+        if not removals or (log and log.last >= max(removals)):
+            return 0
+        candidate_count = 1 + len(self._peers.by_node) - len(removals)
+        return max(len(self._directory.get_first_membership(group).nodes) - candidate_count, 0)
 
     def can_elect(self, group: int, membership: Membership) -> bool:
         """Return whether a quorum of `membership` is live, and not suspended after a pause."""

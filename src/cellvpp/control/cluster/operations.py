@@ -129,13 +129,16 @@ class ClusterOperations:
         groups first wait, from now on, until every such lease has expired.
         """
         peers, recovery = self._peers, self._replicas.recovery
-        for node in lost_nodes:
-            self._check_lost_node(node)
         groups = {
             group: health
             for group, health in self._replicas.describe_cluster().groups.items()
             if health.state in ("waiting", "recovering")
         }
+        unknown_count = max(map(recovery.count_unknown_replicas, groups), default=0)
+        for node in lost_nodes:
+            if not unknown_count:
+                self._check_node(node)
+            self._check_lost_node(node)
         if not groups:
             raise InputError("no group waits for a lost node or a lost log")
         members = {node for health in groups.values() for node in health.replicas}
@@ -152,6 +155,12 @@ class ClusterOperations:
             )
         if not recovery.has_every_survey():
             raise InputError("a node that has just connected has not reported its logs; try again")
+        if len(set(lost_nodes).difference(peers.by_node)) < unknown_count:
+            raise InputError(
+                f"a group has moved to at least {unknown_count} added nodes that have not "
+                "connected since this node started, and they may have more complete logs; "
+                "start them, or name them as lost too, by their ids in cluster.toml"
+            )
         if DISPATCHER_GROUP in groups:
             self._skip_model_versions()
         recovery.accept_loss(groups, lost_nodes)
@@ -166,7 +175,6 @@ class ClusterOperations:
         high_water.merge_model_version(bound if version <= bound < next_version else next_version)
 
     def _check_lost_node(self, node: int) -> None:
-        self._check_node(node)
         peers, recovery = self._peers, self._replicas.recovery
         if peers.is_reachable(node):
             raise InputError(f"node {node} is reachable, so it cannot be declared lost")
