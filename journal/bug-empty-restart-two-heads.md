@@ -11,3 +11,5 @@ each replacement qualified, and omitted the others.
 **Test.** `test_isolated_replacement_does_not_restart_an_empty_group_alone`.
 
 **Cost.** A group without a log stays down until two of its three nodes run, where one was enough.
+If a single named node returns with its log after the decision, the group needs a second `recover`, which then chooses that log
+(`test_single_named_node_that_returns_with_its_log_needs_a_second_recovery`).

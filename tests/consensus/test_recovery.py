@@ -83,6 +83,35 @@ def test_wait_for_leases_counts_from_the_command_after_a_partition(is_restarted)
     assert describe_group(cluster, 0)[3:] == ("degraded", "it has 1 of 3 replicas")
 
 
+def recover_with_two_survivors():
+    cluster = start_cluster(heartbeat_s=0.2)
+    for node in range(3):
+        cluster.kill_node(node)
+    for node in (0, 1):
+        cluster.start_node(node)
+    cluster.run_for(LEASE_EXPIRY_S + 2)
+    force_recovery(cluster, 0, [2])
+    return cluster
+
+
+def test_link_failure_between_survivors_does_not_restart_the_wait_for_leases():
+    cluster = recover_with_two_survivors()
+    cluster.run_for(LEASE_EXPIRY_S - 10)
+    cluster.isolate_node(1)
+    cluster.run_for(3.0)
+    assert not cluster.get_host(0).peers.is_reachable(1)
+    cluster.cut_links.clear()
+    assert cluster.run_until(cluster.is_served, 10.0, 0.1) > 6
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_restart_of_a_survivor_restarts_the_wait_for_leases(is_empty):
+    cluster = recover_with_two_survivors()
+    cluster.run_for(LEASE_EXPIRY_S - 10)
+    cluster.restart_node(1, VirtualDisk() if is_empty else None)
+    assert cluster.run_until(cluster.is_served, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
+
+
 def test_decision_does_not_outlive_a_partition_that_heals_within_one_term():
     cluster = start_cluster(heartbeat_s=0.2)
     *lost_nodes, follower = cluster.placement[0]
@@ -307,6 +336,25 @@ def test_added_nodes_can_be_named_as_lost_after_a_restart():
     cluster.checks_safety = False
     force_recovery(cluster, 0, [3, 4, 5])
     assert cluster.run_until(cluster.list_servers, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
+
+
+def test_single_named_node_that_returns_with_its_log_needs_a_second_recovery():
+    cluster = start_cluster(0, 4, heartbeat_s=0.2)
+    returning, *lost_nodes = cluster.placement[0]
+    [survivor] = {0, 1, 2, 3}.difference(cluster.placement[0])
+    cluster.run_for(3.0)
+    cluster.commit_command()
+    for node in cluster.placement[0]:
+        cluster.kill_node(node)
+    cluster.run_for(LEASE_EXPIRY_S + 10)
+    force_recovery(cluster, survivor, [returning, *lost_nodes])
+    cluster.start_node(returning)
+    cluster.run_for(2 * LEASE_EXPIRY_S)
+    assert describe_group(cluster, survivor).state == "waiting"
+
+    force_recovery(cluster, survivor, lost_nodes)
+    cluster.run_until(cluster.list_servers, LEASE_EXPIRY_S + 5, step_s=0.1)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
 
 
 def upgrade_after_a_move(is_outdated=False):

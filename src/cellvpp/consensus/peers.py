@@ -42,6 +42,7 @@ class Peer:
     timeout_ticks: int  # the longest tolerated silence
     incarnation: int | None = None
     boot_id: int = 0
+    first_heard_tick: int = 0  # of this process
     is_heard: bool = False
     is_reachable: bool = False
     is_disconnected: bool = False  # from the end of its connection until it is reachable again
@@ -165,6 +166,11 @@ class Peers:
         peer = self.by_node.get(node)
         return (self.tick_count - (peer.changed_at_tick if peer else 0)) * self._timing.heartbeat_s
 
+    def get_process_age_s(self, node: int) -> float:
+        """Return the time since this node first heard the newest process of `node`."""
+        peer = self.by_node.get(node)
+        return (self.tick_count - (peer.first_heard_tick if peer else 0)) * self._timing.heartbeat_s
+
     def list_reachable_members(self, nodes: Iterable[int]) -> list[Member]:
         return [
             Member(node, incarnation)
@@ -285,6 +291,7 @@ class Peers:
         process = heartbeat.incarnation, heartbeat.boot_id
         if process != (peer.incarnation, peer.boot_id):
             peer = self.by_node[node] = Peer(self.tick_count, timeout_ticks, *process)
+            peer.first_heard_tick = self.tick_count
             self.changed_nodes.add(node)
         elif heartbeat.sequence <= peer.sequence:
             return None

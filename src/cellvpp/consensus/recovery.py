@@ -180,13 +180,17 @@ class Recovery:
         """Return the time until no lease from a lost entry can be live.
 
         A lost node may have served behind a partition until the operator's decision, or until any
-        node last heard it. A node that has returned may have done so until its return.
+        node last heard it. One that has returned may have done so until its return. Any other
+        node still has the entries that it acknowledged, unless its process has ended since.
         """
         peers = self._peers
         ticks = [self._decision_ticks.get((group, decision), peers.tick_count)]
         ages_s = []
         for node in {*decision.lost_nodes, *membership.reformation_nodes}:
-            ages_s.append(peers.get_state_age_s(node))
+            if peers.is_reachable(node) and node not in decision.lost_nodes:
+                ages_s.append(peers.get_process_age_s(node))
+            else:
+                ages_s.append(peers.get_state_age_s(node))
             if not peers.is_reachable(node):
                 ticks.append(self._live_ticks[node])
         ages_s.append((peers.tick_count - max(ticks)) * self._timing.heartbeat_s)
