@@ -59,18 +59,26 @@ def apply_edits(cluster, name, *edits):
     return cluster.run_command("model", "apply", directory, "--yes")
 
 
-def read_true_export_w(cluster, home_names):
+def read_true_exports_w(cluster):
+    """Return the net export of each home in its shard's newest step, by name."""
     records = get_host_directory(cluster.operator, "field").records
-    names, export_w = {}, {}
+    names, steps = {}, {}
     for _, record in RecordReader(records, "gateway-0", FieldRecord).read_new():
         if isinstance(record, HomeNames):
             names[record.shard] = record.names
         elif isinstance(record, TraceStep):
-            export_w.update(zip(names[record.shard], record.net_export_w.tolist(), strict=True))
-    return sum(export_w[name] for name in home_names)
+            steps[record.shard] = zip(
+                names[record.shard], record.net_export_w.tolist(), strict=True
+            )
+    return {name: export_w for step in steps.values() for name, export_w in step}
 
 
-def start_limited_cluster(cluster, scenario):
+def read_true_export_w(cluster, home_names):
+    exports_w = read_true_exports_w(cluster)
+    return sum(exports_w[name] for name in home_names)
+
+
+def start_cluster(cluster, scenario):
     hosts = [cluster.create_host(f"host-{node_id}") for node_id in range(3)]
     cluster.initialise_cluster(scenario, [*hosts, cluster.create_host("field", nodes=0, fleets=1)])
     cluster.start_hosts(*(host["name"] for host in hosts))
@@ -86,6 +94,10 @@ def start_limited_cluster(cluster, scenario):
     start_at = datetime.now(UTC).isoformat()
     cluster.supervisor.start("field", "cellvpp", "fleet", *options, "--start-at", start_at)
     cluster.wait_until_ready()
+
+
+def start_limited_cluster(cluster, scenario):
+    start_cluster(cluster, scenario)
     limit = ["storm", "--feeder", "feeder-1", "--export-mw", LIMIT_W / 1e6]
     assert cluster.run_command("limit", "set", *limit) == 0
     cluster.call_api(lambda client: client.derate_feeder(1, RATING_FACTOR))
