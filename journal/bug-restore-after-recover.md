@@ -17,4 +17,8 @@ start above every id of a lost model, and below F(t) for a t that can be one min
 added in that minute. With 31 bits, a rate that admits 100,000 homes in a minute lasts 15 days. Enforcing today's rate instead
 would delay 10,000 new homes by 2.8 hours after a restore, while no ledger charges their defaults. Only wider ids remove the limit.
 
+Two more options were examined, and not built. The operator's directory cannot supply the used ids: `model apply` compiles into a temporary
+store, and can run on any machine. A separate, higher range for `recover` only moves the fault: a backup from after it is in that range,
+so two restores of that backup with a `recover` between them collide in the same way.
+
 **Cost.** Not measured separately.

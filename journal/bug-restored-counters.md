@@ -31,3 +31,4 @@ has neither its place nor its size, and a reserve for any possible home would wi
 backup and have added different homes to different buses. No gateway knows a home's bus, so the restored cluster cannot tell them
 apart. Giving such a home a zero default until a backup has it would make the charge zero, but a cluster that takes no backups
 would then stop every added home's devices at each lapse, and the home's load would still be missing from the restored model.
+A surviving operator's directory does not help either, because `model apply` keeps no copy of the later model there.

@@ -26,4 +26,7 @@ Nothing that A writes can help, because the copy is older.
 The seal stays. Execution 1 needs a permanent loss during a partition. Execution 2 needs only a reboot, at any time until a dead
 node is replaced. `status` names B, and restarting it with any disk ends the wait.
 
+**Cost** of keeping the seal, in the consensus harness with default timing: execution 1 accepts nothing until an operator acts, instead of
+for 0.03 s. It serves 0.01 s after B restarts with an empty disk, or 117 s after B's death with the earliest `recover`.
+
 **Expected failure:** `test_majority_that_never_restarted_serves_after_a_sealed_voter_dies`.
