@@ -4,6 +4,7 @@ import sys
 
 from tests.lease_model import change_weakenings
 from tests.lease_model.configurations import CONFIGURATIONS
+from tests.lease_model.memoised_search import count_safe_states
 from tests.lease_model.model_change import CHANGES, ModelChange
 from tests.lease_model.search import search_states
 from tests.lease_model.tier import Tier
@@ -16,7 +17,8 @@ for weakening, name in change_weakenings.WEAKENINGS.items():
     print(weakening.__name__, *actions, sep="\n    ")
 for name in sys.argv[1:] or [*CONFIGURATIONS, *CHANGES]:
     system = ModelChange(CHANGES[name]) if name in CHANGES else Tier(CONFIGURATIONS[name])
-    state_count, counterexample = search_states(system)
-    if counterexample:
-        sys.exit(f"{name} is unsafe: {counterexample}")
+    if name in CHANGES or not (state_count := count_safe_states(system)):
+        state_count, counterexample = search_states(system)
+        if counterexample:
+            sys.exit(f"{name} is unsafe: {counterexample}")
     print(f"{name}: all {state_count:,} states are safe", flush=True)
