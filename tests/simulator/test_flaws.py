@@ -40,6 +40,10 @@ def create_export_scenario(events):
     )
 
 
+def find_max_voltage_pu(records):
+    return max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
+
+
 @pytest.mark.parametrize(
     ("flaw", "events", "counters"),
     [("forget-leases", FAILOVER, {"voltage", "headroom"}), ("nominal-neighbours", (), {"voltage"})],
@@ -56,10 +60,8 @@ def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
 def test_forgotten_leases_raise_the_true_voltage():
     scenario = create_export_scenario(FAILOVER)
     flawed_pu, sound_pu = (
-        max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
-        for records in (
-            run_virtual(scenario, name, lambda _: None) for name in ("forget-leases", None)
-        )
+        find_max_voltage_pu(run_virtual(scenario, name, lambda _: None))
+        for name in ("forget-leases", None)
     )
     assert sound_pu < scenario.planning.voltage_max_pu < flawed_pu
 
@@ -84,11 +86,7 @@ def test_forgotten_leases_exceed_the_headroom_under_the_default_voltage_limit():
 def test_example_reaches_1_12_pu_only_with_its_flaw(name, flaw):
     scenario = load_scenario(str(Path(__file__).parents[2] / f"examples/scenarios/{name}.toml"))
     flawed, sound = (run_virtual(scenario, each, lambda _: None) for each in (flaw, None))
-    flawed_pu, sound_pu = (
-        max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
-        for records in (flawed, sound)
-    )
-    assert sound_pu < 1.10 < 1.12 <= flawed_pu
+    assert find_max_voltage_pu(sound) < 1.10 < 1.12 <= find_max_voltage_pu(flawed)
     assert audit_run(flawed).count_violations()["voltage"] > 0
     assert audit_run(sound).findings == []
 
@@ -98,6 +96,19 @@ def test_failover_with_the_default_planning_has_no_finding(name):
     scenario = load_scenario(Path(__file__).with_name("scenarios") / f"{name}.toml")
     assert scenario.planning == Planning()
     assert audit_run(run_virtual(scenario, None, lambda _: None)).findings == []
+
+
+def test_generated_feeder_leaves_the_band_only_with_forgotten_leases():
+    """One feeder, with the planning and the solar systems of the bundled `failover`."""
+    scenario = load_scenario(Path(__file__).with_name("scenarios") / "failover-feeder.toml")
+    grid = replace(scenario.grid, solar_systems=scenario.grid.homes)
+    scenario = replace(scenario, grid=grid, planning=load_scenario("failover").planning)
+    flawed, sound = (
+        run_virtual(scenario, name, lambda _: None) for name in ("forget-leases", None)
+    )
+    assert find_max_voltage_pu(sound) < 1.10 < find_max_voltage_pu(flawed)
+    assert audit_run(flawed).count_violations()["voltage"] > 0
+    assert audit_run(sound).findings == []
 
 
 def count_summaries_under_a_cloud(roles):

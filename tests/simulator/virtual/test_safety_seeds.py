@@ -1,8 +1,10 @@
 """Seeds that each reach one rare state in which a lease, a rating or a voltage is at risk."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.simulator.virtual.seeds import runner
 from tests.known_issues import mark_known_issue
 
@@ -50,11 +52,24 @@ def test_seed_is_safe_with_a_disabled_volt_var_response(seed, monkeypatch):
     assert list_safety_failures(seed) == []
 
 
-def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage():
+def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage(monkeypatch):
+    """At each step beyond a limit, that cell's devices have stopped. Only their vars remain."""
+    powered_home_counts, initialise_step = [], FeederStep.__init__
+
+    def count_powered_homes(step, network, feeder, injections):
+        initialise_step(step, network, feeder, injections)
+        load_w = network.history.get_present(feeder).load_alone.active_w
+        has_power = feeder.select_injections(injections).active_w != load_w
+        home_counts = np.diff(feeder.grid.lv.connection_start)
+        is_violating = feeder.find_cells(step.is_violated).repeat(home_counts)
+        powered_home_counts.append((has_power & is_violating).sum())
+
+    monkeypatch.setattr(FeederStep, "__init__", count_powered_homes)
     failures = list_safety_failures(VOLT_VAR_SEEDS["volt-var-response-that-outlasts-its-export"])
 
     assert len(failures) <= 1
     assert all(each.startswith("voltage:") and "worst case" not in each for each in failures)
+    assert powered_home_counts and not any(powered_home_counts)
 
 
 @mark_known_issue("a fixed volt-var response needs no active power", is_strict=False)

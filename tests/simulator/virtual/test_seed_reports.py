@@ -49,6 +49,13 @@ def test_plant_meets_its_target_while_volt_watt_blocks_charging():
     assert run_seed(8707983).failures == []
 
 
+@mark_known_issue(
+    "a cell whose load alone is below the voltage band offers no decrease", is_strict=False
+)
+def test_plant_meets_its_target_where_only_part_of_the_solar_power_relieves_an_undervoltage():
+    assert [each for each in run_seed(8003384).failures if "is on target" in each] == []
+
+
 @mark_known_issue("limits and caps need longer than the recovery time", is_strict=False)
 @pytest.mark.parametrize("seed", [8708514, 8820051, 8820053, 9320183, 13300092])
 def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change(seed):

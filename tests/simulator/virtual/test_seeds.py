@@ -7,14 +7,17 @@ from concurrent.futures.process import BrokenProcessPool
 from itertools import islice
 
 import pytest
+from msgspec.structs import replace
 
+from cellvpp.envelopes.plans.planner import CellPlanner
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.fleet.succession import ShardSuccession
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.virtual.model_player import ModelPlayer
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import SeedResult, run_seed
-from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
+from cellvpp.simulator.virtual.seeds.scenarios import draw_basic_trial, draw_trial
 from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
@@ -30,8 +33,19 @@ RAREST_STATES = {
 WORLDS = {"three-phase grid", "realistic field", "standard curves"}  # which no basic trial has
 
 
-def play_refused_model_change():
-    """Return the counters. A seed draws only valid changes, so this one has an empty band."""
+def run_seed_with_a_refused_change(seed, monkeypatch):
+    """A seed draws only valid changes, so its first one is also applied with an empty band."""
+    trial = draw_basic_trial(seed)
+    refused = replace(trial.scenario.model_events[0], planning={"voltage_max_pu": 0.93})
+    scenario = replace(trial.scenario, events=(refused, *trial.scenario.events))
+    monkeypatch.setattr(
+        "cellvpp.simulator.virtual.seeds.runner.draw_basic_trial",
+        lambda _: trial._replace(scenario=scenario),
+    )
+    return run_seed(seed, is_basic=True)
+
+
+def test_refused_model_change_keeps_the_version_and_the_target():
     cluster = start_cluster()
     player = ModelPlayer(cluster)
     player.start_event(ApplyModelEvent(at_s=0, planning={"voltage_max_pu": 0.93}))
@@ -39,15 +53,15 @@ def play_refused_model_change():
     cluster.run_for(8)
     assert cluster.list_heads(CELL_GROUP)[-1].context.topology.index.version == 1
     assert cluster.post_target(-0.01).delivered_mw == pytest.approx(-0.01, rel=0.02)
-    return +cluster.environment.counters
+    assert cluster.environment.counters["model change refused"] == 1
 
 
-def test_fixed_seeds_pass_and_reach_the_rare_states():
+def test_fixed_seeds_pass_and_reach_the_rare_states(monkeypatch):
     seeds = (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)
     results = [run_seed(seed, is_basic=True) for seed in seeds]
+    results.append(run_seed_with_a_refused_change(112, monkeypatch))
     assert {result.seed: result.failures for result in results if result.failures} == {}
     reached = {name for result in results for name in result.counters}
-    reached |= play_refused_model_change().keys() & {"model change refused"}
     assert reached | RAREST_STATES | WORLDS == set(COUNTER_NAMES)
 
 
@@ -59,6 +73,13 @@ def test_seed_passes_in_its_own_world(seed):
 @pytest.mark.parametrize("seed", [2376, 9991, 500839, 2625, 7823, 500541, 2485, 4238, 4369])
 def test_basic_seed_has_true_reports_and_recovers(seed):
     assert run_seed(seed, is_basic=True).failures == []
+
+
+def test_seed_recovers_if_a_moved_cell_has_no_reports_at_its_new_gateway(monkeypatch):
+    monkeypatch.setattr(ShardSuccession, "_move_telemetry", lambda *_: None)
+    result = run_seed(500541, is_basic=True)
+    assert result.failures == []
+    assert result.counters["model change active"] == 1
 
 
 @pytest.mark.parametrize("seed", [7113072, 7115291])
@@ -126,8 +147,11 @@ def test_seeds_without_a_reserve_often_catch_nominal_neighbours():
     assert len(list(islice(caught, 3))) == 3
 
 
+@pytest.mark.parametrize("has_spare_budget", [False, True])
 @pytest.mark.parametrize("seed", range(12))
-def test_seed_catches_nominal_neighbours(seed):
+def test_seed_catches_nominal_neighbours(seed, has_spare_budget, monkeypatch):
+    if has_spare_budget:  # a weaker flaw, whose allowance covers part of the neighbours
+        monkeypatch.setattr("cellvpp.simulator.flaws._NominalNeighbourPlanner", CellPlanner)
     failures = "".join(run_seed(seed, FLAWS["nominal-neighbours"]).failures)
     assert "but its allowance is" in failures or "in the worst case" in failures
 

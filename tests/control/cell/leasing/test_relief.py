@@ -130,7 +130,9 @@ def test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell():
     assert max(home.envelope.export_limit_w for home in cell.homes) <= 0
     assert not any(home.confirmed_w for home in cell.homes)
     assert any("maximum voltage" in home.binding_constraint for home in cell.homes)
-    assert plant.run_for(8, 5.0) == 0
+    assert plant.run_for(4, 5.0) == 0
+    assert compute_other_ratio() > 0.7  # they stop for only one round
+    assert plant.run_for(4, 5.0) == 0
     assert compute_other_ratio() >= 0.99
 
 
@@ -231,6 +233,24 @@ def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaul
     plant.run_for(40)
 
     np.testing.assert_array_equal(stored_w, original_w)
+
+
+def test_new_head_starts_from_the_limits_and_defaults_that_relief_left():
+    """The overvoltage ends with the old head, so only the log gives the new one these limits."""
+    plant = Plant()
+    plant.step_source_to(1.2)
+    plant.run_for(12)
+    old_head = plant.cluster.list_heads(CELL_GROUP)[-1]
+    frames = record_messages(plant.cluster, Envelopes)
+    plant.network.source_step_pu = 0
+    plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
+    plant.cluster.wait_until(lambda: frames)
+
+    assert frames[0].lease_id.epoch > old_head.context.epoch
+    assert frames[0].export_limit_w.max() < 0
+    assert plant.cluster.list_heads(CELL_GROUP)[-1].state.ledger.defaults[EXPORT].max() < 0
+    assert plant.run_for(24) == 0
+    assert plant.get_limits_w()[EXPORT].min() >= 0
 
 
 def test_feeder_relieves_a_cell_that_has_nothing_left_to_reduce():
