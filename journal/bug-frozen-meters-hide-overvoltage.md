@@ -12,6 +12,10 @@ from the others in its second sample, and five times further in each later one. 
 more. Counting it only in its own cell's rows did not prevent that, because the feeder relieves that cell. Beside working meters, a false reading still
 passes `test_one_false_reading_costs_its_cell_little_export`.
 
+The other cells have no export 12 s after that reading, 60% of it at 16 s, and all at 20 s. 0.3.0's bound of 99% at 12 s is the expected failure
+`test_high_reading_among_frozen_ones_spares_the_other_cells`. Until the relief has shown the reading to be frozen, it looks like a true
+overvoltage, which the feeder must relieve too.
+
 **Open.** A cell whose meters all freeze, with no outlier, shows nothing until its power moves.
 
 **Tests.** `test_overvoltage_that_only_one_working_meter_shows_is_relieved`, `test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell`.

@@ -16,6 +16,9 @@ check needs one of the last three intervals (from 72 s) without a lapse.
 
 With the reports copied, the lapses of the first half second remain: 2 with the reserve, and 4 without.
 
+After later fixes the seed passes without the copied reports too, and `test_seed_recovers_if_a_moved_cell_has_no_reports_at_its_new_gateway` requires
+that. The lapses remain.
+
 **No fix was implemented.** A lease for a home with no report would rest on no load reading, and would stay charged while the home is gone.
 
 **Expected failure:** `test_polled_homes_keep_their_leases_when_their_cell_changes_gateway[False]`. It fails without the reserve too.

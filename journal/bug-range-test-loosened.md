@@ -21,6 +21,7 @@ The bound showed that expired setpoints leave the range. Two tests show that now
 
 The range is still wider than a reboot needs, at -3.3 MW for the cut cells, because it allows for full sun and no load. A reboot and
 the target justify -2.5 MW, which `test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired` requires as an expected failure. For the
-offline homes they justify -1.8 MW.
+offline homes they justify -1.8 MW, which its second case misses by 2 kW beyond the tolerance. `test_range_covers_the_true_change_of_a_fall_to_the_defaults` measures both
+falls in the simulator, and so shows that the old bound is false.
 
 **Cost.** None to dispatch, because only checks changed. Their running time was not measured.

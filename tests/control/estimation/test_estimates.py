@@ -145,12 +145,16 @@ def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
 
 
-def post_targets_after_a_cut(event, first_mw, target_mw):
-    """Return three reports. Homes lose contact under `first_mw`, which expires before the last."""
+def post_target_before_a_cut(event, target_mw):
     cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0), event])
     cluster.run_for(8)
-    cluster.post_target(first_mw)
-    reports = []
+    cluster.post_target(target_mw)
+    return cluster
+
+
+def post_targets_after_a_cut(event, first_mw, target_mw):
+    """Return three reports. Homes lose contact under `first_mw`, which expires before the last."""
+    cluster, reports = post_target_before_a_cut(event, first_mw), []
     for _ in range(3):
         cluster.run_for(4)
         reports.append(cluster.post_target(target_mw))
@@ -171,10 +175,31 @@ def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(ev
     assert report.expected_range_mw[0] > min_mw
 
 
-@mark_known_issue("the range allows for full sun and no load at unreachable homes")
-def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired():
-    reboot_mw = -1.99  # the true change when the cut cells fall to their defaults
-    report = post_targets_after_a_cut(CutCells(at_s=8.3, cells=4), -8, -0.5)[-1]
+# The true change when the unreachable homes fall to their defaults, as a reboot makes them.
+CUT_REBOOT = CutCells(at_s=8.3, cells=4), -1.99
+OFFLINE_REBOOT = FieldLink(at_s=8.3, offline=0.5), -1.30
+WIDE_RANGE = "the range allows for full sun and no load at unreachable homes"
+
+
+@pytest.mark.parametrize(("event", "reboot_mw"), [CUT_REBOOT, OFFLINE_REBOOT])
+def test_range_covers_the_true_change_of_a_fall_to_the_defaults(event, reboot_mw):
+    cluster = post_target_before_a_cut(event, -8)
+    cluster.run_for(28 + EXTENSION_S)
+    report = post_targets_after_a_cut(event, -8, -0.5)[-1]
+
+    assert measure_change_mw(cluster) == pytest.approx(reboot_mw, abs=LOAD_NOISE_MW)
+    assert report.expected_range_mw[0] < reboot_mw - 0.5 + LOAD_NOISE_MW
+
+
+@pytest.mark.parametrize(
+    ("event", "reboot_mw"),
+    [
+        pytest.param(*CUT_REBOOT, marks=mark_known_issue(WIDE_RANGE)),
+        pytest.param(*OFFLINE_REBOOT, marks=mark_known_issue(WIDE_RANGE, is_strict=False)),
+    ],
+)
+def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired(event, reboot_mw):
+    report = post_targets_after_a_cut(event, -8, -0.5)[-1]
 
     assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
 

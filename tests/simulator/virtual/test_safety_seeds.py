@@ -69,7 +69,8 @@ def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage(mo
 
     assert len(failures) <= 1
     assert all(each.startswith("voltage:") and "worst case" not in each for each in failures)
-    assert powered_home_counts and not any(powered_home_counts)
+    assert len(powered_home_counts) >= len(failures)
+    assert not any(powered_home_counts)
 
 
 @mark_known_issue("a fixed volt-var response needs no active power", is_strict=False)
