@@ -188,3 +188,14 @@ def test_group_resumes_after_a_long_pause_of_two_replicas_just_after_a_death():
     cluster.run_for(MAX_PAUSE_S + 30.0)
 
     assert cluster.is_served()
+
+
+def test_tick_just_after_a_heartbeat_is_no_rollback_with_a_long_heartbeat_interval():
+    cluster = start_cluster(heartbeat_s=4.0)
+    cluster.commit_command()
+    for node in cluster.placement[0]:
+        for offset_s in (0.05, 3.95):  # from the other nodes' ticks
+            cluster.run_for(offset_s - cluster.now_s % 4.0 + 4.0)
+            cluster.restart_node(node)
+            cluster.run_for(40.0)
+    assert cluster.is_healthy()

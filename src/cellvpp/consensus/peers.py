@@ -283,7 +283,7 @@ class Peers:
     def handle_heartbeat(self, node: int, heartbeat: Heartbeat) -> Announcement | None:
         """Return the sender's announcement if it is new."""
         own_progress = ProgressBound(self._outbox.boot_id, self.sent_sequence, self.now_s)
-        check_progress(own_progress, heartbeat.receiver_bound, node)
+        check_progress(own_progress, heartbeat.receiver_bound, node, self._timing.heartbeat_s)
         self.add_node(node)
         peer = self.by_node[node]
         timeout_ticks = self._get_timeout_ticks(heartbeat.period_ticks)

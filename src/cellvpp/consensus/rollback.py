@@ -28,12 +28,18 @@ def merge_heartbeat(bound: ProgressBound | None, heartbeat: Heartbeat) -> Progre
     return ProgressBound(heartbeat.boot_id, heartbeat.sequence, clock_s)
 
 
-def check_progress(own: ProgressBound, bound: ProgressBound | None, witness: int) -> None:
-    """Raise `RollbackError` if this process is behind the `bound` of node `witness`."""
+def check_progress(
+    own: ProgressBound, bound: ProgressBound | None, witness: int, heartbeat_s: float
+) -> None:
+    """Raise `RollbackError` if this process is behind the `bound` of node `witness`.
+
+    The witness advances `bound` by `heartbeat_s` at each tick, also just after a heartbeat.
+    """
+    tolerance_s = _CLOCK_TOLERANCE_S + _MIN_CLOCK_RATIO * heartbeat_s
     if (
         bound
         and bound.boot_id == own.boot_id
-        and (own.sequence < bound.sequence or own.clock_s < bound.clock_s - _CLOCK_TOLERANCE_S)
+        and (own.sequence < bound.sequence or own.clock_s < bound.clock_s - tolerance_s)
     ):
         raise RollbackError(
             f"this process is at {own}, but node {witness} has seen it reach {bound}: "
