@@ -3,7 +3,8 @@
 **Found by** an independent test of 7c26e97e, with 600,000 homes and three nodes on one busy core. A restart lapsed 53,000 to 72,000 leases,
 and 6,000 to 24,000 before that commit. Without overload none lapsed.
 
-**Cause,** by reading. The scheduler ranks a shard by the time of its last round. A returning gateway's first leases are probably shorter than the others.
+**Cause.** The scheduler ranks a shard by the time of its last round, and a returning gateway's first leases can be short. At twice the nodes' capacity in
+virtual time, one shard's ended 2 s after they were sent, and its next round came 7.5 s after them. That lapsed 60 of 1,200 homes.
 
 **Open.** Ranking by the earliest expiry is untried. The commit stays, because the same run lapsed 0 instead of 202,079 after a new limit.
-`test_heavy_overload_costs_no_lease` has the expected failure for overload, but no case with a gateway's restart.
+`test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes` is an expected failure.

@@ -10,4 +10,4 @@ also [move in a loop](bug-head-handoff-loop.md).
 12 to 40. But every group stayed sealed with two voters for 60 s, and an independent test that also killed one node left 6 of 13 groups waiting
 after the partition had healed. It was undone: `test_partition_between_two_sites_leaves_every_group_able_to_lose_a_node`.
 
-**Open.** The copies are the cost of a spare voter. Small grids lose no interval to them, so no test shows the large run's loss.
+**Open.** The copies are the cost of a spare voter. Idle nodes lose no interval, but [busy ones do](bug-fault-costs-several-intervals.md).

@@ -14,7 +14,8 @@ that error removes it. Feedback ends only once no lasting mismatch remains.
 **Caused by the fix,** and found by the live promise check: after a model change, limits moved for 4 s, and three readings missed between
 matching ones. That started feedback on instant devices, which passed a target of -50 MW by 0.16. A mismatch that a match has
 interrupted must now last 11 s (`test_passing_offset_between_matching_readings_starts_no_feedback`). So between zero targets, a gain
-error is detected after 11 to 16 s.
+error is detected after 11 to 16 s. **That is open:** three reports miss the true change, against two with a steady target
+(`test_report_allows_for_unresponsive_devices_between_zero_targets`, an expected failure).
 
 **Cost.** After a false alarm, a shard reads its meters every second until a target of similar size and direction refutes the alarm,
 instead of until any matching reading. A new head does not inherit the mismatch, and needs two readings to find it again.

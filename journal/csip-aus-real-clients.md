@@ -23,7 +23,8 @@ from the previous limit.
 would put a settle time per home into the ledger. Instead the gateway raises `setGradW` by the ratio of the largest
 limit to `setMaxW`, which it stores with the registration. Until a client has sent it, half the registered panels stand in.
 A ramp then fits `settle_s` (`test_ramp_over_the_registered_power_fits_settle_s_on_a_smaller_inverter`) if no limit exceeds the
-installed power (`test_no_limit_exceeds_the_installed_power_that_a_ramp_spans`). The client itself has not been run since.
+installed power (`test_no_limit_exceeds_the_installed_power_that_a_ramp_spans`). The original case now passes against
+the client's formula (`test_limit_of_6600_w_on_a_5000_w_inverter_ramps_to_zero_within_settle_s`). The client itself has not been run since.
 
 ## Reading mRIDs
 

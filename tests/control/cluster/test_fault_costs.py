@@ -1,0 +1,130 @@
+"""The intervals and leases that one fault costs on slow disks and busy nodes."""
+
+import pytest
+
+from cellvpp.audit.records import Lapses
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.deployment.settings import ClusterTable
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import Target
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.desk import VirtualDesk
+from cellvpp.simulator.virtual.network import GATEWAY
+from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
+from tests.control.cluster.test_overload import (
+    INTERVAL_S,
+    count_unforced_lapses,
+    post_targets,
+    set_load,
+    start_twelve_shards,
+)
+from tests.control.model_change.support import compile_change, list_faults, start_change
+from tests.control.support import start_cluster
+from tests.known_issues import mark_known_issue
+
+# A small change of timing can make one of these cases pass.
+SLOW_RECOVERY = mark_known_issue("disks or nodes lack the spare time to recover", is_strict=False)
+SHORT_LEASES = mark_known_issue("a shard's first leases end before its next round", is_strict=False)
+
+
+def count_lost_intervals(cluster, interval_count=8):
+    """Post a target in each interval, and count those without a report of every cell."""
+    desk = VirtualDesk(cluster)
+    for index in range(interval_count):
+        desk.post_target(index, Target(0, -0.2))
+        cluster.run_for(INTERVAL_S)
+    reports = [record.report for record in desk.records if record.report]
+    return interval_count - sum(report.unavailable_cell_count == 0 for report in reports)
+
+
+def load_nodes(cluster, load):
+    set_load(cluster, [node.process for node in cluster.nodes], load)
+
+
+def start_loaded_cluster(scenario, load, **options):
+    cluster = VirtualCluster(scenario, **options)
+    cluster.wait_until_ready()
+    cluster.run_for(8)
+    cluster.start_scenario()
+    load_nodes(cluster, load)
+    return cluster
+
+
+@pytest.mark.parametrize("fsync_s", [0.2, pytest.param(0.4, marks=SLOW_RECOVERY)])
+def test_loss_of_a_node_costs_at_most_one_interval_on_slow_disks(fsync_s):
+    lost_counts = []
+    for node_id in range(3):
+        cluster = start_cluster()
+        for node in cluster.nodes:
+            node.fsync_s = fsync_s
+        cluster.run_for(8)
+        cluster.loop.call_later(4.1, cluster.kill_node, node_id)
+        lost_counts.append(count_lost_intervals(cluster))
+    assert max(lost_counts) <= 1
+
+
+@pytest.mark.parametrize(
+    ("load", "has_model_change"),
+    [
+        (0.5, True),
+        pytest.param(0.8, True, marks=SLOW_RECOVERY),
+        pytest.param(1.5, False, marks=SLOW_RECOVERY),
+    ],
+)
+def test_loss_of_a_busy_node_costs_at_most_one_interval(load, has_model_change):
+    lost_counts = []
+    for node_id in (1, 2):
+        cluster = start_twelve_shards("realistic")
+        index = compile_change(cluster, replaced_transformers=1)
+        load_nodes(cluster, load)
+        post_targets(cluster, 3)
+        if has_model_change:
+            start_change(cluster, index)
+        cluster.loop.call_later(2 if has_model_change else 7.5, cluster.kill_node, node_id)
+        lost_counts.append(count_lost_intervals(cluster))
+    assert max(lost_counts) <= 1
+
+
+@pytest.mark.parametrize("load", [0.33, pytest.param(0.8, marks=SLOW_RECOVERY)])
+def test_partition_between_two_of_three_sites_costs_at_most_one_interval(load):
+    scenario = Scenario(
+        grid=GridSpec(homes=900, cells=18, feeders=18), cluster=ClusterTable(nodes=9, sites=3)
+    )
+    timing = ConsensusTiming(missed_heartbeat_limit=20)  # as `init` writes it for several sites
+    cluster = start_loaded_cluster(scenario, load, consensus_timing=timing, shard_count=18)
+    sites = {node.id: node.site for node in cluster.settings.nodes} | {GATEWAY: None}
+
+    def is_cut(packet):
+        return {sites[packet.source], sites[packet.destination]} == {"site-1", "site-2"}
+
+    cluster.loop.call_later(7.5, cluster.network.drop_rules.append, is_cut)
+    lost_count = count_lost_intervals(cluster)
+    assert lost_count <= 1
+
+
+@pytest.mark.parametrize("load", [0.5, pytest.param(2, marks=SHORT_LEASES)])
+def test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes(load):
+    scenario = Scenario(grid=GridSpec(homes=1200, cells=24, feeders=12))
+    cluster = start_loaded_cluster(scenario, load, shard_count=12, gateway_count=2)
+    GatewayFaultInjector(cluster)._cut_off(cluster.topology.gateways[1], 60)
+    count_lost_intervals(cluster, 15)
+    outage_count = count_unforced_lapses(cluster)
+    count_lost_intervals(cluster, 10)
+    assert count_unforced_lapses(cluster) == outage_count
+
+
+def test_no_online_home_lapses_while_others_keep_losing_their_links(monkeypatch):
+    model = FIELD_MODELS["realistic"]._replace(offline_fraction=0.3, mean_offline_s=30)
+    monkeypatch.setitem(FIELD_MODELS, "realistic", model)
+    scenario = Scenario(
+        grid=GridSpec(homes=3000, cells=12, feeders=2),
+        field=FieldSettings("realistic", polled_fraction=0.7, poll_interval_s=20),
+    )
+    cluster = VirtualCluster(scenario, physics_step_s=2, shard_count=1)
+    cluster.run_for(20)
+    cluster.start_scenario()
+    cluster.run_for(300)
+    assert sum(record.forced_count for record in list_faults(cluster, Lapses)) > 1000
+    assert count_unforced_lapses(cluster) == 0

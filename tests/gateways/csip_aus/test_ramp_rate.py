@@ -1,0 +1,15 @@
+"""The ramp rate for a client that ramps its limits in software, by its inverter's rating."""
+
+import numpy as np
+
+from checks.harness.csip_aus import CLIENT, TERMS, Gateway, encode_settings
+
+
+def test_limit_of_6600_w_on_a_5000_w_inverter_ramps_to_zero_within_settle_s(tmp_path):
+    gateway = Gateway(tmp_path, home_count=2)
+    gateway.send_register(0, 2, solar_w=np.int32([6600, 0]))
+    gateway.send_request("PUT", f"/edev/{CLIENT}/der/settings", encode_settings(5000))
+    gateway.send_lease(1, export_w=6600)
+    limit = gateway.list_controls()[0].DERControlBase_.opModExpLimW
+    assert limit.value * 10**limit.multiplier == 6600
+    assert 6600 / (5000 * gateway.get_default().setGradW / 10_000) <= TERMS.settle_s
