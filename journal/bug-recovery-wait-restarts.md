@@ -1,7 +1,8 @@
 # A short link failure restarted the wait after `recover`
 
 **Found by** a rerun of an independent test of operations on a busy machine: 45 s after `recover` had returned, two of seven groups had
-no head. That run kept no logs. Cutting the link between two survivors for 1 s gives the same result on real processes.
+no head. That run kept no logs. Two cuts of 1 s between two survivors, 41 s apart, give the same result on real processes.
+CPU load alone did not, in three runs.
 
 **Cause.** The wait for old leases counted from when each of a group's nodes last became reachable. So each missed failure timeout
 between two survivors restarted it, and one in every 59 s would prevent the recovery. A third node that answered the command did not see
