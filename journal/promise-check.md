@@ -528,7 +528,7 @@ once its record was large. Both elections that failed `heads_are_stable` in run 
 | 44 | 5 | Heads moved with no fault | [fixed](bug-recurring-step-deposes-heads.md) |
 | 45 | 4 | A partition began 7 s after another node's pause. One node then headed 11 shards, and all moved to one other | **open:** three nodes have no margin for that |
 | 46 | 3 to 5, 7 | After a node's loss in a preparation, a report or two lack over a tenth of the cells | **open** |
-| 47 | 1 | Just after an outage, `metered_net_export_mw` counted 195 MW for offline homes whose defaults allow 135 | **open:** by reading, they get the mean lease of all homes that the offers still show as unreachable; `test_lapsed_homes_stay_on_their_defaults_while_metered_homes_have_no_offers` |
+| 47 | 1 | Just after an outage, `metered_net_export_mw` counted 195 MW for offline homes whose defaults allow 135 | [fixed](bug-offline-homes-get-others-leases.md) |
 
 ### A check that was wrong
 

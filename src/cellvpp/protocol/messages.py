@@ -37,7 +37,8 @@ METERED_CHANGE: Final = 0  # from the baseline
 METERED_NET_EXPORT: Final = 1
 METERED_HOME_COUNT: Final = 2
 METERED_ESTIMATED_COUNT: Final = 3  # of those homes, the ones whose net export is an estimate
-METERED_COLUMN_COUNT: Final = 4
+METERED_OFFLINE_LEASED: Final = 4  # the export that live leases add to the other homes' defaults
+METERED_COLUMN_COUNT: Final = 5
 
 
 class GrantRequest(NamedTuple):
@@ -118,7 +119,7 @@ class Metering(HeadMessage, frozen=True):
     shard: int
     sequence: int
     present: BoolArray
-    power_w: Int64Array  # (rows, 4) with the METERED columns
+    power_w: Int64Array  # (rows, 5) with the METERED columns
 
 
 class MeteredBaseline(HeadMessage, frozen=True):

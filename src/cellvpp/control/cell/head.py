@@ -38,6 +38,8 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.protocol.messages import (
     METERED_COLUMN_COUNT,
     METERED_ESTIMATED_COUNT,
+    METERED_HOME_COUNT,
+    METERED_OFFLINE_LEASED,
     AbortCommand,
     Call,
     ClockReading,
@@ -245,16 +247,23 @@ class CellHead:
 
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard
-        present = np.zeros(len(shard.cells), np.bool_)
+        present = np.ones(len(shard.cells), np.bool_)  # a cell without a reading has an estimate
         power_w = np.zeros((len(shard.cells), METERED_COLUMN_COUNT), np.int64)
+        is_unmetered = np.ones(len(shard.homes), np.bool_)
         for gateway_id, reading in readings.items():
-            cells = self.telemetry.gateways[gateway_id].cells
-            present[cells] = True
+            gateway = self.telemetry.gateways[gateway_id]
+            is_unmetered[gateway.homes] = self.telemetry.status[gateway.homes] == OFFLINE
+            cells = gateway.cells
             power_w[cells, :METERED_ESTIMATED_COUNT] += np.column_stack(
                 [reading.change_w, reading.net_export_w, reading.home_count]
             )
             if (counts := reading.estimated_home_count) is not None:
                 power_w[cells, METERED_ESTIMATED_COUNT] += counts
+        power_w[:, METERED_OFFLINE_LEASED] = self.envelopes.offering.estimator.estimate_leased_w(
+            is_unmetered,
+            self.telemetry.home_counts - power_w[:, METERED_HOME_COUNT],
+            self.context.now_s,
+        )
         self.context.send_to_head(
             Metering(shard.feeder_group, shard.id, sequence, present, power_w)
         )

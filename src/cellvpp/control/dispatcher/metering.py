@@ -49,8 +49,15 @@ class MeteringLog:
 
     def _sum_shards(self, sequence: int, readings: dict[int, Metering]) -> None:
         market, open_plan = self._market, self._state.open_plan
-        totals = sum_rows(market.offers.get_offers(self._context.now_s))
-        entry = sum_readings(sequence, readings.values(), market.home_count, totals)
+        offers = market.offers.get_offers(self._context.now_s)
+        missing_leased_w = -sum(
+            int(offers.unreachable_lapse_change_w[feeders].sum())
+            for shard, feeders in enumerate(market.feeders)
+            if shard not in readings
+        )
+        entry = sum_readings(
+            sequence, readings.values(), market.home_count, sum_rows(offers), missing_leased_w
+        )
         if open_plan and open_plan.sequence == sequence:
             self._deferred_entry = entry
         else:

@@ -15,6 +15,7 @@ from cellvpp.protocol.messages import (
     METERED_ESTIMATED_COUNT,
     METERED_HOME_COUNT,
     METERED_NET_EXPORT,
+    METERED_OFFLINE_LEASED,
     Metering,
 )
 
@@ -57,30 +58,26 @@ class MeterCollector(Generic[_Reading]):
 
 
 def sum_readings(
-    sequence: int, readings: Iterable[Metering], home_count: int, totals: Offers
+    sequence: int,
+    readings: Iterable[Metering],
+    home_count: int,
+    totals: Offers,
+    missing_leased_w: int = 0,
 ) -> Metered:
-    """Sum `readings`. The net export includes an estimate for the other homes."""
+    """Sum `readings`. The net export includes an estimate for the other homes.
+
+    Those count as average homes on their defaults, plus what their own live leases add.
+    `missing_leased_w` is that addition in the shards without a reading. The estimate uses no
+    meters, because those follow a new envelope only as devices settle.
+    """
     sums = np.concatenate([reading.power_w for reading in readings]).sum(axis=0).tolist()
     change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
     unmetered_count, net_export_mw = home_count - metered_count, math.nan
     known_count = home_count - int(totals.unknown_home_count)
     max_count = MAX_UNMETERED_FRACTION * home_count - sums[METERED_ESTIMATED_COUNT]
     if unmetered_count <= min(max_count, known_count):
-        unmetered_w = _estimate_unmetered_w(unmetered_count, known_count, home_count, totals)
+        default_w = unmetered_count * int(compute_default_export_w(totals)) / max(known_count, 1)
+        unmetered_w = round(default_w) + sums[METERED_OFFLINE_LEASED] + missing_leased_w
         net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + unmetered_w)
     home_fraction = round(metered_count / home_count, 6)
     return Metered(sequence, convert_to_mega(change_w), net_export_mw, home_fraction)
-
-
-def _estimate_unmetered_w(
-    unmetered_count: int, known_count: int, home_count: int, totals: Offers
-) -> int:
-    """Return the export of average homes on their defaults, plus what their live leases add.
-
-    It uses the offers alone, because the meters follow a new envelope only as devices settle.
-    """
-    default_w = int(compute_default_export_w(totals))
-    unreachable_count = home_count - int(totals.leased_home_count)
-    leased_w = -int(totals.unreachable_lapse_change_w)
-    home_w = default_w / max(known_count, 1) + leased_w / max(unreachable_count, unmetered_count, 1)
-    return round(unmetered_count * home_w)

@@ -20,6 +20,7 @@ from cellvpp.protocol.entries import Derate, UnreachableCells
 from cellvpp.protocol.forecast import compute_leads_s
 from cellvpp.protocol.grid_health import HealthTable, summarise_feeders
 from cellvpp.protocol.messages import (
+    METERED_OFFLINE_LEASED,
     Call,
     Metering,
     Outcome,
@@ -119,7 +120,11 @@ class FeederHead:
 
     def _forward_metering(self, message: Metering) -> None:
         present = self.dispatch.all_feeders
-        power_w = sum_by_parent(message.power_w * message.present[:, None], self._cell_start)
+        power_w, is_cut = message.power_w * message.present[:, None], ~message.present
+        if is_cut.any():
+            offers = self.dispatch.offers.get_offers(self.context.now_s)
+            power_w[is_cut, METERED_OFFLINE_LEASED] = -offers.unreachable_lapse_change_w[is_cut]
+        power_w = sum_by_parent(power_w, self._cell_start)
         metering = Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
         self._meterings.append(metering)
         self.context.send_to_head(metering)

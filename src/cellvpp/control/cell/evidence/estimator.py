@@ -96,6 +96,25 @@ class HomeEstimator:
         offers.unobserved_range_w[:] = offers.sun_range_w * (self._count_online() == 0)[:, None]
         return forecast, create_digest(offers, unreachable_counts, holders, now_s)
 
+    def estimate_leased_w(
+        self, is_offline: BoolArray, max_counts: Int64Array, now_s: float
+    ) -> Float64Array:
+        """Return the export that live leases add to the defaults of each cell's offline homes.
+
+        If a cell has only `max_counts` left, the homes with the newest leases have returned.
+        """
+        telemetry, is_offering = self._telemetry, self._record.is_offering
+        is_listed, cell_count = is_offline & ~is_offering, len(max_counts)
+        has_returns = telemetry.count_homes(is_listed) > max_counts
+        homes = np.flatnonzero(is_listed & telemetry.expand_to_homes(has_returns))
+        cells, expiry_s = telemetry.find_cells(homes), self._record.evidence.leases.latest_expiry_s
+        ranks = np.arange(len(homes)) - cells.searchsorted(cells)
+        is_listed[homes[np.lexsort((expiry_s[homes], cells))]] = ranks < max_counts[cells]
+        holders, _ = self._list_holders(is_listed, is_offering, now_s)
+        forecast = forecast_holders(holders, cell_count, self._timing, np.array([now_s]))
+        change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count)
+        return np.asarray(forecast.fallback_w[:, 0] - change_w)
+
     def sum_answers(self, is_addressed: BoolArray) -> Answers:
         """Homes outside the cells `is_addressed` keep older setpoints, so they are unreachable."""
         record, home_start = self._record, self._telemetry.table.home_start
