@@ -25,10 +25,16 @@ failover or a return; 209 reports:
 | mean error of `expected_mw` | 0.20 MW | 0.03 MW |
 | mean distance from the target | 0.43 MW | 0.31 MW |
 
-A summary has 96 more bytes for each cell. A new head cannot date the pending lapses, so it takes them for possible but not certain
-for 56 s. If they exceed the target, the plant passes it for that long, and reports say so. A cohort's power is its share of the shard's by count.
+A summary has 96 more bytes for each cell. A cohort's power is its share of the shard's by count.
 
 On real processes, the first case now stays inside the range, at -0.96 to -1.08 MW once the lapses have begun. Its `shortfall_mw` is
 overstated, at 1.1 MW, because the lapsed homes may return together.
 
-**Test.** `tests/control/estimation/test_offline_homes.py`.
+**A new dispatcher head** could not date the pending lapses, so it took them for possible but not certain for 56 s. Where they exceeded the target,
+the plant passed it: -1.35 MW for -1, for seven intervals. Beacons now carry each shard's bins and their age, in 52 bytes, and a new head dates
+as much of the logged sum as they cover. After a restart of all nodes there is no beacon, and the 56 s remain.
+
+**Open.** One interval of that run is still at -1.17 MW. The failed node also headed another shard's cells, whose new head dates the lapses in its
+digest from its own start. `test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses` is an expected failure.
+
+**Test.** `test_new_dispatcher_head_offsets_pending_lapses_when_they_are_due`, and the rest of `tests/control/estimation/test_offline_homes.py`.

@@ -110,6 +110,26 @@ def test_baselines_of_earlier_versions_are_inherited(logged_w):
     assert table.get_offers(30.0).baseline_w.item() == 1000
 
 
+@pytest.mark.parametrize(
+    ("pending_w", "expected_w"), [(-200, -200), (-300, -200), (-50, -50), (0, 0)]
+)
+def test_new_heads_date_the_logged_lapses_that_the_first_head_had_pending(pending_w, expected_w):
+    """The rest becomes certain only with the longest lease, or as the other homes lapse."""
+    table, offers = create_empty_table(), create_offers(1)
+    offers.lapse_change_w[0] = offers.unreachable_lapse_change_w[0] = -200
+    offers.pending_lapse_w[0, 1] = pending_w
+    table.update_offers(slice(None), create_summary(offers), 0.0)
+    baselines_w = table.describe_moved_baselines(None, 0.0)
+    for now_s in (1.0, 2.0):
+        bins_w, binned_s = table.describe_pending_lapses(slice(None))
+        table = create_empty_table()
+        table.inherit_estimates(baselines_w, None, now_s)
+        table.inherit_pending_lapses(slice(None), bins_w, binned_s)
+
+    fallbacks_w = [forecast_range_w(table, time_s)[0] for time_s in (3.0, 12.0, 70.0)]
+    assert fallbacks_w == [0, expected_w, -200]
+
+
 def test_baseline_of_zero_is_known():
     offers = create_offers(3)
     offers.baseline_w[0], offers.unknown_home_count[2] = 600, 1

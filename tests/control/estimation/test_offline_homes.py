@@ -86,7 +86,12 @@ def test_large_cohort_keeps_its_expiry_among_many_small_ones():
     assert max(homes.cohorts) == Cohort(500, 4, 4)
 
 
-@mark_known_issue("a new head cannot date the pending lapses", is_strict=False)
+def test_new_dispatcher_head_offsets_pending_lapses_when_they_are_due():
+    true_mw, _ = run_partition(FieldLink(at_s=2, offline=0.5), 12, failover_s=8)
+    assert true_mw[8:] == pytest.approx(-1.0, abs=LOAD_NOISE_MW)
+
+
+@mark_known_issue("a new cell head dates the lapses in its digest late", is_strict=False)
 def test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses():
     true_mw, _ = run_partition(FieldLink(at_s=2, offline=0.5), 12, failover_s=8)
     assert true_mw.min() > -1.0 - 2 * LOAD_NOISE_MW

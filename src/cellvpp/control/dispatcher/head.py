@@ -131,6 +131,11 @@ class DispatcherHead:
             feeder_counts = [len(shard.feeders) for shard in self.context.topology.shards]
             expiry_s = received_s + beacon.lease_remaining_s.astype(np.float64)
             self.market.offers.inherit_lease_expiries(expiry_s.repeat(feeder_counts))
+            for feeders, bins_w, age_s in zip(
+                self.market.feeders, beacon.pending_lapse_w, beacon.offer_age_s, strict=True
+            ):
+                offered_s = received_s - float(age_s)
+                self.market.offers.inherit_pending_lapses(feeders, bins_w, offered_s)
 
     def _read_offers(self, respond: Respond, create_view: Callable[[], View]) -> None:
         """A new head answers once every shard has sent its offers, or has had the time to."""
@@ -163,5 +168,11 @@ class DispatcherHead:
         context, first_feeders = self.context, [feeders.start for feeders in self.market.feeders]
         remaining_s = self.market.offers.compute_first_expiries_s()[first_feeders] - context.now_s
         token, sequence = context.create_token(), self.state.last_sequence
-        context.broadcast(Beacon(context.epoch, token, sequence, remaining_s.astype(np.float32)))
+        bins_w, offered_s = zip(
+            *map(self.market.offers.describe_pending_lapses, self.market.feeders), strict=True
+        )
+        arrays = remaining_s, bins_w, context.now_s - np.array(offered_s)
+        context.broadcast(
+            Beacon(context.epoch, token, sequence, *(np.array(each, np.float32) for each in arrays))
+        )
         context.call_later(_BEACON_PERIOD_S, self._send_beacons)

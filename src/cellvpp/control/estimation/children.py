@@ -26,7 +26,14 @@ from cellvpp.market.offers import (
 )
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.index import ModelIndex
-from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
@@ -63,6 +70,7 @@ class OfferTable:
         # The `latest_expiry_s` on which corrections will act, if a child lapses as expected.
         self.predicted_expiry_s = np.full(child_count, np.inf)
         self._is_inherited = np.ones(child_count, np.bool_)  # its offers are logged, and undated
+        self._binned_s = np.full(child_count, -np.inf)  # from which `pending_lapse_w` counts
         # See `OfflineHomes`.
         self._returned_fractions = np.zeros(child_count)
         self._cohort_fractions = np.zeros((child_count, MAX_COHORT_COUNT))
@@ -82,7 +90,7 @@ class OfferTable:
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         self._record_contact(rows, offered_s)
-        self._is_inherited[rows] = False
+        self._is_inherited[rows], self._binned_s[rows] = False, offered_s
         self._returned_fractions[rows] = self._cohort_fractions[rows] = 0
         self.earliest_expiry_s[rows] -= summary.lease_age_s
         valid_until_s = offered_s + self._timing.offer_validity_s + summary.grace_s
@@ -284,6 +292,20 @@ class OfferTable:
             self.earliest_expiry_s, self.latest_expiry_s
         )
 
+    def describe_pending_lapses(self, children: slice) -> tuple[Int64Array, float]:
+        """Return the summed magnitudes of `pending_lapse_w`, and the time from which they count."""
+        bins_w = np.abs(self._offers.pending_lapse_w[children]).sum(axis=0)
+        return bins_w, float(self._binned_s[children].max())
+
+    def inherit_pending_lapses(
+        self, children: slice, bins_w: Float32Array, binned_s: float
+    ) -> None:
+        """Date the logged lapses, as far as the previous head had them in `bins_w`."""
+        logged_w = self._offers.unreachable_lapse_change_w[children]
+        fractions = bins_w / max(bins_w.sum(), np.abs(logged_w).sum(), 1)
+        self._offers.pending_lapse_w[children] = np.outer(logged_w, fractions)
+        self._binned_s[children] = binned_s
+
     def inherit_shares(self, share_w: Int64Array, age_s: float, now_s: float) -> None:
         """Continue the last dispatch. Its `age_s` is by wall clocks, so the range ignores it."""
         expiry_s = now_s + self._timing.target_validity_s
@@ -387,7 +409,8 @@ class OfferTable:
         """
         timing, is_inherited = self._timing, self._is_inherited[is_listed]
         bins_w = self._offers.pending_lapse_w[is_listed].astype(np.float64)
-        bins_w[is_inherited, 0] = self._offers.unreachable_lapse_change_w[is_listed][is_inherited]
+        undated_w = self._offers.unreachable_lapse_change_w[is_listed] - bins_w.sum(axis=1)
+        bins_w = np.column_stack([bins_w, undated_w * is_inherited])
         bins_w *= 1 - self._returned_fractions[is_listed, None]
         sums_w = np.array(
             [np.bincount(rows, each, len(bins_w)) for each in (lapse_w, *excess_w)], np.float64
@@ -399,17 +422,19 @@ class OfferTable:
         change_w, zeros = bins_w[rows, bins], np.zeros(len(rows))
         range_w = split_by_side(change_w).T + excess_w[:, rows] * fractions[rows, bins]
         bin_s = timing.longest_envelope_lease_s / EXPIRY_BIN_COUNT
-        start_s = self.offered_s[is_listed][rows] + bins * bin_s
+        offered_s, is_undated = self.offered_s[is_listed][rows], bins == EXPIRY_BIN_COUNT
+        start_s = np.where(is_undated, offered_s, self._binned_s[is_listed][rows] + bins * bin_s)
+        # Logged offers may be older than the bins, so that their lapses have already begun.
+        first_s = np.where(is_inherited[rows], np.minimum(offered_s, start_s), start_s)
         holders = Holders(
             rows,
             *(zeros, zeros - np.inf, zeros, zeros, zeros - np.inf),  # no setpoints
             lapse_change_w=change_w,
             lapse_low_w=-range_w[DOWN],
             lapse_high_w=range_w[UP],
-            earliest_expiry_s=start_s - timing.renewal_s,  # the last round may not have arrived
+            earliest_expiry_s=first_s - timing.renewal_s,  # the last round may not have arrived
             expected_expiry_s=start_s,
-            latest_expiry_s=start_s
-            + np.where(is_inherited[rows], timing.longest_grant_lease_s, bin_s),
+            latest_expiry_s=start_s + np.where(is_undated, timing.longest_grant_lease_s, bin_s),
             return_s=zeros + np.inf,
             common_weather=zeros + 1,
             is_common=zeros == 0,
