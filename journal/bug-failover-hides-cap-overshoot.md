@@ -16,7 +16,8 @@ that steady caps, which logged no digest, passed for expired: -8 kW for a target
 a polled lease: `test_digest_of_steady_caps_is_never_older_than_a_bin_and_a_round`.
 
 **Open.** Homes behind a gateway that is only partitioned drop their caps at their next poll, and direct homes still offset them: 0.6 MW for a target
-of 0. A head cannot tell that from a dead gateway, whose caps it must offset. Without a failover, that is older than this fix.
+of 0. A head cannot tell that from a dead gateway, whose caps it must offset: it expects
+-0.555 MW in both cases, for a true 0 and -0.551. Any other estimate moves the same error to the dead gateway. Without a failover, that is older than this fix.
 `test_direct_homes_do_not_offset_caps_that_a_partitioned_gateway_has_dropped` is an expected failure.
 
 **Cost.** 64 bytes for each cell in a digest, while caps are held. Each failover delays the expected end of the

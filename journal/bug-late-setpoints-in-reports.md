@@ -30,9 +30,25 @@ was -84 kW for a true -11, after a step from -100 to 20. Large plants were not m
 
 Deferred acknowledgements play no part: none of the 3,428 in the two seeds was deferred.
 
-**Cost, and open.** An independent test found a steady target reported 24% short with delays of up to 4 s, and 35% with 4.5 s. `compute_range_w` always
-includes 0, as if a late home held no setpoints. Leaving 0 out while the earlier ones are still valid is untried. The fix stays, because the old error
-overstated delivery. `test_steady_target_over_slow_links_has_no_shortfall` is an expected failure.
+**Cost, and open.** An independent test found a steady target reported 24% short with delays of up to 4 s, and 35% with 4.5 s. The bound on late homes
+is loose, and each may hold no setpoints. `test_steady_target_over_slow_links_has_no_shortfall` is an expected failure. It also fails without this fix, by 11%,
+because the meters still swing.
+
+**Failed: leaving out "no setpoints" for a steady target.** By the gateway protocol, a home with its own controller counts validity from a request that its gateway
+had already received. With over 4 s of delay and a target every 4 s, its previous setpoints then do expire before the interval's end. The simulator hides that, because
+it lets a home use its newest request at delivery. With the protocol's rule patched in, each variant understated the shortfall. The table has `delivered_mw` less the
+truth, as a fraction of the target, at 4 s of delay for 60 homes (8 seeds, 88 reports), and at 4.5 s for 1,200 homes (one run):
+
+| homes that count as holding none | homes | simulator, median | protocol's rule, largest |
+| --- | --- | --- | --- |
+| all that may be late (kept) | 60 | -0.59 | -0.03 |
+| the same | 1,200 | -0.18 | -0.07 |
+| those with readings over 8 s old, or the meters' ripple | 1,200 | 0.00 | +0.12, in every report at least +0.06 |
+| the same, twice the ripple, or the estimated late fraction without a margin | 60 | -0.14 | +0.26; over +0.04 in 13 reports |
+| the same, with half of the margin | 60 | -0.37 | +0.26; over +0.04 in 9 reports |
+
+Meters that are read once a second miss most of such gaps, and no frame says whether a home has its own controller.
+`test_steady_target_is_short_while_setpoints_expire_on_slow_links` guards against that change.
 
 **Rejected.** Counting unfetched caps in `polled_mw`, which is documented and checked as fetched caps only.
 

@@ -14,6 +14,13 @@
 | With only polled homes, a model becomes active 15 s before the end. The plant ends 44 W from a feasible 1.5 kW | 8820051 | not settled | **Open** |
 | A model becomes active in the last 8 s. Limits restart low, and an infeasible target takes new capacity only with its next report | 9320183, 14000413 | not settled | **Open** |
 
+Three more seeds passed at commit 927bb074, and are no regressions:
+
+| cause | seeds | evidence |
+| --- | --- | --- |
+| A cell [withdraws the offers](bug-dispatch-ends-relief.md) that would end its relief of an undervoltage. The checker still counts them as feasible | 91029, 16000368 | Both pass without the withdrawal, as they did before, but at 0.9375 and 0.9283 pu instead of 0.9498 and 0.9308 |
+| Capacity grows in each of the last intervals, and an infeasible target takes it only with its next report | 30000150 | Of 40 variants of the heartbeat, 5 fail at 927bb074 and 22 now. In both, exactly those fail whose last failover leaves a shard's rounds 0.2 to 1.5 s after the posts |
+
 The tolerances and the recovery time are unchanged. `test_recovery_requires_the_power_of_every_responsive_device` shows that the check
 still fails a plant that leaves responsive devices unused. A plant that is beyond its target through an unreported load step now passes
 that check, although the overshoot is real: 1.3 kW of 15 in 8702281. The report's range covered it.
@@ -25,7 +32,8 @@ That seed has 11 without it.
 **Not tried.** A new dispatcher head does not correct the reported plan, because it cannot date it. That lasts until the next target.
 
 **Tests:** `test_plant_meets_its_target_after_every_fault_has_ended`.
-**Expected failures:** `test_plant_meets_its_target_while_volt_watt_blocks_charging`,
+**Expected failures:** `test_plant_meets_its_feasible_target_beside_an_undervoltage`,
+`test_infeasible_target_follows_capacity_that_grows_in_each_interval`, `test_plant_meets_its_target_while_volt_watt_blocks_charging`,
 `test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change`.
 
 **Cost.** The two product fixes state theirs in their own entries.

@@ -5,6 +5,12 @@ plant moved to +0.31 MW for a target of -1. The range held that, and the report 
 
 **Cause.** With no answer to its probe, the dispatcher takes the lapse as certain once the last grant has ended.
 
-**Open.** It receives the same messages from a dead shard, whose lapse it must offset. No fix was tried, so there is no cost.
+**Open.** It receives the same messages from a dead shard, whose lapse it must offset. Offsetting no such lapse against the target only moves the error. For
+a target of -0.2 MW and a lapse of -0.8 MW, in virtual time:
+
+| true change | the shard renews | it has lapsed |
+| --- | --- | --- |
+| with the offset (kept) | +0.60 MW | -0.20 MW |
+| without it | 0.00 MW | -0.81 MW |
 
 **Expected failure:** `test_no_lapse_is_offset_while_a_shard_and_its_gateway_are_partitioned`.

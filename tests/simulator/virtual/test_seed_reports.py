@@ -62,6 +62,17 @@ def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 
 
+@mark_known_issue("a cell that relieves an undervoltage offers no decrease", is_strict=False)
+@pytest.mark.parametrize("seed", [91029, 16000368])
+def test_plant_meets_its_feasible_target_beside_an_undervoltage(seed):
+    assert run_seed(seed).failures == []
+
+
+@mark_known_issue("new capacity waits for an infeasible target's next report", is_strict=False)
+def test_infeasible_target_follows_capacity_that_grows_in_each_interval():
+    assert run_seed(30000150).failures == []
+
+
 def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
 

@@ -1,8 +1,13 @@
+import numpy as np
 import pytest
 
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_fraction
+from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.fleet.home_leases import HomeLeases
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.known_issues import mark_known_issue
@@ -53,7 +58,37 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     assert report.delivered_mw < -0.01 < 0 < report.expected_mw
 
 
-@mark_known_issue("a late home counts as holding no setpoints, although it holds equal ones")
+def test_steady_target_is_short_while_setpoints_expire_on_slow_links(monkeypatch):
+    """A home with its own controller counts their validity from a request that it sent earlier."""
+    accept_setpoints = HomeLeases.accept_setpoints
+
+    def accept_from_own_request(leases, frame, *arguments):
+        tokens_s = leases._clocks.token_s
+        newest_s = tokens_s.copy()
+        tokens_s[:] = np.minimum(newest_s, frame.token.time_s - delays_s)
+        is_accepted = accept_setpoints(leases, frame, *arguments)
+        tokens_s[:] = newest_s
+        return is_accepted
+
+    grid = GridSpec(homes=1200, cells=6, feeders=1, ev_chargers=1200)
+    cluster = VirtualCluster(Scenario(grid=grid, events=[FieldLink(at_s=0, delay_s=4.5)]))
+    cluster.wait_until_ready()
+    cluster.run_for(30)
+    cluster.start_scenario()
+    cluster.run_for(1)
+    (shard,) = cluster.fleet.machine.simulations.values()
+    (gateway,) = shard.gateways.members.values()
+    delays_s = gateway.link.impairments.delay_s
+    monkeypatch.setattr(HomeLeases, "accept_setpoints", accept_from_own_request)
+    for _ in range(8):
+        cluster.run_for(0.05)
+        end_s = cluster.loop.now_s + 3.95
+        report = cluster.post_target(-1.0)
+        cluster.run_for(end_s - cluster.loop.now_s)
+    assert -0.95 < measure_change_mw(cluster) < report.delivered_mw < -0.7
+
+
+@mark_known_issue("a late home may hold no setpoints, and the bound on such homes is loose")
 def test_steady_target_over_slow_links_has_no_shortfall():
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=4.5)])
     for _ in range(6):
