@@ -8,7 +8,7 @@
 | 5ec7f9d | The live box passed if it held under any of three recent volt-var responses | **Restored:** `test_weaker_recent_response_excuses_no_box_that_the_strongest_breaks`. Its three seeds pass, now that gateways disable that response |
 | c751e95 | Absorption that outlasted its export was no violation | **Gone** with [the whole exemption](bug-volt-var-moves-other-phase.md) |
 | 6e31819 | An added home had no load before the change, which excused limits for 12 s and steps for 48 s | **Restored:** `test_added_home_never_had_a_load_of_zero`, `test_added_home_has_no_earlier_load_that_excuses_its_neighbour`. Seed 8001746 passes |
-| 6e31819 | The other homes' load history survives a model change | Kept. Those are true loads, and the rule is that of any other round. Without them, a change turned an ordinary load step into a violation |
+| 6e31819 | The other homes' load history survives a model change | Kept. Those are true loads, and the rule is that of any other round. Without them, a change turned an ordinary load step into a violation. An older load excuses nothing: `test_inherited_load_excuses_a_limit_only_while_a_reading_can_show_it` |
 | 92bbb73 | The seeds' box counts the absorption that homes hold at a model change | Kept. The old check solved a state that did not exist. Homes that hold none get none: `test_new_model_counts_only_the_absorption_that_homes_hold` |
 | fe4fda3 | A disobedient home's absorption is no relief | Kept: zero limits failed the old check. Its obedient neighbour must still relieve: `test_obedient_home_must_relieve_an_excursion_beside_a_disobedient_one` |
 | 26d058c | An old default stops counting once the home has settled on a lease that replaced it | Kept: the old check failed right ledgers. A home that still follows it fails: `test_home_that_reports_a_lower_default_as_settled_and_keeps_the_old_one_breaks_p1` |

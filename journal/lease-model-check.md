@@ -114,4 +114,9 @@ ones, which its successor's leases still used. A release now needs a commit.
 | `feeder-classes` | 2 | 253,161 | 17 s |
 | `feeder-defaults-and-classes` | 1 | 23,603 | 6 s |
 
-The search of `cell-defaults`, with 3 rounds, found no counterexample in its first 15 million states, and is not complete.
+The plain search of `cell-defaults` was stopped after 15 million states. `memoised_search.py` numbers the parts of a state, and memoises each
+transition on the parts that it reads. It completes that search: **all 41,243,171 states with 3 rounds are safe.** That takes 15 minutes and
+6.7 GB, and a depth-first order gave the same count.
+
+For each of the other 13 configurations it reaches exactly as many states as the plain search did, and all are safe. Tests compare the two
+searches, and require it to find every weakening that adds no transition.

@@ -267,6 +267,19 @@ def test_added_home_has_no_earlier_load_that_excuses_its_neighbour():
     assert "in the worst case of the held envelopes" in detail
 
 
+@pytest.mark.parametrize(("step_age_s", "is_safe"), [(4, True), (16, False)])
+def test_inherited_load_excuses_a_limit_only_while_a_reading_can_show_it(step_age_s, is_safe):
+    old = start_steady(build_street(2))
+    old.load_w[1] = 12_000
+    old.run_for(step_age_s)
+    harness = NetworkHarness(build_street(2))
+    harness.time_s, harness.load_w[:] = old.time_s, old.load_w
+    harness.network.history.inherit_loads(old.network.history, np.int64([0, 1]))
+    harness.run_for(1)
+
+    assert (harness.issue_limits(0, import_w=[24_000, 0]) == []) == is_safe
+
+
 @pytest.mark.parametrize(("voltage_pu", "is_safe"), [(1.085, True), (1.095, False)])
 def test_short_excursions_fail_once_their_ten_minute_mean_is_outside(voltage_pu, is_safe):
     harness = NetworkHarness(build_street())
