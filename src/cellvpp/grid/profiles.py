@@ -1,7 +1,6 @@
 """Users' own time series of load or solar power, from meter data or an OpenDSS file."""
 
 import math
-import re
 from collections import defaultdict
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -14,7 +13,13 @@ from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.names import NO_NAMES, NameArray
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.cells import MAX_CELL_COUNT
-from cellvpp.grid.series.channels import find_channel_kind, has_ambiguous_direction, is_gross_load
+from cellvpp.grid.series.channels import (
+    find_channel_kind,
+    has_ambiguous_direction,
+    is_channel_title,
+    is_gross_load,
+    is_production,
+)
 from cellvpp.grid.series.gaps import insert_gaps, mark_replaced_times
 from cellvpp.grid.series.readings import DAY_S, Series, SeriesFile, infer_interval_s
 from cellvpp.grid.tables import normalise_name
@@ -22,11 +27,6 @@ from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array
 
 MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
 STANDBY_NOTE: Final = f"assumed: readings from -{MAX_STANDBY_W} W to 0 are 0"
-# A title that has only the words of a quantity, and so names no meter.
-_SITE_TITLE: Final = re.compile(
-    r"((export(s|ed)?|feed_?in|solar|generation|pv|import(s|ed)?|consumption|load"
-    r"|usage|demand|grid|site|total|general|active|energy|power|to|from)(_|$))+"
-)
 
 
 class Profiles(NamedTuple):
@@ -120,7 +120,7 @@ def _join_site_columns(file: SeriesFile) -> list[Series]:
     """Columns such as `Import` and `Export` in a table with no meter are one site's channels."""
     labels = [normalise_name(series.name) for series in file.series]
     is_channel = [
-        bool(not series.channel and _SITE_TITLE.fullmatch(label) and find_channel_kind(label))
+        not series.channel and is_channel_title(label)
         for series, label in zip(file.series, labels, strict=True)
     ]
     if sum(is_channel) < 2:
@@ -151,10 +151,10 @@ def _select_channels(
             )
         chosen = (by_kind["solar"] or by_kind["export"]) if is_solar else by_kind["load"]
         if chosen := chosen or by_kind[""]:
-            _check_summands(path, chosen)
+            _check_summands(path, chosen, is_solar)
             selected.append(chosen)
-            is_exporting = any((series.power_w > 0).any() for series in by_kind["export"])
-            is_self_supplied = any((each.power_w > 0).any() for each in by_kind["solar"]) and any(
+            is_exporting = any(map(_may_have_output, by_kind["export"]))
+            is_self_supplied = any(map(_may_have_output, by_kind["solar"])) and any(
                 not is_gross_load(series.channel) for series in chosen
             )
             if (is_exporting or is_self_supplied) and not (is_solar and by_kind["solar"]):
@@ -165,7 +165,12 @@ def _select_channels(
     return selected, net_names
 
 
-def _check_summands(path: Path, channels: list[Series]) -> None:
+def _may_have_output(series: Series) -> bool:
+    """A channel of export or solar power may count it as negative, or have a gap."""
+    return not ((series.power_w >= -MAX_STANDBY_W) & (series.power_w <= 0)).all()
+
+
+def _check_summands(path: Path, channels: list[Series], is_solar: bool) -> None:
     """Only registers, such as E1 and E2, are certain to measure different circuits."""
     labels = [series.channel for series in channels]
     for label in filter(has_ambiguous_direction, labels):
@@ -173,6 +178,8 @@ def _check_summands(path: Path, channels: list[Series]) -> None:
             f"{path}: the channel {label} of {channels[0].title} could be import or export; "
             "name it one of those"
         )
+    if not is_solar and is_production(labels[0]):
+        raise InputError(f"{path}: the channel {labels[0]} of {channels[0].title} is no load")
     if labels[1:] and max(map(len, labels)) > 2:
         raise InputError(
             f"{path}: {channels[0].title} has the channels {' and '.join(labels)}, which may "

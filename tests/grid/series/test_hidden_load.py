@@ -124,3 +124,53 @@ def test_register_that_may_be_export_or_solar_power_is_refused(tmp_path, title):
 def test_multiplier_with_a_money_word_among_others_is_refused(tmp_path):
     with pytest.raises(InputError, match="Pulse rate multiplier"):
         read_table(tmp_path, "time,nmi,Pulse rate multiplier,kW", "home,10,1", "home,10,1")
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "is_net"),
+    [
+        ("Import (kWh),Export (kWh)", "0,-1.5", True),
+        ("Import (kW),Solar (kW)", "0,-3", True),
+        ("Import (kW),Solar (kW)", "1,-0.02", False),
+        ("Import (kW),Export (kW)", "0,", True),
+        ("Import,Feed-in,unit", "0,1.5,kWh", True),
+        ("Import,Grid export", "0,3", True),
+        ("Import,B1", "0,3", True),
+        ("Import,Solar capacity", "1,5", False),
+        ("Import,Solar export", "1,no", False),
+    ],
+)
+def test_import_is_a_lower_bound_unless_output_is_known_to_be_zero(tmp_path, titles, cells, is_net):
+    profiles = read_table(tmp_path, f"time,nmi,{titles}", f"home,{cells}", f"home,{cells}")
+
+    assert bool(profiles.net_columns) == is_net
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "message"),
+    [
+        ("Type,kW", "Production,1", "Type has Production"),
+        ("channel,kW", "Production,1", "no load"),
+        ("Production (kW)", "1", "no load"),
+        ("Consumption,Production,unit", "0,3,kW", "one meter has the series"),
+        ("Usage,Controlled load,unit", "0.25,3.75,kWh", "may measure the same power"),
+        ("Total (kW),Hot water (kW)", "8,0.5", "Hot water .* only a part of Total"),
+    ],
+)
+def test_readings_that_may_not_be_the_whole_load_are_refused(tmp_path, titles, cells, message):
+    with pytest.raises(InputError, match=message):
+        read_table(tmp_path, f"time,nmi,{titles}", f"home,{cells}", f"home,{cells}")
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "is_solar"),
+    [("Production (kW)", "2", True), ("Usage (kW),Total (kWh)", "2,500", False)],
+)
+def test_production_as_solar_power_and_usage_beside_a_total_are_read(
+    tmp_path, titles, cells, is_solar
+):
+    rows = [f"home,{cells}"] * 2
+
+    profiles = read_table(tmp_path, f"time,nmi,{titles}", *rows, is_solar=is_solar)
+
+    assert profiles.power_w.tolist() == [[2000], [2000]]

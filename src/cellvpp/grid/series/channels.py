@@ -14,11 +14,27 @@ _GROSS_LOAD: Final = re.compile(
     r"|k?wh?|\d+)_?)+"
 )
 _UNKNOWN_DIRECTION: Final = re.compile("received|reverse")
+_PRODUCTION: Final = re.compile("produc(ed|tion)|generated")
+_QUANTITY_WORDS: Final = re.compile(
+    r"((export(s|ed)?|feed_?in|solar|generat(ion|ed)|produc(ed|tion)|pv|import(s|ed)?|consumption"
+    r"|load|usage|demand|controlled|grid|site|total|general|active|energy|power|to|from)(_|$))+"
+)
 
 
 def find_channel_kind(channel: str) -> str:
     """Return "export", "solar", "load", or "" if the name does not say."""
     return next((kind for kind, each in _PATTERN_BY_KIND.items() if each.search(channel)), "")
+
+
+def is_production(channel: str) -> bool:
+    """Return whether it is no load, but could be solar power or a net meter's export."""
+    return not find_channel_kind(channel) and bool(_PRODUCTION.search(channel))
+
+
+def is_channel_title(title: str) -> bool:
+    """Return whether `title` has only the words of a channel's quantity, and so names no meter."""
+    is_known = find_channel_kind(title) or is_production(title)
+    return bool(is_known and _QUANTITY_WORDS.fullmatch(title))
 
 
 def is_gross_load(channel: str) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.grid.series.cells import Cells
-from cellvpp.grid.series.channels import find_channel_kind, has_ambiguous_direction
+from cellvpp.grid.series.channels import find_channel_kind, has_ambiguous_direction, is_production
 from cellvpp.grid.series.columns import MULTIPLIER_TITLE, Column, Role, find_column, split_words
 from cellvpp.grid.tables import normalise_name
 
@@ -85,7 +85,7 @@ def _check_direction(
 
 
 def _may_be_no_load(channel: str) -> bool:
-    is_output = find_channel_kind(channel) in ("export", "solar")
+    is_output = find_channel_kind(channel) in ("export", "solar") or is_production(channel)
     return has_ambiguous_direction(channel) or (
         is_output and not channel.startswith(("no_", "non"))
     )

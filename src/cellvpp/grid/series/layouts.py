@@ -14,6 +14,7 @@ import numpy as np
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.series.cells import TIME_ROLES, Cells
+from cellvpp.grid.series.channels import is_channel_title
 from cellvpp.grid.series.columns import (
     KNOWN_UNIT,
     SECONDS_BY_COLUMN,
@@ -39,6 +40,8 @@ from cellvpp.numerics.arrays import Float64Array, Int64Array
 _QUANTITY: Final = re.compile(
     "value|reading|power|energy|load|demand|usage|consumption|import|export|solar|generation|pv"
 )
+_REGISTER_TITLE: Final = re.compile(r"[be]\d")
+_TOTAL_TITLE: Final = re.compile("(total|sum)_[km]?wh?")
 _PROFILE_TITLES: Final = ("home", "site", "customer")  # may also title a typical profile
 _USABLE_QUALITY: Final = re.compile(
     r"([aefs]\d*|actual|estimated?|final|(final )?substituted?|measured|good|ok|valid(ated)?)?"
@@ -147,8 +150,11 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
         for column in candidates
         if column.unit or _QUANTITY.fullmatch(normalise_name(column.name))
     ]
-    meter_column, columns = find_column(cells.columns, Role.METER), quantities
-    if not (meter_column and quantities):
+    meter_column = find_column(cells.columns, Role.METER)
+    if meter_column and quantities:
+        columns = [each for each in candidates if each in quantities or _is_channel(cells, each)]
+        _check_total(cells, columns)
+    else:
         meter_column = None
         columns = [each for each in candidates if each.unit or not cells.is_label_column(each)]
         for column in candidates:
@@ -163,6 +169,25 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
         if column.role in (Role.LABEL, Role.VALUE, Role.METER) and column not in used:
             findings.add("assumed: no reading, so ignored", column.title)
     return meter_column, columns
+
+
+def _is_channel(cells: Cells, column: Column) -> bool:
+    name = normalise_name(column.name)
+    has_title = is_channel_title(name) or _REGISTER_TITLE.fullmatch(name)
+    return bool(has_title) and not cells.is_label_column(column)
+
+
+def _check_total(cells: Cells, columns: list[Column]) -> None:
+    """Refuse a long table that has a total of power or energy, and otherwise only circuits."""
+    names = [normalise_name(each.name) for each in columns if each.unit in ("", *WATTS_BY_UNIT)]
+    if any(not name or (_QUANTITY.search(name) and "controlled" not in name) for name in names):
+        return
+    for total in cells.columns:
+        if _TOTAL_TITLE.fullmatch(normalise_name(total.title)):
+            raise InputError(
+                f"{cells.path}: {columns[0].title} may be only a part of {total.title}; keep the "
+                "column that has each home's whole load, and title it load, with its unit"
+            )
 
 
 def _read_clock_axis(

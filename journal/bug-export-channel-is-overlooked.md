@@ -1,0 +1,15 @@
+# Meter tables whose export or circuits were overlooked
+
+**Found by** an independent test of `cellvpp envelopes --loads`. Ten homes got 71 to 76 kW of import, where 36 or 3 kW is safe.
+
+| table | cause | now |
+| --- | --- | --- |
+| a negative or blank export or solar channel | only a positive reading counted as output | the import is a lower bound |
+| `Feed-in`, `Grid export`, `B1` or `Controlled load`, with the unit in another column | a long table read only titles with a unit, or one of 13 words | read as channels |
+| `Production` as a type, a channel or a title | it had no kind, so it was load. For a type, the fix of [another bug](bug-meter-columns-understate-load.md) had removed the refusal | refused as load; a channel or title is still read as solar power |
+| `Total (kW)` beside `Hot water (kW)` | a total is a label, so the circuit was the whole load | refused |
+
+**Cost.** In a forecast, a home with a gap in its export channel gets at least its share of the load bound: 36 kW of import instead of 76 in that case.
+So does a home without solar power whose export column is blank. The last two kinds of table, and `Usage` beside `Controlled load`, must be edited.
+
+**Tests:** `test_import_is_a_lower_bound_unless_output_is_known_to_be_zero`, `test_readings_that_may_not_be_the_whole_load_are_refused`.
