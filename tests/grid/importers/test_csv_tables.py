@@ -149,3 +149,27 @@ def test_dash_for_a_device_is_zero(tmp_path):
     path = write_tables(tmp_path, homes="name,bus,solar_kw\nfirst,end, - \nsecond,end,5")
 
     assert import_file(path).source.grid.homes.solar_w.tolist() == [0, 5000]
+
+
+@pytest.mark.parametrize(
+    ("table", "title", "expected"),
+    [
+        ("homes", "Phase (A/B/C)", "phases"),
+        ("homes", "Supply phase", "phases"),
+        ("homes", "ConnectedPhase", "phases"),
+        ("homes", "Phasing", "phases"),
+        ("branches", "ampacity", "rating_kva"),
+        ("branches", "Thermal rating", "rating_kva"),
+        ("buses", "Peak load", "load_kw"),
+        ("buses", "Maximum demand", "load_kw"),
+    ],
+)
+def test_synonym_of_an_absent_column_is_refused(tmp_path, table, title, expected):
+    for name, text in TABLES.items():
+        header, rows = text.split("\n", 1)
+        if name == table:
+            header = f"{header.removesuffix(',rating_kva')},{title}"
+        (tmp_path / f"{name}.csv").write_text(f"{header}\n{rows}")
+
+    with pytest.raises(InputError, match=rf"\(the table has no {expected}\)"):
+        import_file(tmp_path, skip_invalid_cells=True)

@@ -49,11 +49,14 @@ _RARE_COLUMNS: Final = {
     "tap_delay_s",
 }
 _RARE_SIMILARITY: Final = 0.6
-# A home's cap has many names, and a lost one breaks its contract. In order of precedence:
-_CAP_PATTERNS: Final = (
+# These columns have many names, and a lost one gives unsafe limits. In order of precedence:
+_SYNONYM_PATTERNS: Final = (
     ("export|feed_?in|inject", ("export_limit_kw",)),
     ("import|offtake", ("import_limit_kw",)),
     ("limit|approved|(^|_)(cap|max)", ("export_limit_kw", "import_limit_kw")),
+    ("phas(e|ing)", ("phases",)),
+    ("(^|_)rating(_|$)|ampacity", ("rating_kva",)),
+    ("(^|_)(load|demand)$", ("load_kw",)),
 )
 _POWER_UNIT: Final = re.compile(r"(^|_)([km]?(w|va)|watts)$")
 _FLAG_BY_LABEL: Final = {
@@ -179,8 +182,8 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
 
 def _find_intended_column(column: str, absent: set[str]) -> str | None:
     """Return the absent column whose values the unknown `column` may hold."""
-    for pattern, caps in _CAP_PATTERNS:
-        if re.search(pattern, column) and (names := [cap for cap in caps if cap in absent]):
+    for pattern, targets in _SYNONYM_PATTERNS:
+        if re.search(pattern, column) and (names := [name for name in targets if name in absent]):
             return " or ".join(names)
     cutoff = _MISSPELLING_SIMILARITY
     if column.endswith(_ELECTRICAL_UNITS):
