@@ -8,6 +8,7 @@ from cellvpp.numerics.arrays import UNKNOWN
 from checks.harness.csip_aus import (
     CLIENT,
     DEVICE_ROLE,
+    SITE_ROLE,
     Gateway,
     create_register,
     encode_document,
@@ -270,3 +271,25 @@ def test_net_export_follows_the_load_of_a_capped_home_without_a_site_reading(tmp
     _, net_export_w, home_count, _ = home.get_meter_reading()
 
     assert home_count == 0 or net_export_w == home.power_w - home.load_w
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected_load_w"), [("0001", SOLAR_W), ("0010", UNKNOWN), ("40", UNKNOWN)]
+)
+def test_questionable_or_forecast_reading_is_no_measurement(tmp_path, flags, expected_load_w):
+    gateway = Home(tmp_path).gateway
+    reading = (
+        f"<MirrorMeterReading><mRID>00</mRID><Reading><qualityFlags>{flags}</qualityFlags>"
+        "<value>0</value></Reading></MirrorMeterReading>"
+    )
+    gateway.send_request("DELETE", f"/edev/{CLIENT}/mup/01")
+    gateway.add_meter("0C", SITE_ROLE)
+    for _ in range(3):
+        gateway.now_s += 300
+        gateway.send_lease(int(gateway.now_s), 5000)
+        gateway.send_response()
+        body = encode_document("MirrorMeterReadingList", reading)
+        gateway.send_request("POST", f"/edev/{CLIENT}/mup/0C", body)
+        gateway.send_powers("0B", SOLAR_W)
+
+    assert gateway.get_telemetry().load_w[0] == expected_load_w

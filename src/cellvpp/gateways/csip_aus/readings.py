@@ -9,6 +9,7 @@ from envoy_schema.server.schema.sep2.metering_mirror import MirrorMeterReading
 from envoy_schema.server.schema.sep2.types import (
     DataQualifierType,
     FlowDirectionType,
+    QualityFlagsType,
     RoleFlagsType,
     UomType,
 )
@@ -20,6 +21,7 @@ MAX_CHANNEL_COUNT: Final = 128
 _MAX_VALUE: Final = 2**47  # of an Int48
 _MAX_MULTIPLIER: Final = 9
 _PHASES: Final = {128: "A", 129: "A", 64: "B", 65: "B", 32: "C", 33: "C", 0: "", 224: "", 225: ""}
+_UNUSABLE_QUALITY: Final = QualityFlagsType.QUESTIONABLE | QualityFlagsType.FORECAST
 _USED_QUALIFIERS: Final = (
     None,
     DataQualifierType.NOT_APPLICABLE,
@@ -100,7 +102,7 @@ def find_newest_sample(meter_reading: MirrorMeterReading, now: float) -> Sample 
         ]
     newest = None
     for reading, period in readings:
-        if reading.value is None:
+        if reading.value is None or int(reading.qualityFlags or "0", 16) & _UNUSABLE_QUALITY:
             continue
         if abs(reading.value) > _MAX_VALUE:
             raise RequestError(f"the value of reading {meter_reading.mRID} exceeds an Int48")
