@@ -136,3 +136,23 @@ def test_bad_or_unsafe_tables_are_refused(model, table, row, values, message):
 def test_invalid_setting_is_refused(model):
     with pytest.raises(InputError, match="unknown field `voltage_max`"):
         model.compile_tables(planning={"voltage_max": 1.05})
+
+
+@pytest.mark.parametrize("whole", [{}, {"load_kw": "1"}])
+@pytest.mark.parametrize("column", ["metered_load_kw", "unbalanced_load_kw"])
+def test_part_of_a_load_above_the_whole_is_refused(model, column, whole):
+    model.set_values("cell_buses", 1, **{column: "2"}, **whole)
+    with pytest.raises(InputError, match=f"has {column} = 2.* above load_kw"):
+        model.compile_tables()
+
+
+def test_part_of_zero_needs_no_column_for_the_whole(model):
+    model.set_values("cell_buses", 1, metered_load_kw="0")
+    lv = load_whole_grid(model.compile_tables(), model.store).lv
+    assert lv.fixed_power.shape == lv.metered_power.shape
+
+
+def test_renewal_that_is_too_long_for_history_is_refused(model):
+    timing = {"renewal_s": 32, "envelope_lease_s": 96, "grant_lease_s": 160}
+    with pytest.raises(InputError, match="renewal_s must be at most 20 seconds, not 32"):
+        model.compile_tables(timing=timing)

@@ -136,6 +136,7 @@ def create_cluster_config(
         nodes=nodes,
         gateways=gateways,
     )
+    spec.timing.check_maximum_renewal()
     index = compile_first_model(
         source, spec.planning, spec.timing, shard_count, config.gateways, store
     )

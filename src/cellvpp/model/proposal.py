@@ -83,6 +83,8 @@ def compile_proposal(
     active: ModelIndex, proposal: Proposal, gateways: Sequence[GatewayRange], store: ModelStore
 ) -> ModelIndex:
     source, settings = proposal.source, proposal.settings
+    if settings.timing.renewal_s != active.timing.renewal_s:
+        settings.timing.check_maximum_renewal()
     phase_count = (source or active).phase_count
     if phase_count != active.phase_count:
         raise InputError(

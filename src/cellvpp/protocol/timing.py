@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseClass, LeaseMargins
 from cellvpp.numerics.arrays import Float64Array
+from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S
 
+_MAXIMUM_RENEWAL_S: Final = MAX_SAMPLE_INTERVAL_S - 10  # the rest is for a failover
 # In each pair, the first duration must be shorter than the second.
 _ORDERED_DURATIONS: Final = (
     ("retry_s", "renewal_s"),
@@ -87,6 +89,14 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(
                 f"polled.lease_s must be at least {minimum_s:g} seconds, to cover "
                 f"polled.renewal_s and renewal_s, not {polled.lease_s:g}"
+            )
+
+    def check_maximum_renewal(self) -> None:
+        """Refuse a new `renewal_s` that history would take for an outage. A stored one opens."""
+        if self.renewal_s > _MAXIMUM_RENEWAL_S:
+            raise InputError(
+                f"renewal_s must be at most {_MAXIMUM_RENEWAL_S} seconds, not "
+                f"{self.renewal_s:g}, because history takes one sample per round"
             )
 
     def _check_dispatch_timing(self) -> None:

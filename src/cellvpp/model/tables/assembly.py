@@ -204,6 +204,12 @@ def _read_branches(buses: _Table) -> dict[str, Any]:
         if any(name in buses.rows for name in names):
             power = np.array([buses.read_numbers(name, 1e3) for name in names])
             arrays[field] = power.reshape(model.FIXED_ROW_COUNT, phase_count, -1).swapaxes(1, 2)
+            arrays.setdefault("fixed_power", np.zeros_like(arrays[field]))
+            for name, part in zip(names, power, strict=True):
+                whole_name = name.removeprefix(prefix)
+                is_above = part > buses.read_numbers(whole_name, 1e3) * (1 + 1e-5) + 1  # rounding
+                problem = f"has {name} = {{{name}}}, above {whole_name}, of which it is a part"
+                buses.check_rows(is_above, problem)
     return {field: np.ascontiguousarray(array, np.float32) for field, array in arrays.items()}
 
 
