@@ -20,5 +20,11 @@ lowest-phase residual now passes a second `OutlierFilter` before any mean. See
 `test_false_voltage_of_one_home_is_not_averaged_into_others` and `test_low_phase_counts_unless_new_readings_contradict_its_only_home`.
 
 **Open.** With polls of 300 s, an independent test found that one false low phase stops its whole feeder for 100 s. The outlier's trusted gap grows in
-each round, before another home can post. Growing it per poll is untried, and would also delay the relief of a true undervoltage that one
-home shows. It has no expected-failure test.
+each round, before another home can post. Until then a true reading looks the same, and the feeder's other cells give its only quick relief.
+
+| attempt | result |
+| --- | --- |
+| grow the gap only with a new reading of that home | a lone 1.15 pu lowered no other cell's limit within 32 s, where export falls from 1,274 to 401 kW now; `test_low_phase_counts_unless_new_readings_contradict_its_only_home` fails |
+| a disputed reading does not count as a voltage collapse, so leases keep 0.002 pu | the test on real processes still had no export for 105 s |
+
+**Expected failure:** `test_false_voltage_of_one_polled_home_spares_the_other_cells`.
