@@ -9,6 +9,7 @@ from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.envelopes.safety.test_voltage_band import LIGHT_LOAD_W, build_coupled_feeder
+from tests.known_issues import mark_known_issue
 
 
 def estimate_room_pu(tiers, highest_pu, lowest_pu):
@@ -85,3 +86,42 @@ def test_low_phase_counts_unless_new_readings_contradict_its_only_home(home_coun
     room_pu, _ = estimate_polled_rooms_pu(highest_pu, lowest_pu, is_repolled)
 
     assert room_pu[..., IMPORT].min() < 0
+
+
+def estimate_with_two_violating_homes(voltage_pu, fresh_count):
+    """Return the estimator and the least room of their buses. All other homes read 1.02 pu."""
+    tiers = Tiers(build_coupled_feeder(), Planning())
+    homes, voltages_pu = [28, 29], np.full(90, 1.02, np.float32)
+    voltages_pu[homes] = voltage_pu
+    readings = Readings.from_load(tiers, LIGHT_LOAD_W)._replace(
+        voltage_pu=voltages_pu, is_stale=np.arange(90) >= fresh_count
+    )
+    estimator = StateEstimator(tiers)
+    state = run_steps(estimator.estimate_state(readings))
+    buses = tiers.grid.lv.connection_bus[homes]
+    return estimator, state.cells.voltage_room_pu[buses].min(axis=1)
+
+
+VIOLATIONS = [(IMPORT, 0.6), (IMPORT, 0.93), (EXPORT, 1.11)]
+
+
+@pytest.mark.parametrize(("side", "voltage_pu"), VIOLATIONS)
+def test_mean_of_polled_homes_does_not_dilute_the_voltage_of_a_few(side, voltage_pu):
+    _, room_pu = estimate_with_two_violating_homes(voltage_pu, fresh_count=0)
+
+    assert room_pu[:, side].max() < 0
+
+
+@pytest.mark.parametrize("fresh_count", [0, 3])
+@pytest.mark.parametrize(("side", "voltage_pu"), VIOLATIONS)
+def test_voltage_of_a_few_polled_homes_is_an_excursion(side, voltage_pu, fresh_count):
+    estimator, _ = estimate_with_two_violating_homes(voltage_pu, fresh_count)
+
+    assert np.argwhere(estimator.excursions.is_outside).tolist() == [[0, side]]
+
+
+@mark_known_issue("the rows of a cell with a fresh reading ignore its polled homes' voltages")
+def test_fresh_readings_do_not_hide_the_low_voltage_of_polled_homes():
+    _, room_pu = estimate_with_two_violating_homes(0.93, fresh_count=3)
+
+    assert room_pu[:, IMPORT].max() < 0

@@ -274,12 +274,12 @@ class StateEstimator:
         high_pu = np.where(is_added, stale_pu, trusted_pu)
         low_pu = high_pu - np.where(is_added, readings.phase_spread_pu, spread_pu)
         is_added &= ~(find_outliers(trees, high_pu) | find_outliers(trees, low_pu))
-        mean_pu, mean_spread_pu = (
-            _average_by_phases(trees, values, is_added)
-            for values in (stale_pu, readings.phase_spread_pu)
+        high_pu, low_pu = (
+            _smooth_stale_residuals(trees, values, is_added, side)
+            for values, side in ((high_pu, EXPORT), (low_pu, IMPORT))
         )
-        spread_pu = np.where(is_added, mean_spread_pu, spread_pu)
-        return np.where(is_added, mean_pu, trusted_pu), spread_pu
+        spread_pu = np.where(is_added, high_pu - low_pu, spread_pu)
+        return np.where(is_added, high_pu, trusted_pu), spread_pu
 
     def _correct_both_sides(self, readings: Readings, residual_pu: Float32Array) -> _Corrections:
         """Take the upper side from each home's highest phase, and the lower from its lowest."""
@@ -391,7 +391,7 @@ class StateEstimator:
         return _Solution(voltage_pu, flow_va, feeder_pu, feeder_va, tap_pu)
 
     def _update_residuals(self, readings: Readings, model_pu: Float32Array) -> Float32Array:
-        """A cell with only stale readings takes their mean by phase, as each saw other loads."""
+        """Stale readings count only in a cell with no others. Each saw other loads."""
         trees = self._tiers.cells.trees
         residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
         is_read = ~np.isnan(readings.voltage_pu)
@@ -411,33 +411,27 @@ class StateEstimator:
             is_used &= trees.expand_to_connections(has_none)
             np.copyto(residual_pu, stale_pu, where=is_used)
         low_pu = residual_pu - readings.phase_spread_pu
-        self._filter_residuals(residual_pu, self._outliers, has_changed, is_used)
-        self.is_outlier, self.phase_spread_pu = self._outliers.is_outlier, np.zeros_like(low_pu)
-        has_spread = readings.phase_spread_pu.any()
-        if has_spread or self._low_outliers.is_outlier.any():
-            self._filter_residuals(low_pu, self._low_outliers, has_changed, is_used)
-            self.is_outlier = self.is_outlier | self._low_outliers.is_outlier
-        if has_spread:
-            self.phase_spread_pu = np.where(np.isnan(residual_pu), 0, residual_pu - low_pu)
+        self._filter_residuals(residual_pu, EXPORT, has_changed, is_used)
+        self._filter_residuals(low_pu, IMPORT, has_changed, is_used)
+        self.is_outlier = self._outliers.is_outlier | self._low_outliers.is_outlier
+        self.phase_spread_pu = np.where(np.isnan(residual_pu), 0, residual_pu - low_pu)
         self.residual_pu = residual_pu
         return residual_pu
 
     def _filter_residuals(
-        self,
-        residual_pu: Float32Array,
-        outliers: OutlierFilter,
-        has_changed: BoolArray,
-        is_stale: BoolArray,
+        self, residual_pu: Float32Array, side: int, has_changed: BoolArray, is_stale: BoolArray
     ) -> None:
-        """Limit the outliers of `residual_pu`, then average its other stale values, in place.
+        """Limit the outliers of `residual_pu`, then smooth its other stale values, in place.
 
         A mean that included an outlier would copy it to other homes, which would then confirm it.
         """
+        outliers = self._outliers if side == EXPORT else self._low_outliers
         outliers.limit_outliers(residual_pu, has_changed)
         if is_stale.any():
             is_averaged = is_stale & ~outliers.is_outlier & ~np.isnan(residual_pu)
-            mean_pu = _average_by_phases(self._tiers.cells.trees, residual_pu, is_averaged)
-            np.copyto(residual_pu, mean_pu, where=is_averaged)
+            trees = self._tiers.cells.trees
+            smoothed_pu = _smooth_stale_residuals(trees, residual_pu, is_averaged, side)
+            np.copyto(residual_pu, smoothed_pu, where=is_averaged)
 
     def _spread_residuals(
         self, residual_pu: Float32Array
@@ -519,6 +513,14 @@ class StateEstimator:
         leading_var, lagging_var = np.moveaxis(tier.unmetered_var, 2, 0)
         flow_var = np.maximum(leading_var + flow_va.imag, lagging_var - flow_va.imag)
         return TierState(room_pu, change[VOLTAGE], flow_w, np.dstack([flow_var] * 2), change[FLOW])
+
+
+def _smooth_stale_residuals(
+    trees: Trees, residual_pu: Float32Array, is_used: BoolArray, side: int
+) -> Float32Array:
+    """Return the worse for `side` of each residual and the mean of its cell and phases."""
+    select_worse = np.maximum if side == EXPORT else np.minimum
+    return select_worse(residual_pu, _average_by_phases(trees, residual_pu, is_used))
 
 
 def _average_by_phases(trees: Trees, values: Float32Array, is_used: BoolArray) -> Float32Array:
