@@ -79,6 +79,7 @@ class CapDispatch:
         self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)  # by direction
         # As of the newest offers:
         self._powers: PolledPowers | None = None  # within the limits that were sent
+        self._load_w = np.zeros(len(register.is_polled), np.int32)
         self._is_offering = np.zeros((2, len(homes)), np.bool_)
         self._offers_w = np.zeros((2, len(homes)))
         self._total_offers_w = np.zeros(2)
@@ -106,6 +107,12 @@ class CapDispatch:
     def set_direct_gains(self, gains: Float64Array) -> None:
         """Set the closed loop's gain of each kind, which omits the known unresponsive devices."""
         self._direct_gains = gains.clip(0, 1)
+
+    def record_limits(self, limits_w: Int32Array) -> None:
+        """Fit the next caps to `limits_w`, which homes fetch together with them."""
+        if self._powers:
+            envelope_w = self._devices.gather_envelopes(limits_w, self._load_w)
+            self._powers = self._powers._replace(envelope_w=envelope_w)
 
     def add_caps(
         self, frame: Envelopes, gateway: Gateway, request: LeaseRequest, now_s: float
@@ -143,6 +150,7 @@ class CapDispatch:
         reported = devices.gather_powers(telemetry.powers, flexibility.device_baseline_w, limits)
         powers = devices.apply_weather(reported, self._record.weather.values[IRRADIANCE])
         sent = self._powers = self._gather_sent_powers(limits._replace(limits_w=sent_limits_w))
+        self._load_w = limits.load_w.copy()
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
         estimator.record_telemetry(reported, gains[CAPPED_KINDS])
         next_caps_w = self._sent_caps_w
@@ -226,11 +234,13 @@ class CapDispatch:
         direction = UP if fraction > 0 else DOWN
         is_eligible = self._is_offering[direction] & shares.addressed[self._devices.cells]
         is_eligible &= self._powers.uncapped_w[direction] > self._powers.least_w[direction]
-        offers_w, parts = self._offers_w[direction] * is_eligible, np.zeros(len(is_eligible))
+        offers_w = self._powers.compute_offers_w()[direction] * is_eligible
+        parts, gains = np.zeros(len(is_eligible)), self.estimator.gains[direction]
         order = np.roll(self._order, shares.sequence * len(self._order) // _ROTATION_LENGTH)
         # A device that ignores its cap adds nothing. It keeps the cap, so it can be verified again.
-        expected_w = (offers_w * self.estimator.gains[direction])[order]
-        goal_w = abs(fraction) * expected_w.sum() - max(np.sign(fraction) * self._lapsed_w, 0)
+        expected_w = (offers_w * gains)[order]
+        offered_w = (self._offers_w[direction] * is_eligible * gains).sum()  # `fraction` is of this
+        goal_w = abs(fraction) * offered_w - max(np.sign(fraction) * self._lapsed_w, 0)
         remaining_w = goal_w - (expected_w.cumsum() - expected_w)
         parts[order] = ((remaining_w + 1) / (expected_w + 1)).clip(0, 1)
         cap_w = self._powers.compute_cap_w(direction, np.copysign(parts * offers_w, fraction))

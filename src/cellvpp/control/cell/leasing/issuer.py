@@ -230,6 +230,8 @@ class EnvelopeIssuer:
         ]
 
         def send_round() -> None:
+            if caps:
+                caps.record_limits(self.ledger.limits)
             for gateway, request, frame in frames:
                 capped = caps.add_caps(frame, gateway, request, context.now_s) if caps else frame
                 context.send_to_gateway(gateway.id, capped)
