@@ -28,4 +28,23 @@ def test_node_that_is_out_of_service_gets_no_replica_and_no_history(tmp_path, re
             assert set(groups[group].log.membership.nodes) == expected_ids
         history = restored.path / f"hosts/host-{node_id}/history/node-{node_id}"
         history_paths += [str(path.relative_to(history)) for path in history.rglob("rows")]
-    assert sorted(history_paths) == HISTORY_PATHS
+    assert sorted(history_paths) == sorted(HISTORY_PATHS * len(expected_ids))
+
+
+def test_history_goes_to_every_replica_that_keeps_it(tmp_path):
+    """No block may depend on one host, which can have been retired since the backup."""
+    operator = create_operator(tmp_path)
+    placement = operator.load_config().placement
+    replica_ids = [set(placement[shard.cell_group]) for shard in operator.load_index().shards]
+    assert replica_ids[0] != replica_ids[1]
+    expected = {f"{axis}/0/rows": set.union(*replica_ids) for axis in ("homes", "cells", "feeders")}
+    expected |= {f"samples/{shard}/rows": node_ids for shard, node_ids in enumerate(replica_ids)}
+    expected["homes/16384/rows"] = replica_ids[0]  # of homes that the model no longer has
+    backup = write_backup(operator, tmp_path / "backup", history_paths=expected)
+    restored = run_restore(backup, tmp_path / "restored")
+
+    for path, node_ids in expected.items():
+        copies = list(restored.path.glob(f"hosts/*/history/*/{path}"))
+        assert {copy.parents[2].name for copy in copies} == {f"node-{each}" for each in node_ids}
+        assert {copy.read_bytes() for copy in copies} == {b"rows"}
+        assert len({copy.stat().st_ino for copy in copies}) == 1

@@ -8,9 +8,10 @@ A later model may have raised defaults or lengthened leases, so no timeout bound
 Each home is charged its devices' ratings until it acknowledges a lease, which replaces both.
 """
 
-import itertools
+import os
 import secrets
 import shutil
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from datetime import datetime
 from pathlib import Path
@@ -41,7 +42,10 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.provisioning import get_host_directory, renew_secrets
 from cellvpp.errors import InputError
+from cellvpp.grid.ids import GridIds
 from cellvpp.grid.model import Grid
+from cellvpp.history.spool import get_sample_directory
+from cellvpp.history.writer import list_row_directories
 from cellvpp.leases.image import LedgerImage
 from cellvpp.model.bundle import load_grid
 from cellvpp.model.counters import CounterBounds
@@ -87,8 +91,7 @@ def restore_cluster(
         digests = [index.digest, index.previous_digest, *index.list_digests()]
         for host in set(directories.values()) - {operator}:
             host.store.link_files(operator.store, digests)
-        node_ids = {node for nodes in _get_placement(checkpoints).values() for node in nodes}
-        _distribute_history(backup, {node_id: directories[node_id] for node_id in sorted(node_ids)})
+        _distribute_history(backup, index, _get_placement(checkpoints), directories)
         if config.tls:  # last, because a host's directory can start once it has a cluster file
             renew_secrets(operator, None, (), ())
     return index
@@ -226,9 +229,28 @@ def _write_records(log: LogStore, records: Iterable[Record]) -> None:
         log.write(WriteBatch(0, [record]))
 
 
-def _distribute_history(backup: BackupDirectory, directories: dict[int, ClusterDirectory]) -> None:
-    """Give each block to one node. Reads ask every node, and a block's replicas then fetch it."""
-    blocks = sorted(backup.history.glob("*/*"))
-    for block, (node_id, directory) in zip(blocks, itertools.cycle(directories.items())):
-        target = directory.get_history_directory(node_id) / block.relative_to(backup.history)
-        _copy_private_files(block, target)
+def _distribute_history(
+    backup: BackupDirectory,
+    index: ModelIndex,
+    placement: dict[int, tuple[int, ...]],
+    directories: dict[int, ClusterDirectory],
+) -> None:
+    """Give each block to every replica that keeps it, because some host may never be deployed.
+
+    The replicas of shard 0 keep the blocks of removed elements. Files never change, so they are
+    hard links, and the output needs space for only one copy.
+    """
+    replica_ids: dict[str, set[int]] = defaultdict(set)
+    for shard in index.shards:
+        names = list_row_directories([GridIds(shard.feeders, shard.cells, shard.homes)])
+        for name in (*names, get_sample_directory(shard.id)):
+            replica_ids[name].update(placement[shard.cell_group])
+    for block in {file.parent for file in backup.history.glob("*/*/*")}:
+        name = block.relative_to(backup.history).as_posix()
+        first_copy, *other_copies = (
+            directories[node_id].get_history_directory(node_id) / name
+            for node_id in replica_ids[name] or placement[index.shards[0].cell_group]
+        )
+        _copy_private_files(block, first_copy)
+        for copy in other_copies:
+            shutil.copytree(first_copy, copy, copy_function=os.link)

@@ -127,12 +127,12 @@ class HistoryWriter:
 
     async def _select_row_directories(self, assignment: Assignment) -> tuple[set[str], bool]:
         """Return the directories to repair, and whether every peer has named its own."""
-        directories = _list_row_directories(assignment.shards.values())
+        directories = list_row_directories(assignment.shards.values())
         if assignment.model_ids is None:
             return directories, True
         listings = await self._caller.call_nodes(assignment.peer_ids, ListDirectories())
         stored = {directory for listing in listings.values() for directory in listing}
-        directories |= stored - _list_row_directories([assignment.model_ids])
+        directories |= stored - list_row_directories([assignment.model_ids])
         return directories, len(listings) == len(assignment.peer_ids)
 
     async def _compact_rows(self) -> None:
@@ -171,7 +171,7 @@ async def _select_sample_directories(assignment: Assignment) -> tuple[set[str], 
     return set(map(get_sample_directory, assignment.shards)), True
 
 
-def _list_row_directories(id_sets: Iterable[GridIds]) -> set[str]:
+def list_row_directories(id_sets: Iterable[GridIds]) -> set[str]:
     directories = set()
     for grid_ids in id_sets:
         for axis, ids in zip(AXES, grid_ids, strict=True):
