@@ -15,3 +15,8 @@ original directory.
 a trial added is kept.
 
 **Tests.** The three on trial and restored directories in `tests/backup/test_credentials.py`.
+
+**A restored `--data-dir` lost its people.** An independent test issued a token in a restored directory, changed the original one
+later, and restored again with the restored one as `--data-dir`. The token got 401, because only the lineages of the newest source
+and of the backup could add people. That of `--data-dir` now can too
+(`test_restored_data_directory_keeps_its_people_after_a_change_in_the_original`).

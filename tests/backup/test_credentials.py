@@ -212,6 +212,19 @@ def test_revocations_of_an_original_and_a_restored_directory_both_hold(tmp_path,
     assert [person.name for person in people] == ["carol"]
 
 
+def test_restored_data_directory_keeps_its_people_after_a_change_in_the_original(tmp_path):
+    operator = create_operator(tmp_path)
+    options = ["--permission", "read", "--data-dir"]
+    assert run_cli("token", "issue", "bob", *options, operator.path) == 0
+    backup = write_backup(operator, tmp_path / "backup")
+    first = run_restore(backup, tmp_path / "first")
+    assert run_cli("token", "issue", "alice", *options, first.path) == 0
+    assert run_cli("token", "revoke", "bob", "--data-dir", operator.path) == 0
+
+    second = run_restore(backup, tmp_path / "second", "--data-dir", first.path)
+    assert [person.name for person in second.load_tokens().people] == ["alice"]
+
+
 @pytest.mark.xfail(strict=True, reason="nothing that survives has a record of the revocation")
 def test_revocation_survives_the_loss_of_all_but_an_earlier_copy_of_a_backup(tmp_path):
     operator = create_operator(tmp_path)

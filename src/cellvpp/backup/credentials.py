@@ -101,7 +101,7 @@ def merge_credentials(
     restored.save_config(
         replace(restored.load_config(), nodes=nodes, gateways=gateways, revoked_nodes=revoked_nodes)
     )
-    restored.save_tokens(_merge_tokens(sources, backup))
+    restored.save_tokens(_merge_tokens(sources, backup, survivor))
     registries = list(map(_load_registry, sources))
     paths = [*(path for each in registries for path in each.paths), str(backup.path.resolve())]
     replaced_digests = {digest for source in sources for digest in _list_replaced_digests(source)}
@@ -144,7 +144,9 @@ def _list_sources(
     return sources
 
 
-def _merge_tokens(sources: list[ClusterDirectory], backup: BackupDirectory) -> Tokens:
+def _merge_tokens(
+    sources: list[ClusterDirectory], backup: BackupDirectory, survivor: ClusterDirectory | None
+) -> Tokens:
     """Return the first tokens that no source has replaced, without those that any one refuses."""
     replaced_digests: set[str] = set()
     refused_digests: set[str] = set()
@@ -157,7 +159,8 @@ def _merge_tokens(sources: list[ClusterDirectory], backup: BackupDirectory) -> T
     revoked_digests = {digest for each in candidates for digest in each.revoked_digests}
     # Either of two copies may have issued more. Only 0.4.0 revoked a token without a record.
     chosen = sources[candidates.index(tokens)]
-    lineage_ids = {_load_registry(each).lineage_id for each in (chosen, backup.operator)}
+    issuers = filter(None, (chosen, backup.operator, survivor))
+    lineage_ids = {_load_registry(each).lineage_id for each in issuers}
     for source, other in zip(sources, candidates, strict=True):
         if _load_registry(source).lineage_id in lineage_ids and other.operate == tokens.operate:
             people = (each for each in other.people if each.issued_at and each not in tokens.people)
