@@ -50,6 +50,11 @@ truth, as a fraction of the target, at 4 s of delay for 60 homes (8 seeds, 88 re
 Meters that are read once a second miss most of such gaps, and no frame says whether a home has its own controller.
 `test_steady_target_is_short_while_setpoints_expire_on_slow_links` guards against that change.
 
+**Open, in the simulator.** A simulated home keeps only its newest request. If that is newer than a frame's token, the home counts from the token,
+and not from its last request before it. Setpoints that should end at 12 s then end at 17. That is never later than a gateway which times the lease itself may end it,
+but simulated gaps on slow links are too short. A fix needs each home's earlier requests, and changes every seed with a field delay, so it was not built.
+`test_setpoints_are_timed_from_a_request_that_preceded_their_token` is an expected failure when a later poll precedes the frame.
+
 **Rejected.** Counting unfetched caps in `polled_mw`, which is documented and checked as fetched caps only.
 
 **Tests.** `tests/control/cell/tracking/test_late_homes.py`, `tests/control/cell/caps/test_opposing_caps.py` and

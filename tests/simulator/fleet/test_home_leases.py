@@ -1,11 +1,13 @@
 import msgspec
 import numpy as np
+import pytest
 
 from cellvpp.audit.records import IntervalSample, Violation
 from cellvpp.leases.terms import LeaseId
 from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, NO_LEASE, MeterReading
 from cellvpp.simulator.field_events import CutCells, RebootDevices
+from tests.known_issues import mark_known_issue
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 
@@ -30,6 +32,27 @@ def test_home_that_missed_a_poll_times_the_lease_from_its_older_token():
     head.run_for(6)
 
     assert not head.state.is_leased.any()
+
+
+@pytest.mark.parametrize(
+    "has_later_poll",
+    [False, pytest.param(True, marks=mark_known_issue("a home keeps only its newest token"))],
+)
+def test_setpoints_are_timed_from_a_request_that_preceded_their_token(has_later_poll):
+    """The homes miss the poll at 5 s, whose token the setpoints carry, so they count from 0 s."""
+    head = ScriptedHead(CutCells(at_s=1, duration_s=5, cells=6))
+    head.renew_leases(duration_s=30)
+    head.run_for(5 - head.time_s)
+    head.poll_homes(wait_s=2)
+    frame = head.create_setpoints([-100, 0, 0], duration_s=12)
+    if has_later_poll:
+        head.poll_homes()
+    head.send_frame(frame, wait_s=1)
+    assert head.state.setpoint_w.any()
+
+    head.run_for(13 - head.time_s)
+
+    assert not head.state.setpoint_w.any()
 
 
 def test_homes_ignore_lower_ids_foreign_tokens_and_absent_leases():

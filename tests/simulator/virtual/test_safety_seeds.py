@@ -29,6 +29,7 @@ VOLT_VAR_SEEDS = {
     "volt-var-response-on-another-phase": 7013082,
     "export-beside-an-overloaded-conductor": 9650604,
     "transformer-that-devices-keep-overloaded": 9771005,
+    "volt-var-response-of-polled-homes": 26000132,
 }
 
 

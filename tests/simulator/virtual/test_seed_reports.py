@@ -79,3 +79,8 @@ def test_reports_are_accurate_while_setpoints_arrive_late():
 
 def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
     assert run_seed(15000384).failures == []
+
+
+@mark_known_issue("a report omits a reboot, and lower limits that follow it", is_strict=False)
+def test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers():
+    assert [each for each in run_seed(26000093).failures if "false_report" in each] == []
