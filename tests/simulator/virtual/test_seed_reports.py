@@ -81,6 +81,6 @@ def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
     assert run_seed(15000384).failures == []
 
 
-@mark_known_issue("a report omits a reboot, and lower limits that follow it", is_strict=False)
+@mark_known_issue("reports omit a reboot, and the revisions that follow them", is_strict=False)
 def test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers():
     assert [each for each in run_seed(26000093).failures if "false_report" in each] == []
