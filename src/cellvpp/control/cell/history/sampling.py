@@ -43,6 +43,7 @@ class _Readings(NamedTuple):
     status: UInt8Array
     load_w: Int32Array
     has_load_reading: BoolArray
+    import_limit_includes_load: BoolArray
     voltage_mpu: Int32Array
     net_export_w: Int32Array
     default_w: Int32Array
@@ -116,10 +117,12 @@ def _sample_home(
             readings.default_w[EXPORT, position],
             readings.default_w[IMPORT, position],
         )
-    is_dispatched = not is_lapsed and (change_w[0] | change_w[1] | change_w[2]) != 0
-    expected_w = _compute_baseline(home, export_w, import_w)
-    if is_dispatched:
-        expected_w = _apply_setpoints(home, expected_w, change_w, export_w, import_w)
+        change_w = (0, 0, 0)
+    values[Column.IMPORT_LIMIT_W.value, index] = import_w
+    included_load_w = load_w * readings.import_limit_includes_load[position]
+    import_w -= included_load_w  # if negative, the charger leaves that much generation to the load
+    is_dispatched = (change_w[0] | change_w[1] | change_w[2]) != 0
+    expected_w = _compute_expected_powers(home, change_w, export_w, import_w)
 
     net_export_w = readings.net_export_w[position]
     actual_w = _gather(readings.measured_w, devices)
@@ -135,11 +138,12 @@ def _sample_home(
         widest_export_w = max(
             export_w, limits.previous_limits_w[EXPORT, index], limits.limits_w[EXPORT, index]
         )
-        widest_import_w = max(
-            import_w, limits.previous_limits_w[IMPORT, index], limits.limits_w[IMPORT, index]
-        )
+        held_import_w = max(limits.previous_limits_w[IMPORT, index], limits.limits_w[IMPORT, index])
+        widest_import_w = max(import_w, held_import_w - included_load_w, 0)
         obedient_w = clip_to_envelope(sum(actual_w), load_w, widest_export_w, widest_import_w)
         is_obedient = _is_meter_error(obedient_w - sum(actual_w), net_export_w)
+        read_home = _limit_to_reading(home, actual_w)
+        expected_w = _compute_expected_powers(read_home, change_w, export_w, import_w)
         if is_obedient and not _is_meter_error(sum(expected_w) - sum(actual_w), net_export_w):
             net_export_w += sum(expected_w) - sum(actual_w)  # it has since followed its fetch
             actual_w, is_estimated = expected_w, True
@@ -174,7 +178,6 @@ def _sample_home(
     values[Column.IS_OBSERVED.value, index] = True
     values[Column.IS_ESTIMATED.value, index] = is_estimated
     values[Column.EXPORT_LIMIT_W.value, index] = max(export_w, -load_w)  # no limit forces import
-    values[Column.IMPORT_LIMIT_W.value, index] = import_w
     values[Column.NET_EXPORT_W.value, index] = net_export_w
     values[Column.VOLTAGE_MPU.value, index] = max(readings.voltage_mpu[position], 0)
 
@@ -183,15 +186,52 @@ def _sample_home(
 def _compute_baseline(home: _Home, export_w: int, import_w: int) -> DevicePowers:
     total_w = sum(home.preferred_w)
     shift_w = clip_to_envelope(total_w, home.load_w, export_w, import_w) - total_w
-    return shift_in_merit_order(shift_w, home.preferred_w, home.minimum_w, home.maximum_w)
+    return _shift_preferred_powers(home, shift_w)
 
 
 @inline_kernel
-def _apply_setpoints(
-    home: _Home, baseline_w: DevicePowers, change_w: DevicePowers, export_w: int, import_w: int
+def _shift_preferred_powers(home: _Home, shift_w: int) -> DevicePowers:
+    """Beyond the ranges on offer, a limit can still lower a charger or solar to 0."""
+    power_w = shift_in_merit_order(shift_w, home.preferred_w, home.minimum_w, home.maximum_w)
+    remaining_w = sum(home.preferred_w) + shift_w - sum(power_w)
+    battery_w, ev_charger_w, solar_w = power_w
+    return shift_in_merit_order(
+        remaining_w, power_w, (battery_w, ev_charger_w, 0), (battery_w, 0, solar_w)
+    )
+
+
+@inline_kernel
+def _limit_to_reading(home: _Home, actual_w: DevicePowers) -> _Home:
+    """A device that offers no range may prefer an assumed rating, which predicts no rise."""
+    battery_w, ev_charger_w, solar_w = home.preferred_w
+    if home.minimum_w[EV_CHARGER] == home.maximum_w[EV_CHARGER]:
+        ev_charger_w = max(ev_charger_w, actual_w[EV_CHARGER])
+    if home.minimum_w[SOLAR] == home.maximum_w[SOLAR]:
+        solar_w = min(solar_w, actual_w[SOLAR])
+    change_w = (0, ev_charger_w - home.preferred_w[EV_CHARGER], solar_w - home.preferred_w[SOLAR])
+    return _Home(
+        home.load_w,
+        (battery_w, ev_charger_w, solar_w),
+        _add_powers(home.minimum_w, change_w),
+        _add_powers(home.maximum_w, change_w),
+    )
+
+
+@inline_kernel
+def _add_powers(first_w: DevicePowers, second_w: DevicePowers) -> DevicePowers:
+    return first_w[0] + second_w[0], first_w[1] + second_w[1], first_w[2] + second_w[2]
+
+
+@inline_kernel
+def _compute_expected_powers(
+    home: _Home, change_w: DevicePowers, export_w: int, import_w: int
 ) -> DevicePowers:
+    baseline_w = _compute_baseline(home, export_w, import_w)
+    if (change_w[0] | change_w[1] | change_w[2]) == 0:
+        return baseline_w
     minimum_w, maximum_w = home.minimum_w, home.maximum_w
-    total_w = clip_to_envelope(sum(baseline_w) + sum(change_w), home.load_w, export_w, import_w)
+    total_w = sum(baseline_w) + sum(change_w)
+    total_w = clip_to_envelope(total_w, home.load_w, export_w, max(import_w, 0))
     power_w = (
         baseline_w[0] + clip_change(change_w[0], baseline_w[0], minimum_w[0], maximum_w[0]),
         baseline_w[1] + clip_change(change_w[1], baseline_w[1], minimum_w[1], maximum_w[1]),
@@ -209,7 +249,7 @@ def _divide_net_export(home: _Home, expected_w: DevicePowers, net_export_w: int)
     if _is_meter_error(total_w - sum(home.preferred_w), net_export_w):
         return home.preferred_w
     shift_w = total_w - sum(home.preferred_w)
-    return shift_in_merit_order(shift_w, home.preferred_w, home.minimum_w, home.maximum_w)
+    return _shift_preferred_powers(home, shift_w)
 
 
 @inline_kernel
