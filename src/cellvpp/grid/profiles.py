@@ -18,6 +18,7 @@ from cellvpp.grid.series.channels import (
     has_ambiguous_direction,
     is_channel_title,
     is_gross_load,
+    is_limit_or_self_consumption,
     is_production,
 )
 from cellvpp.grid.series.gaps import insert_gaps, mark_replaced_times
@@ -177,6 +178,11 @@ def _check_summands(path: Path, channels: list[Series], is_solar: bool) -> None:
         raise InputError(
             f"{path}: the channel {label} of {channels[0].title} could be import or export; "
             "name it one of those"
+        )
+    for label in filter(is_limit_or_self_consumption, labels):
+        raise InputError(
+            f"{path}: the channel {label} of {channels[0].title} is a limit or self-consumption; "
+            f"delete it, and give the whole {'solar power' if is_solar else 'load'}"
         )
     if not is_solar and is_production(labels[0]):
         raise InputError(f"{path}: the channel {labels[0]} of {channels[0].title} is no load")

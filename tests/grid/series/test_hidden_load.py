@@ -174,3 +174,24 @@ def test_production_as_solar_power_and_usage_beside_a_total_are_read(
     profiles = read_table(tmp_path, f"time,nmi,{titles}", *rows, is_solar=is_solar)
 
     assert profiles.power_w.tolist() == [[2000], [2000]]
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells"),
+    [
+        ("Self-consumption (kW),Export (kW)", "1,0"),
+        ("SelfConsumption (kW)", "1"),
+        ("Self consumed (kW)", "1"),
+        ("Import limit (kW),Export (kW)", "1,0"),
+        ("channel,kW", "Demand Limit,1"),
+    ],
+)
+def test_limit_or_self_consumption_is_not_read_as_load(tmp_path, titles, cells):
+    with pytest.raises(InputError, match="is a limit or self-consumption"):
+        read_table(tmp_path, f"time,nmi,{titles}", f"home,{cells}", f"home,{cells}")
+
+
+def test_export_limit_beside_the_load_is_accepted(tmp_path):
+    titles = "time,nmi,Import (kW),Export limit (kW)"
+
+    assert read_table(tmp_path, titles, "home,2,5", "home,2,5").power_w.max() == 2000

@@ -15,6 +15,7 @@ _GROSS_LOAD: Final = re.compile(
 )
 _UNKNOWN_DIRECTION: Final = re.compile("received|reverse")
 _PRODUCTION: Final = re.compile("produc(ed|tion)|generated")
+_LIMIT_OR_SELF_CONSUMPTION: Final = re.compile("(^|_)limits?(_|$)|self_?consum")
 _QUANTITY_WORDS: Final = re.compile(
     r"((export(s|ed)?|feed_?in|solar|generat(ion|ed)|produc(ed|tion)|pv|import(s|ed)?|consumption"
     r"|load|usage|demand|controlled|grid|site|total|general|active|energy|power|to|from)(_|$))+"
@@ -29,6 +30,11 @@ def find_channel_kind(channel: str) -> str:
 def is_production(channel: str) -> bool:
     """Return whether it is no load, but could be solar power or a net meter's export."""
     return not find_channel_kind(channel) and bool(_PRODUCTION.search(channel))
+
+
+def is_limit_or_self_consumption(channel: str) -> bool:
+    """Return whether it is a setting, or only the solar power that the home itself uses."""
+    return bool(_LIMIT_OR_SELF_CONSUMPTION.search(channel))
 
 
 def is_channel_title(title: str) -> bool:
