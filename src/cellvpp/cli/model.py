@@ -11,7 +11,7 @@ import typer
 from cellvpp.api import model_changes
 from cellvpp.api.client import Client
 from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
-from cellvpp.cli.output import print_next_command, print_next_step
+from cellvpp.cli.output import print_next_command, print_next_step, print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import encode_toml
 from cellvpp.deployment.model_store import DirectoryStore
@@ -181,7 +181,10 @@ def _compile_model(
 ) -> ModelIndex:
     from cellvpp.model import proposal
 
+    tables_settings_path = proposal.find_settings_file(network)
     settings = proposal.update_settings(active, proposal.read_settings_file(settings_path, network))
+    if settings_path and tables_settings_path and not settings_path.samefile(tables_settings_path):
+        print_warning(f"{tables_settings_path} is not read, because --settings replaces it")
     changes = proposal.read_proposal(network, settings)
     for note in changes.notes:
         typer.echo(note)

@@ -56,10 +56,14 @@ def update_settings(active: ModelIndex, values: dict[str, Any]) -> ModelSettings
         raise InputError(f"invalid settings: {error}") from error
 
 
+def find_settings_file(network: Path | None) -> Path | None:
+    path = network / SETTINGS_FILE_NAME if network else None
+    return path if path and path.is_file() else None
+
+
 def read_settings_file(path: Path | None, network: Path | None) -> dict[str, Any]:
     """Read `path`, or else the settings file among the tables of `network`, if it has one."""
-    if path is None and network and (network / SETTINGS_FILE_NAME).is_file():
-        path = network / SETTINGS_FILE_NAME
+    path = path or find_settings_file(network)
     try:
         return tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
     except (OSError, ValueError) as error:
