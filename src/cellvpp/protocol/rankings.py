@@ -31,7 +31,7 @@ class RankedElement(View, frozen=True, kw_only=True):
     voltage_max_pu: float | None
     net_export_w: int
     curtailed_w: int  # solar power; the sum of the next three
-    curtailed_network_w: int
+    curtailed_network_w: int  # includes operator limits
     curtailed_dispatch_w: int
     curtailed_lapse_w: int
 
