@@ -14,6 +14,9 @@ The command passes on the ids of `cluster.toml`, and omits them only if the node
 
 **Limit.** The tombstones give a count, not ids. Until the added nodes' groups have had a head after the upgrade, a request that names
 enough other nodes as lost, and omits the added ones, is accepted. The command refuses that too.
+On real processes, a request that named 6, 7 and 8 for 3, 4 and 5 got 200, and the dispatcher restarted without its reports.
+No file of the answering hosts has the ids, so the node cannot tell that request from a correct one. The expected failure is
+`test_recovery_after_an_upgrade_is_refused_if_it_names_other_ids_than_the_added_nodes`.
 
 **Tests.** `test_recovery_is_refused_while_tombstones_show_a_move_to_unknown_nodes`,
 `test_unknown_nodes_can_be_named_as_lost_if_tombstones_show_a_move`, `tests/cli/test_recover.py`.

@@ -1,5 +1,7 @@
 """A group that may lack a committed entry waits for an operator, and then for old leases."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,7 @@ from cellvpp.errors import InputError
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
+from tests.known_issues import mark_known_issue
 
 LEASE_EXPIRY_S = Timing().lease_expiry_s
 
@@ -447,3 +450,11 @@ def test_isolated_replacement_does_not_restart_an_empty_group_alone(rank):
     assert describe_group(cluster, isolated_node).state == "waiting"
     cluster.cut_links.clear()
     cluster.run_until(cluster.is_healthy)
+
+
+@mark_known_issue("tombstones give the number of unknown nodes, but not their ids")
+def test_recovery_after_an_upgrade_is_refused_if_it_names_other_ids_than_the_added_nodes():
+    cluster = upgrade_after_a_move()
+    with contextlib.suppress(InputError):
+        force_recovery(cluster, 0, [6, 7, 8])
+    assert cluster.get_host(0).recovery.get_decision(0) is None
