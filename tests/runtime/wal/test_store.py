@@ -1,4 +1,5 @@
 import os
+import shutil
 from pathlib import Path
 from random import Random
 
@@ -169,3 +170,25 @@ def test_decoder_returns_exactly_the_undamaged_frames():
             data[start : start + length] = random.choice(garbage)
         expected = [batch for batch, frame in zip(batches, frames, strict=True) if frame in data]
         assert [frame.records for frame in log_format.decode_frames(bytes(data), 1)] == expected
+
+
+def test_copy_of_a_restored_log_overwrites_no_segment_of_a_log_that_started_empty(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(log_store, "SEGMENT_BYTES", 1)  # each write starts a segment
+    restored_path, live_path = tmp_path / "restored", tmp_path / "live"
+    restored_path.mkdir()
+    live_path.mkdir()
+    chunk_count = log_store.SPARE_SEGMENT_COUNT + 4
+    write_records(
+        restored_path,
+        [create_chunk_record(1, each, each == chunk_count - 1) for each in range(chunk_count)],
+    )
+    LogStore(live_path).preallocate_segments()
+    write_records(live_path, [create_chunk_record(5), *map(create_entry_record, (6, 7))])
+    expected = read_group(live_path).list_commands()
+
+    shutil.copytree(restored_path, live_path, dirs_exist_ok=True)
+
+    assert [index for index, _, _ in expected] == [6, 7]
+    assert read_group(live_path).list_commands() == expected

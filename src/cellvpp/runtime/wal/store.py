@@ -27,6 +27,8 @@ from cellvpp.runtime.wal.marker import LogMarker
 SEGMENT_BYTES: Final = 4 << 20
 MAX_OBSOLETE_PER_LIVE_SEGMENT: Final = 8
 SPARE_SEGMENT_COUNT: Final = 6  # enough to last until the first checkpoints free some
+# A restored log counts from 1. If it is copied again, it must not overwrite live segments.
+_FIRST_SPARE_SEGMENT: Final = 1_000_001
 
 # Linux caches a large write as one large page, and would later write all of it back for each fsync.
 _ZERO_PAGE: Final = bytes(4096)
@@ -77,7 +79,7 @@ class LogStore:
         """Give a new log segments to reuse, so that its first fsyncs are as fast as later ones."""
         if self._segments:
             return
-        self._segments = list(range(1, SPARE_SEGMENT_COUNT + 1))
+        self._segments = [_FIRST_SPARE_SEGMENT + index for index in range(SPARE_SEGMENT_COUNT)]
         for path in map(self._get_path, self._segments):
             self._file_system.create_file(path)
             for offset in range(0, SEGMENT_BYTES, len(_ZERO_PAGE)):
