@@ -14,6 +14,7 @@ from cellvpp.cli.output import print_next_command
 from cellvpp.cli.status import format_groups
 from cellvpp.cli.wait import POLL_INTERVAL_S
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.errors import InputError
 from cellvpp.protocol.views import Status
 
@@ -38,10 +39,8 @@ def run_command(
             "run behind a partition; make sure that they are stopped and pass --accept-data-loss"
         )
     directory = ClusterDirectory(data_directory)
-    nodes = directory.load_config().nodes if directory.cluster_file.exists() else ()
-    start_recovery = partial(
-        _start_recovery, node_ids=lost_node_ids or [], configured_ids={node.id for node in nodes}
-    )
+    config = directory.load_config() if directory.cluster_file.exists() else None
+    start_recovery = partial(_start_recovery, node_ids=lost_node_ids or [], config=config)
     status = run_with_client(data_directory, start_recovery)
     typer.echo(format_groups(status))
     typer.echo(
@@ -52,14 +51,17 @@ def run_command(
     print_next_command("status", "--data-dir", data_directory)
 
 
-async def _start_recovery(client: Client, node_ids: list[int], configured_ids: set[int]) -> Status:
+async def _start_recovery(
+    client: Client, node_ids: list[int], config: ClusterConfig | None
+) -> Status:
     """The answering node may be the one that is cut off, so ask the named nodes themselves.
 
-    It may also not know the added nodes among `configured_ids`, which are those of `cluster.toml`.
+    It may also not know the added nodes of `config`. A revoked one can never return with its logs.
     """
     nodes = (await client.get_status()).nodes
-    unknown_ids = configured_ids.difference(node.id for node in nodes)
-    if unnamed_ids := sorted(unknown_ids.difference(node_ids)):
+    configured_nodes, revoked_ids = (config.nodes, config.revoked_nodes) if config else ((), ())
+    unknown_ids = {node.id for node in configured_nodes}.difference(node.id for node in nodes)
+    if unnamed_ids := sorted(unknown_ids.difference(node_ids, revoked_ids)):
         raise InputError(
             f"nodes {unnamed_ids} of cluster.toml are unreachable, and may have more complete "
             "logs; start them, or name them as lost too"
@@ -88,14 +90,18 @@ async def _probe_node(client: Client, url: str) -> int | None:
 
 
 async def _wait_for_leases(client: Client) -> Status:
-    """Return once no group waits for old leases, and the elections after that have had time."""
-    status = await client.get_status()
-    while any(group.state == "recovering" for group in status.groups):
+    """Return once no group waits for old leases, and the elections after that have had time.
+
+    A group that restarts empty is `waiting` until one of its nodes announces the new replica.
+    """
+    status, remaining_poll_count = await client.get_status(), _ELECTION_POLL_COUNT
+    while remaining_poll_count and _has_state(status, "waiting", "recovering", "electing"):
         await asyncio.sleep(POLL_INTERVAL_S)
         status = await client.get_status()
-    for _ in range(_ELECTION_POLL_COUNT):
-        if all(group.state not in ("electing", "recovering") for group in status.groups):
-            break
-        await asyncio.sleep(POLL_INTERVAL_S)
-        status = await client.get_status()
+        is_recovering = _has_state(status, "recovering")
+        remaining_poll_count = _ELECTION_POLL_COUNT if is_recovering else remaining_poll_count - 1
     return status
+
+
+def _has_state(status: Status, *states: str) -> bool:
+    return any(group.state in states for group in status.groups)
