@@ -6,6 +6,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.cell.recent_commands import RecentCommands
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
@@ -63,6 +64,7 @@ class CellState:
         self.peak_sunlight = 0.0  # of the newest round
         self.sent_id: LeaseId | None = NO_LEASE_ID  # of the newest envelopes; 0.4.0 stored none
         self.shares: AcceptedShares | None = None  # the newest
+        self.recent_commands = RecentCommands()
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
@@ -96,6 +98,7 @@ class CellState:
                 if sequence <= self.last_sequence:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
                 self.shares = shares
+                self.recent_commands.record_shares(shares)
                 self.history.append((sequence, int(shares.share_w.sum())))
             case entry if isinstance(entry, TrackingEntry):
                 self._apply_tracking_entry(entry)
@@ -137,6 +140,9 @@ class CellState:
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings, self.false_ids = snapshot.frozen_readings, snapshot.false_ids
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
+        self.recent_commands = RecentCommands()
+        if self.shares:
+            self.recent_commands.record_shares(self.shares)
 
     def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings | FalseIds) -> None:
         match record:
@@ -160,6 +166,8 @@ class CellState:
         match entry:
             case AcceptedRevision(sequence) if sequence != self.last_sequence:
                 raise SafetyError(f"dispatch {sequence} revised after {self.last_sequence}")
+            case AcceptedRevision(band_w=band_w):
+                self.recent_commands.record_revision(band_w)
             case TrackingState() as tracking:
                 self.tracking = tracking
             case OpenLoop():
@@ -183,6 +191,7 @@ class CellState:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
             self.shares = remap_shares(self.shares, cells, homes)
+        self.recent_commands.remap_cells(cells)
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
         if self.digest:

@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.control.cell.evidence import arrays
 from cellvpp.control.cell.evidence.digest import expand_digest
+from cellvpp.control.cell.evidence.inheritance import estimate_setpoints_w
 from cellvpp.control.cell.evidence.weather import Weather
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -63,7 +64,7 @@ class EvidenceRecord:
         self._inherited_digest = state.digest
         self._sent_ids = np.full(len(telemetry.home_counts), -1)  # of each cell's setpoints, packed
         if state.shares:
-            self._inherit_setpoints(state.shares)
+            self._inherit_setpoints(state, state.shares)
 
     def compute_status_delay_s(self) -> float:
         """A slow home's answer counts for the poll after its own, and its lease from its token."""
@@ -205,16 +206,12 @@ class EvidenceRecord:
         for row in np.flatnonzero(was_unknown & np.isfinite(self.weather.values[:, 0])):
             readings.weather[row] = self.weather.values[row].repeat(self._telemetry.home_counts)
 
-    def _inherit_setpoints(self, shares: AcceptedShares) -> None:
-        """Continue the last dispatch in equal parts. Its range assumes that it has just started."""
-        telemetry, commands = self._telemetry, self.evidence.commands
-        was_present = np.ones_like(self.is_offering)
-        if shares.added_homes is not None:
-            was_present[shares.added_homes] = False
-        share_w = shares.share_w if shares.offered_w is None else shares.offered_w
-        mean_w = share_w // telemetry.count_homes(was_present).clip(1)
-        commands.held_w[:] = held_w = mean_w.repeat(telemetry.home_counts) * was_present
-        commands.low_w[:], commands.high_w[:] = held_w.clip(max=0), held_w.clip(min=0)
+    def _inherit_setpoints(self, state: CellState, shares: AcceptedShares) -> None:
+        """Continue the newest dispatch, `shares`. The range assumes that it has just started."""
+        commands, home_counts = self.evidence.commands, self._telemetry.home_counts
+        commands.held_w[:], commands.low_w[:], commands.high_w[:] = np.rint(
+            estimate_setpoints_w(state, self._register, home_counts, self._context.timing)
+        )
         expiry_s = self._started_s + self._context.timing.target_validity_s
         age_s = shares.estimate_age_s(self._context.settings.read_wall_clock())
         commands.held_expiry_s[:], commands.sent_expiry_s[:] = expiry_s - age_s, expiry_s

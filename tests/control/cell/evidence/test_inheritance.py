@@ -1,0 +1,143 @@
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from cellvpp.codec import ENCODER
+from cellvpp.control.cell.evidence.record import EvidenceRecord
+from cellvpp.control.cell.state import CellState
+from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import BATTERY, KIND_COUNT
+from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares
+from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.estimation.test_estimates import check_range, measure_change_mw
+from tests.known_issues import mark_known_issue
+
+START_TIME = datetime(2000, 1, 1, tzinfo=UTC)
+
+
+@pytest.fixture(scope="module")
+def head():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=60, cells=1, feeders=1)))
+    cluster.wait_until_ready()
+    return cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+
+
+def create_band_w(battery_w):
+    band_w = np.zeros((1, KIND_COUNT), np.int32)
+    band_w[0, BATTERY] = battery_w
+    return band_w
+
+
+def create_state(head, commands_w, gap_s=4):
+    """Return a state that has applied one dispatch for each of the battery `commands_w`."""
+    state = CellState(head.model.shard)
+    for index, command_w in enumerate(commands_w):
+        shares = AcceptedShares(
+            index + 1,
+            np.ones(1, np.bool_),
+            np.array([command_w], np.int32),
+            band_w=create_band_w(command_w),
+            accepted_at=START_TIME + timedelta(seconds=index * gap_s),
+        )
+        state.apply(ENCODER.encode(shares))
+    return state
+
+
+def restore_state(head, state):
+    restored = CellState(head.model.shard)
+    restored.restore_snapshot(state.create_snapshot())
+    return restored
+
+
+def sum_inherited_w(head, state, homes=np.s_[:], **columns):
+    """Return the expected, lowest and highest sum of `homes`, with `columns` in the register."""
+    register = head.model.register._replace(**columns)
+    model = SimpleNamespace(
+        register=register, shard=head.model.shard, grid=head.model.grid, cells=head.model.cells
+    )
+    commands = EvidenceRecord(head.context, state, model, head.telemetry).evidence.commands
+    sums_w = [each[homes].sum() for each in (commands.held_w, commands.low_w, commands.high_w)]
+    return pytest.approx(sums_w, abs=len(register.gateway))
+
+
+def test_setpoints_go_to_the_gateway_that_has_the_batteries(head):
+    has_battery = head.model.register.battery_w > 0
+    state, gateway = create_state(head, [9000]), has_battery.astype(np.int32)
+    assert sum_inherited_w(head, state, has_battery, gateway=gateway) == [9000, 0, 9000]
+    assert sum_inherited_w(head, state, ~has_battery, gateway=gateway) == [0, 0, 0]
+
+
+def test_one_gateway_may_hold_the_whole_command_up_to_its_ratings(head):
+    gateway, battery_w = (np.arange(60) < 6).astype(np.int32), np.full(60, 1000, np.int32)
+    for command_w, low_w in ((-9000, -9000), (-30_000, -12_000)):
+        state = create_state(head, [command_w])
+        sums_w = sum_inherited_w(head, state, np.s_[:6], gateway=gateway, battery_w=battery_w)
+        assert sums_w == [command_w / 10, low_w, 0]
+
+
+@pytest.mark.parametrize(
+    ("column", "value"), [("lease_class", POLLED_CLASS), ("is_opted_out", True)]
+)
+def test_homes_that_take_no_setpoints_inherit_none(head, column, value):
+    values = getattr(head.model.register, column).copy()
+    values[:30] = value
+    columns = {column: values, "battery_w": np.full(60, 1000, np.int32)}
+    state = create_state(head, [9000])
+    assert sum_inherited_w(head, state, np.s_[30:], **columns) == [9000, 0, 9000]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("gap_s", [4, 3600])  # a step of the wall clock looks like a long gap
+@pytest.mark.parametrize(("stop_count", "low_w"), [(1, -9000), (4, -9000), (5, 0)])
+def test_range_covers_earlier_dispatches_until_they_expire(
+    head, stop_count, low_w, gap_s, is_restored
+):
+    state = create_state(head, [-9000] + [0] * stop_count, gap_s)
+    state = restore_state(head, state) if is_restored else state
+    assert sum_inherited_w(head, state) == [0, low_w, 0]
+
+
+@pytest.mark.parametrize("stop_count", [10, 100])
+def test_range_covers_earlier_dispatches_of_a_fast_desk(head, stop_count):
+    state = create_state(head, [-9000] + [0] * stop_count, gap_s=0.1)
+    assert sum_inherited_w(head, state) == [0, -9000, 0]
+
+
+def test_steady_target_has_no_wider_range_after_a_snapshot(head):
+    state = restore_state(head, create_state(head, [9000] * 6))
+    assert sum_inherited_w(head, state) == [9000, 0, 9000]
+
+
+@pytest.mark.parametrize(
+    "is_restored",
+    [False, pytest.param(True, marks=mark_known_issue("a snapshot has no revisions"))],
+)
+def test_range_covers_every_revision(head, is_restored):
+    state = create_state(head, [3000])
+    for revision, command_w in enumerate((9000, -2000, 4000), 1):
+        state.apply(ENCODER.encode(AcceptedRevision(1, revision, create_band_w(command_w))))
+    state = restore_state(head, state) if is_restored else state
+    assert sum_inherited_w(head, state) == [4000, -2000, 9000]
+
+
+def test_range_covers_homes_that_missed_the_stop_before_a_failover():
+    grid, events = GridSpec(homes=1800, cells=9, feeders=3), [CutCells(at_s=0.5, cells=6)]
+    cluster = VirtualCluster(Scenario(grid=grid, start_time="02:00", events=events))
+    cluster.wait_until_ready()
+    cluster.run_for(12)
+    cluster.start_scenario()
+    cluster.post_target(-3)
+    cluster.run_for(1)
+    cluster.post_target(0)
+    cluster.run_for(2)
+    cluster.kill_node(cluster.find_head_node(cluster.topology.shards[0].cell_group))
+    cluster.run_for(2)
+    report = cluster.post_target(0)
+    cluster.run_for(3.5)
+    assert (true_mw := measure_change_mw(cluster)) < -1
+    check_range(report, true_mw)
