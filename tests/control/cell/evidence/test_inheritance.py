@@ -14,7 +14,7 @@ from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from tests.control.estimation.test_estimates import check_range, measure_change_mw
+from tests.control.estimation.test_estimates import LOAD_NOISE_MW, check_range, measure_change_mw
 from tests.known_issues import mark_known_issue
 
 START_TIME = datetime(2000, 1, 1, tzinfo=UTC)
@@ -125,7 +125,9 @@ def test_range_covers_every_revision(head, is_restored):
     assert sum_inherited_w(head, state) == [4000, -2000, 9000]
 
 
-def test_range_covers_homes_that_missed_the_stop_before_a_failover():
+@pytest.fixture(scope="module")
+def missed_stop():
+    """Return the report and the true change after a cut, a stop and a failover."""
     grid, events = GridSpec(homes=1800, cells=9, feeders=3), [CutCells(at_s=0.5, cells=6)]
     cluster = VirtualCluster(Scenario(grid=grid, start_time="02:00", events=events))
     cluster.wait_until_ready()
@@ -139,5 +141,16 @@ def test_range_covers_homes_that_missed_the_stop_before_a_failover():
     cluster.run_for(2)
     report = cluster.post_target(0)
     cluster.run_for(3.5)
-    assert (true_mw := measure_change_mw(cluster)) < -1
-    check_range(report, true_mw)
+    true_mw = measure_change_mw(cluster)
+    assert true_mw < -1
+    return report, true_mw
+
+
+def test_range_covers_homes_that_missed_the_stop_before_a_failover(missed_stop):
+    check_range(*missed_stop)
+
+
+@mark_known_issue("the log does not say which homes have acknowledged a dispatch")
+def test_overshoot_counts_homes_that_missed_the_stop_before_a_failover(missed_stop):
+    report, true_mw = missed_stop
+    assert report.overshoot_mw == pytest.approx(-true_mw, abs=LOAD_NOISE_MW)
