@@ -10,4 +10,5 @@ On real processes, two reports just after a limit was lifted were outside it: -1
 **Open.** Comparing the bound with the limit plus the load needs no new state. It was not built, because any appliance of over 10% of the rating would then
 lift a cap for a poll. The 10% also leaves a smaller rise of the limit unreported, on purpose.
 
-**Test:** `test_lower_bound_is_outdated_when_a_higher_load_would_allow_more_generation`, an expected failure.
+**Tests:** `test_lower_bound_is_outdated_when_a_higher_load_would_allow_more_generation` and
+`test_range_covers_a_lower_bound_under_a_higher_limit_that_homes_are_due_to_fetch`, both expected failures.

@@ -8,7 +8,8 @@ In 9650604 each device had at most 2 W. 9771005 passes with the response disable
 
 **Fix and cost.** [Gateways disable the response.](bug-volt-var-moves-other-phase.md) One that stays enabled can still overload a branch:
 117.7% against 93.3% in the test, and 134.9% against 80.6% in seed 7013082. Seed 26000132, whose homes are all polled, has 101.4% against
-100.9%, and 1.0804 pu for a limit of 1.08. It passes with the response disabled.
+100.9%, and 1.0804 pu for a limit of 1.08. Seed 27000189 has 108.1% against 60.6%, and then a feeder's power flow does not converge.
+Both pass with the response disabled.
 
 **Tests.** `test_response_does_not_overload_a_transformer`, whose `fixed` case is an expected failure, and
 `test_seed_is_safe_with_a_disabled_volt_var_response`.

@@ -30,6 +30,7 @@ VOLT_VAR_SEEDS = {
     "export-beside-an-overloaded-conductor": 9650604,
     "transformer-that-devices-keep-overloaded": 9771005,
     "volt-var-response-of-polled-homes": 26000132,
+    "volt-var-response-without-a-power-flow-solution": 27000189,
 }
 
 
