@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.market.offers import UP
+from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import EV_CHARGER, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import (
     CAP_UNCONFIRMED,
@@ -49,6 +49,57 @@ def test_new_head_does_not_take_a_hidden_solar_power_for_a_present_one():
     run.cluster.kill_node(run.cluster.find_head_node(CELL_GROUP))
     true_mw, reports = finish_run(run)
     assert reports[-1].expected_mw == pytest.approx(true_mw[-1], rel=0.1)
+
+
+def inherit_hidden_solar(duration_s, fraction):
+    """Fail over at 56 s, while the gateway repeats `fraction` of each polled solar power."""
+    cluster = (run := start_run({0: -9}, duration_s)).cluster
+    cluster.run_for(48)
+    devices = get_offering(cluster).caps._devices.indices[SOLAR]
+    devices = devices[devices >= 0]
+    powers_w = fraction * cluster.list_heads(CELL_GROUP)[-1].telemetry.powers.preferred_w[devices]
+    run.is_hidden = True
+
+    def repeat_powers(frame):
+        arrays = {name: getattr(frame, name).copy() for name in ("preferred_w", "maximum_w")}
+        for values in arrays.values():
+            values[devices] = powers_w
+        if run.is_hidden:
+            arrays["preferred_age_ms"] = np.full_like(frame.preferred_w, UNKNOWN)
+            arrays["preferred_age_ms"][devices] = 1000 * (3600 + cluster.loop.now_s)
+        return replace(frame, **arrays)
+
+    alter_frames(cluster, Telemetry, repeat_powers)
+    cluster.run_for(8)
+    change_w = get_offering(cluster).caps.device_change_w.sum()
+    assert change_w < -100_000
+    cluster.kill_node(cluster.find_head_node(CELL_GROUP))
+    return run, change_w
+
+
+def test_new_head_counts_no_more_solar_power_than_a_capped_home_has_read():
+    run, change_w = inherit_hidden_solar(400, fraction=0.4)
+    run.cluster.run_for(3 * POLL_INTERVAL_S)
+    offering = get_offering(run.cluster)
+    estimator = offering.caps.estimator
+    now_s = run.cluster.list_heads(CELL_GROUP)[-1].context.now_s
+    estimate = estimator.compute_estimate(now_s)
+    assert estimate.expected_w.sum() == pytest.approx(change_w, rel=0.1)
+    assert estimate.polled_w.sum() == pytest.approx(change_w, rel=0.1)
+    # The sun may have risen since the readings, as far as the export limits allow.
+    assert offering.offers.capped_w.sum() < 1.2 * change_w
+    assert estimate.bias_w[:, DOWN].sum() > -0.2 * change_w
+
+    run.is_hidden = False  # new readings show the same powers
+    run.cluster.run_for(8)
+    assert offering.caps.device_change_w.sum() == pytest.approx(change_w, rel=0.1)
+    assert offering.offers.capped_w.sum() == pytest.approx(change_w, rel=0.1)
+
+
+def test_inherited_cap_is_lifted_if_its_reading_differs_from_the_direct_homes():
+    run, _ = inherit_hidden_solar(600, fraction=0.4)
+    run.cluster.run_for(14 * POLL_INTERVAL_S)
+    assert get_offering(run.cluster).caps.device_change_w.sum() == 0
 
 
 def test_expired_charging_power_is_not_delivered_and_the_range_covers_no_vehicle():

@@ -99,8 +99,10 @@ class CapEstimator:
         may_respond = self._responses[(changes_w.sum(axis=0) <= 0) * 1, np.arange(len(sent_w))] != 0
         # An uncapped power expires like a reading. The change may then be 0, or that of the rating.
         is_expired = self._devices.compute_unobserved_durations_s() > 2 * self._terms.renewal_s
+        is_expired &= self._devices.is_unobserved
         is_capped = self.held_caps_w != UNKNOWN
-        is_lower_bound = self._devices.find_flagged_devices(PREFERRED_LOWER_BOUND) & is_capped
+        is_lower_bound = self._devices.find_flagged_devices(PREFERRED_LOWER_BOUND)
+        is_lower_bound = (is_lower_bound | self._devices.is_inherited) & is_capped
         is_doubtful = (is_expired & is_capped) | is_lower_bound
         largest_w = self._devices.apply_ratings(present, is_doubtful).compute_changes_w(
             self.held_caps_w

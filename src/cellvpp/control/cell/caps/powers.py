@@ -25,6 +25,7 @@ from cellvpp.numerics.arrays import (
 
 CAPPED_KINDS: Final = [EV_CHARGER, SOLAR]
 _NO_DEVICE: Final = -1
+_MAX_IRRADIANCE_DIFFERENCE: Final = 0.1  # between an inherited solar power and the direct homes
 
 
 class PolledPowers(NamedTuple):
@@ -80,10 +81,14 @@ class PolledDevices:
         self.ratings_w = np.stack([register.ev_charger_w[self.homes], self._rating_w])
         # The direct homes' readings show the sun. Nothing shows the vehicle at a capped charger.
         has_direct_solar = register.solar_w[~register.is_polled].any()
-        self._is_unobserved = (self.ratings_w > 0) & np.array([[True], [not has_direct_solar]])
+        self.is_unobserved = (self.ratings_w > 0) & np.array([[True], [not has_direct_solar]])
         self._reported_w = np.full(len(self.homes), UNKNOWN, np.int32)
         self._reported_irradiance = np.full(len(self.homes), np.nan)
         self._was_unread = np.zeros(len(self.homes), np.bool_)
+        # (2, homes) the solar powers that a cap has hidden since before this head's first round.
+        self.is_inherited = np.zeros((2, len(self.homes)), np.bool_)
+        # Their age when they first differed from the direct homes' irradiance.
+        self._diverged_age_ms = np.full(len(self.homes), np.inf)
 
     def gather_devices(self, power_w: Int32Array, kinds: int | list[int] | slice) -> Int32Array:
         """Return the elements of `power_w`, (devices,), by kind and home. No device gives 0."""
@@ -96,9 +101,13 @@ class PolledDevices:
         return np.stack([-import_w, np.maximum(export_w + load_w, 0)])
 
     def compute_unobserved_durations_s(self) -> Float64Array:
-        """Return for how long no reading has shown each uncapped power, in shape (2, homes)."""
-        age_ms = self.gather_devices(self._telemetry.preferred_age_ms, CAPPED_KINDS)
-        return np.asarray(age_ms.clip(0) / 1000 * self._is_unobserved)
+        """Return for how long no reading has shown each uncapped power, in shape (2, homes).
+
+        Direct homes show an inherited solar power only until their irradiance differs from it.
+        """
+        age_ms = self.gather_devices(self._telemetry.preferred_age_ms, CAPPED_KINDS).clip(0)
+        diverged_ms = (age_ms - self._diverged_age_ms).clip(0) * self.is_inherited
+        return np.where(self.is_unobserved, age_ms, diverged_ms) / 1000
 
     def find_flagged_devices(self, flag: int) -> BoolArray:
         """Mark the devices that have `flag` in `Telemetry.cap_flags`, in shape (2, homes)."""
@@ -134,26 +143,35 @@ class PolledDevices:
     def apply_weather(self, reported: PolledPowers, irradiance: Float64Array) -> PolledPowers:
         """Move each available solar power as its cell's `irradiance` has moved since its report.
 
-        A power that a cap already hid at this head's first round is from an unknown irradiance,
-        so its own fraction of the rating stands for that. The same holds for the power that a home
-        without any reading asks for.
+        A power that a cap already hid at this head's first round is from an unknown irradiance.
+        It therefore counts for no more than its reading, nor than `irradiance` gives its rating.
+        A home without any reading asks for a power that only `irradiance` determines.
         """
         irradiance, (charging_w, reported_w) = irradiance[self.cells], reported.uncapped_w
-        is_hidden = self.gather_devices(self._telemetry.preferred_age_ms, SOLAR) != UNKNOWN
-        is_first = np.isnan(self._reported_irradiance)
+        age_ms = self.gather_devices(self._telemetry.preferred_age_ms, SOLAR)
+        is_hidden, is_first = age_ms != UNKNOWN, np.isnan(self._reported_irradiance)
         is_unread = self._telemetry.reading_age_ms[self.homes] == UNKNOWN
         is_unread &= (self._telemetry.estimated_load_w[self.homes] != UNKNOWN) & ~is_hidden
+        is_inherited = self.is_inherited[DOWN]
         is_new = is_first | (reported_w != self._reported_w) | (is_unread != self._was_unread)
+        is_new |= is_inherited & ~is_hidden
         # Until its gateway has answered, a home reports 0.
-        is_inherited = is_hidden & (is_first | (self._reported_w == 0)) | is_unread
+        is_undated = is_hidden & (is_first | (self._reported_w == 0)) & np.isfinite(irradiance)
+        np.copyto(is_inherited, is_undated, where=is_new)
         own_irradiance = reported_w / self._rating_w.clip(1)
-        np.copyto(
-            self._reported_irradiance,
-            np.where(is_inherited, own_irradiance, irradiance),
-            where=is_new,
+        new_irradiance = np.select(
+            [is_unread, is_inherited],
+            [own_irradiance, np.maximum(own_irradiance, irradiance)],
+            irradiance,
         )
+        np.copyto(self._reported_irradiance, new_irradiance, where=is_new)
         self._reported_w, self._was_unread = reported_w, is_unread
+        self._diverged_age_ms[is_new] = np.inf
+        has_diverged = np.abs(irradiance - own_irradiance) > _MAX_IRRADIANCE_DIFFERENCE
+        has_diverged &= is_inherited & np.isinf(self._diverged_age_ms)
+        self._diverged_age_ms[has_diverged] = age_ms[has_diverged]
         step_w = np.nan_to_num(irradiance - self._reported_irradiance) * self._rating_w
-        solar_w = np.minimum(reported_w + step_w.astype(np.int32), self._rating_w).clip(0)
+        highest_w = np.where(is_inherited, reported_w, self._rating_w)
+        solar_w = np.minimum(reported_w + step_w.astype(np.int32), highest_w).clip(0)
         total_w = reported.total_w + solar_w - reported_w
         return reported._replace(total_w=total_w, uncapped_w=np.stack([charging_w, solar_w]))
