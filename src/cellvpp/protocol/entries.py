@@ -70,7 +70,7 @@ class HomeDigest(Entry, frozen=True, tag=12):
     capped_w: Int32Array | None = None  # (cells,) see `Offers`; None without caps
     # (cells, bins) the expected part of that, by remaining lease, in equal parts of a polled lease.
     held_caps_w: Int32Array | None = None
-    held_caps_at: datetime | None = None  # by the head's wall clock, so no bound may depend on it
+    held_caps_at: datetime | None = None  # by the replicas' wall clocks; no bound may depend on it
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):

@@ -21,6 +21,7 @@ from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.cell.frozen_readings import FrozenReadingMemory
 from cellvpp.control.cell.health import assess_cells, summarise_health
+from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.limit_enforcement import LimitEnforcer
@@ -74,6 +75,7 @@ class EnvelopeLoop:
         state: CellState,
         model: ShardModel,
         telemetry: TelemetryStore,
+        clock: SampleClock,
         on_offers: Callable[[], None],
     ) -> None:
         self._context = context
@@ -99,7 +101,7 @@ class EnvelopeLoop:
         self.planner = EnvelopePlanner(context, state, model, telemetry, self.issuer)
         self._inherited_w = self.planner.desired_w
         self.has_planned_round = False  # the newest round did not merely renew inherited limits
-        self.offering = CellOffering(context, state, model, telemetry)
+        self.offering = CellOffering(context, state, model, telemetry, clock)
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
         self._sampler.inherit_loads(self.limits.loads.last_load_w)

@@ -7,6 +7,7 @@ from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.false_ids import FalseIdMonitor
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
+from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
 from cellvpp.control.cell.history.recorder import HistoryRecorder
 from cellvpp.control.cell.inspector import CellInspector
@@ -77,7 +78,10 @@ class CellHead:
         )
         self.telemetry = TelemetryStore(model.devices, gateways)
         self._register_sender = RegisterSender(context, model)
-        self.envelopes = EnvelopeLoop(context, state, model, self.telemetry, self._handle_offers)
+        self._clock = SampleClock(context)
+        self.envelopes = EnvelopeLoop(
+            context, state, model, self.telemetry, self._clock, self._handle_offers
+        )
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
@@ -115,6 +119,7 @@ class CellHead:
             self.telemetry,
             held_limits,
             self.dispatch,
+            self._clock,
             self._inspector.create_sampler,
         )
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
@@ -140,7 +145,7 @@ class CellHead:
             case Grants():
                 self.envelopes.handle_grants(message)
             case ClockReading():
-                self._history.clock.handle_reading(message)
+                self._clock.handle_reading(message)
             case SampleReceipt():
                 self._history.handle_receipt(message)
 

@@ -1,14 +1,16 @@
 """The offers of a shard's cells, and the setpoints that are drawn from them."""
 
+from datetime import UTC, datetime
+
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
-from cellvpp.control.cell.caps.outages import age_held_caps
+from cellvpp.control.cell.caps.dispatch import CapDispatch, create_cap_dispatch
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.digest import has_changed
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
+from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
@@ -20,6 +22,7 @@ from cellvpp.market.flexibility import compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
 from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Int32Array
+from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.forecast import create_forecast
 
 
@@ -27,7 +30,12 @@ class CellOffering:
     """`offers` holds the sums of `flexibility`. It and `forecast` are replaced, not changed."""
 
     def __init__(
-        self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
+        self,
+        context: HeadContext,
+        state: CellState,
+        model: ShardModel,
+        telemetry: TelemetryStore,
+        clock: SampleClock,
     ) -> None:
         register, cell_count = model.register, len(telemetry.home_counts)
         self._context, self._telemetry, self._logged_digest = context, telemetry, state.digest
@@ -36,8 +44,14 @@ class CellOffering:
         self.estimator = HomeEstimator(
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
-        digest = age_held_caps(state.digest, context.settings.read_wall_clock(), context.timing)
-        self.caps = create_cap_dispatch(self.record, telemetry, register, context.timing, digest)
+        self._state, self._clock, self._started_s = state, clock, context.now_s
+        self._undated_digest = state.digest  # until a majority of clocks has given its age
+        self.caps = create_cap_dispatch(
+            self.record, telemetry, register, context.timing, state.digest
+        )
+        if self.caps and state.digest:
+            now = context.settings.read_wall_clock()
+            self.caps.estimator.outages.inherit_held_caps(state.digest, now)
         if self.caps and state.shares:
             age_s = state.shares.estimate_age_s(context.settings.read_wall_clock())
             expiry_s = context.now_s + context.timing.target_validity_s - age_s
@@ -86,6 +100,7 @@ class CellOffering:
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
+            self._age_inherited_caps(self.caps)
             self.caps.is_withdrawn = self.is_withdrawn
             self.caps.update_offers(
                 limits, leases.limits_w, flexibility, self.compliance.counts, offers, now_s
@@ -98,12 +113,8 @@ class CellOffering:
         self._estimate_lease_age()
         is_due = digest.held_caps_w is not None and now_s >= self._held_caps_due_s
         if is_due or has_changed(digest, self._logged_digest):
-            self._logged_digest = digest
-            if digest.held_caps_w is not None and (terms := self._context.timing.polled):
-                # Homes renew steady caps, so an old digest would pass for expired ones.
-                self._held_caps_due_s = now_s + terms.lease_s / digest.held_caps_w.shape[1]
-                digest = replace(digest, held_caps_at=self._context.settings.read_wall_clock())
-            self._context.commit(digest, lambda: None)
+            self._logged_digest = self._date_held_caps(digest) if self.caps else digest
+            self._context.commit(self._logged_digest, lambda: None)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
         """Return the change that setpoints, if they are in force, or a cap ask of each device."""
@@ -127,6 +138,27 @@ class CellOffering:
         self.compliance.add_test_setpoints(setpoints_w)
         self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
+
+    def _age_inherited_caps(self, caps: CapDispatch) -> None:
+        """Replace the age that this node's wall clock gave them by that of the replicas' clocks."""
+        digest = self._undated_digest
+        if digest and (start := self._clock.convert_time(self._started_s, digest.held_caps_at)):
+            caps.estimator.outages.inherit_held_caps(digest, start)
+            self._undated_digest = None
+
+    def _date_held_caps(self, digest: HomeDigest) -> HomeDigest:
+        """Without a majority of clocks, repeat the logged caps and their date."""
+        now_s, terms = self._context.now_s, self._context.timing.polled
+        sample = self._state.sample_time
+        sampled_at = datetime.fromtimestamp(sample.time_s, UTC) if sample else None
+        now = self._clock.convert_time(now_s, sampled_at)
+        if now is None and (logged := self._logged_digest):
+            return replace(digest, held_caps_w=logged.held_caps_w, held_caps_at=logged.held_caps_at)
+        if digest.held_caps_w is None or not terms:
+            return digest
+        # Homes renew steady caps, so an old digest would pass for expired ones.
+        self._held_caps_due_s = now_s + terms.lease_s / digest.held_caps_w.shape[1]
+        return replace(digest, held_caps_at=now)
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

@@ -1,5 +1,8 @@
 """Reports keep the caps that polled homes may hold while the head cannot see them."""
 
+import dataclasses
+from datetime import timedelta
+
 import numpy as np
 import pytest
 
@@ -108,6 +111,53 @@ def test_head_expects_no_cap_that_has_expired_while_every_node_was_down():
     (head,) = run.cluster.list_heads(CELL_GROUP)
     estimator = head.envelopes.offering.caps.estimator
     assert estimator.predict_change_w(head.context.now_s).sum() == 0 == get_capped_mw(run)
+
+
+def start_run_with_clock_offsets(targets_mw, *events):
+    """Return the run, and the offsets of the nodes' wall clocks, which a test may change."""
+    cluster = (run := start_run(targets_mw, 400, *events)).cluster
+    offsets_s = [0] * len(cluster.nodes)
+    for node_id, node in enumerate(cluster.nodes):
+
+        def read_wall_clock(node_id=node_id):
+            return cluster.read_wall_clock() + timedelta(seconds=offsets_s[node_id])
+
+        node.kill()
+        node.settings = dataclasses.replace(node.settings, read_wall_clock=read_wall_clock)
+        node.start()
+    return run, offsets_s
+
+
+@pytest.mark.parametrize(
+    "head_and_follower_offsets_s",
+    [(-300, 0, 0), (0, 300, 300), (0, 300, 0), (0, 0, 300), (0, -300, 0), (300, 0, 0)],
+    ids=str,
+)
+@pytest.mark.parametrize("outage_s", [0, 150])
+def test_one_differing_wall_clock_does_not_age_held_caps(head_and_follower_offsets_s, outage_s):
+    run, offsets_s = start_run_with_clock_offsets(
+        {0: -9, STOP_S: 0}, FieldLink(at_s=OUTAGE_S, offline=1)
+    )
+    cluster = run.cluster
+    cluster.run_for(20)
+    head_node = cluster.find_head_node(CELL_GROUP)
+    offsets_s[:] = np.roll(head_and_follower_offsets_s, head_node).tolist()
+    cluster.run_for(OUTAGE_S - 20)
+    cut_gateway(run)
+    cluster.run_for(7)
+    cluster.kill_node(head_node)
+    if outage_s:
+        for node in cluster.nodes:
+            node.kill()
+        cluster.run_for(outage_s)
+        for node in cluster.nodes:
+            node.start()
+    cluster.run_for(20)
+
+    (head,) = cluster.list_heads(CELL_GROUP)
+    expected_w = head.envelopes.offering.caps.estimator.predict_change_w(head.context.now_s).sum()
+    assert get_capped_mw(run) == 0 if outage_s else get_capped_mw(run) < -0.5
+    assert expected_w / 1e6 == pytest.approx(get_capped_mw(run), abs=0.1)
 
 
 @mark_known_issue("a head cannot tell a partitioned gateway from a dead one")

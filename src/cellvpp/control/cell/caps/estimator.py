@@ -64,7 +64,7 @@ class CapEstimator:
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
         self._steps = _Steps(np.zeros(0, np.int64), *np.zeros((4, 0)))
         self._estimate = create_estimate(len(telemetry.home_counts))  # without the steps
-        self._outages = OutageEstimator(devices, telemetry, timing, terms, digest)
+        self.outages = OutageEstimator(devices, telemetry, timing, terms, digest)
         self.capped_w = np.zeros(len(telemetry.home_counts), np.int64)  # see `Offers`
         self.held_bins_w: Int32Array | None = None  # see `HomeDigest.held_caps_w`
 
@@ -72,7 +72,7 @@ class CapEstimator:
         """`direct_gains`, of shape (2,), are the prior for the homes that are not verified."""
         telemetry, homes = self._telemetry, self._devices.homes
         status, fetched_s = telemetry.status[homes], telemetry.fetched_s[homes]
-        self._is_online = (status != OFFLINE) & ~self._outages.find_silent_homes()
+        self._is_online = (status != OFFLINE) & ~self.outages.find_silent_homes()
         if (self.held_caps_w != UNKNOWN).any():
             self._verify_responses(reported)
         is_verified = np.isfinite(self._responses)
@@ -109,7 +109,7 @@ class CapEstimator:
         )
         possible_w = changes_w.copy()
         np.copyto(possible_w[1], largest_w, where=is_lower_bound.any(axis=0))
-        self.capped_w, outage_range_w, inherited = self._outages.update_bounds(
+        self.capped_w, outage_range_w, inherited = self.outages.update_bounds(
             possible_w * may_respond, now_s
         )
         is_expired |= self._devices.find_flagged_devices(CAP_UNCONFIRMED) & is_capped
@@ -133,7 +133,7 @@ class CapEstimator:
         held = map_fields(
             lambda *values: np.concatenate(values), HeldCaps(cells, held_w, expiry_s), inherited
         )
-        self.held_bins_w = self._outages.bin_held_caps(held, now_s)
+        self.held_bins_w = self.outages.bin_held_caps(held, now_s)
         ending_w = inherited.change_w * (inherited.expiry_s < now_s + horizon_s)
         parts = [
             _Steps(inherited.cells, inherited.expiry_s, -ending_w, *np.zeros((2, len(ending_w))))

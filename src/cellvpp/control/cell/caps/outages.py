@@ -8,7 +8,6 @@ from datetime import datetime
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from cellvpp.control.cell.caps.powers import PolledDevices
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -55,12 +54,20 @@ class OutageEstimator:
         self._inherited_bins_w = np.zeros((cell_count, _EXPIRY_BIN_COUNT), np.int32)
         if digest and digest.capped_w is not None:
             self._inherited_w = digest.capped_w
-        if digest and digest.held_caps_w is not None:
-            self._inherited_bins_w = digest.held_caps_w
         self._started_s = np.inf
         self._contact_s = np.full(home_count, -np.inf)  # of its gateway's newest telemetry
         # The largest change of the caps that were sent since then, and when one was last sent.
         self._sent_w, self._sent_s = np.zeros(home_count, np.int32), np.full(home_count, -np.inf)
+
+    def inherit_held_caps(self, digest: HomeDigest, started_at: datetime) -> None:
+        """Advance `held_caps_w` by the whole bins that passed before this head's `started_at`."""
+        if digest.held_caps_w is None:
+            return
+        age_s = (started_at - (digest.held_caps_at or started_at)).total_seconds()
+        bin_count = int(max(age_s - self._timing.renewal_s / 2, 0) / self._bin_s)
+        remaining_w = digest.held_caps_w[:, bin_count:]
+        padding = (0, 0), (0, _EXPIRY_BIN_COUNT - remaining_w.shape[1])
+        self._inherited_bins_w = np.pad(remaining_w, padding)
 
     def find_silent_homes(self) -> BoolArray:
         """Mark the homes whose gateway does not answer."""
@@ -146,17 +153,6 @@ class OutageEstimator:
             for rating_w in self._devices.ratings_w
         )
         return np.asarray(np.clip(self._inherited_w, -down_w, up_w))
-
-
-def age_held_caps(digest: HomeDigest | None, now: datetime, timing: Timing) -> HomeDigest | None:
-    """Advance `held_caps_w` by the whole bins that have passed, as while every node was down."""
-    if not (digest and digest.held_caps_at and timing.polled) or digest.held_caps_w is None:
-        return digest
-    age_s = (now - digest.held_caps_at).total_seconds() - timing.renewal_s / 2
-    bin_count = int(max(age_s, 0) * _EXPIRY_BIN_COUNT / timing.polled.lease_s)
-    remaining_w = digest.held_caps_w[:, bin_count:]
-    padding = (0, 0), (0, _EXPIRY_BIN_COUNT - remaining_w.shape[1])
-    return replace(digest, held_caps_w=np.pad(remaining_w, padding))
 
 
 def _select_larger(first_w: Int32Array, second_w: Int32Array) -> Int32Array:

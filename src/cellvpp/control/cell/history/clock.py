@@ -1,5 +1,6 @@
-"""Dates a shard's samples, so that one node's wrong wall clock cannot misplace them."""
+"""Dates a shard's samples and held caps, so that one wrong wall clock cannot misplace them."""
 
+from datetime import UTC, datetime
 from typing import Final
 
 from cellvpp.control.host.context import HeadContext
@@ -35,14 +36,12 @@ class SampleClock:
 
         The time is later than that of any sample that an earlier head took.
         """
-        context = self._context
-        node_ids = context.list_nodes(context.group)
-        offsets_s = sorted(self._offsets_s[each] for each in node_ids if each in self._offsets_s)
-        if 2 * len(offsets_s) <= len(node_ids):
+        offsets_s = self._list_middle_offsets_s()
+        if not offsets_s:
             return None
-        now_s = max(context.now_s, self._started_s + 1)
+        now_s = max(self._context.now_s, self._started_s + 1)
         # Of two middle clocks, the later counts only if the earlier is known to be behind.
-        times_s = [int(now_s + offsets_s[(len(offsets_s) - each) // 2]) for each in (1, 0)]
+        times_s = [int(now_s + offset_s) for offset_s in offsets_s]
         if previous is None:
             return SampleTime(times_s[0])
         for time_s in times_s:
@@ -53,3 +52,23 @@ class SampleClock:
         if previous.gap_s[0] < times_s[0] < previous.gap_s[1] - PERIOD_S:
             return SampleTime(times_s[0])  # a majority of the clocks was ahead, and is corrected
         return None
+
+    def convert_time(self, time_s: float, past: datetime | None) -> datetime | None:
+        """Return the date of the monotonic `time_s`, or None without a majority of clocks.
+
+        Of two middle clocks, the later counts only if the earlier is behind the logged date `past`.
+        """
+        offsets_s = self._list_middle_offsets_s()
+        if not offsets_s:
+            return None
+        earlier_s, later_s = (time_s + offset_s for offset_s in offsets_s)
+        is_behind = past is not None and earlier_s < past.timestamp() - _TOLERANCE_S
+        return datetime.fromtimestamp(later_s if is_behind else earlier_s, UTC)
+
+    def _list_middle_offsets_s(self) -> list[float]:
+        """Return the lower and the upper median, or nothing without a majority of clocks."""
+        node_ids = self._context.list_nodes(self._context.group)
+        offsets_s = sorted(self._offsets_s[each] for each in node_ids if each in self._offsets_s)
+        if 2 * len(offsets_s) <= len(node_ids):
+            return []
+        return [offsets_s[(len(offsets_s) - each) // 2] for each in (1, 0)]

@@ -55,12 +55,13 @@ class HistoryRecorder:
         telemetry: TelemetryStore,
         limits: HeldLimits,
         dispatch: DispatchLoop,
+        clock: SampleClock,
         create_sampler: Callable[[], Callable[[range], Int32Array]],
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._limits, self._create_sampler = limits, create_sampler
         self._state, self._dispatch = state, dispatch
-        self.clock = SampleClock(context)
+        self._clock = clock
         self._is_first_sample = True
         self._averages, self._read_s = PowerAverages(), context.now_s
         self._task: Task | None = None  # of the sample that is due
@@ -131,8 +132,8 @@ class HistoryRecorder:
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S
-        entry = self.clock.create_time(previous)
-        self.clock.request_readings()
+        entry = self._clock.create_time(previous)
+        self._clock.request_readings()
         self._task, self._due_s = None, math.inf if entry else context.now_s
         if entry is None:
             return

@@ -1,0 +1,13 @@
+# One wrong wall clock made a new cell head drop held caps
+
+**Found by** an independent test of the core. The cell head's clock was 100 s behind, and its node and the gateway were killed. The plant was
+at -7.8 kW for a target of 0, while `expected_mw` and `overshoot_mw` were 0.
+
+**Cause.** One head's wall clock dated `held_caps_w`, and the next head's aged it. Their difference counted as an outage in which the caps had expired.
+
+**Fix.** Both use the median of the replicas' clocks, from `SampleClock`. Of two clocks the earlier counts, unless it is behind a logged date. Until a majority
+has answered, a head estimates by its own clock, and logs the inherited caps unchanged. The plant is now at +0.2 kW, as with correct clocks.
+
+**Cost.** None measured: history already requests these readings.
+
+**Test.** `test_one_differing_wall_clock_does_not_age_held_caps`.
