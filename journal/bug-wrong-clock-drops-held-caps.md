@@ -8,6 +8,10 @@ at -7.8 kW for a target of 0, while `expected_mw` and `overshoot_mw` were 0.
 **Fix.** Both use the median of the replicas' clocks, from `SampleClock`. Of two clocks the earlier counts, unless it is behind a logged date. Until a majority
 has answered, a head estimates by its own clock, and logs the inherited caps unchanged. The plant is now at +0.2 kW, as with correct clocks.
 
+The same clock made the inherited dispatch look expired. For 5 s, a virtual run with polls of 32 s then forecast -0.80 MW of caps for a true -1.08. A cap
+that a home fetched after that expiry now overrules it. `accepted_at` keeps the head's clock, because its other readers need it before any replica has answered.
+
 **Cost.** None measured: history already requests these readings.
 
-**Test.** `test_one_differing_wall_clock_does_not_age_held_caps`.
+**Tests.** `test_one_differing_wall_clock_does_not_age_held_caps`,
+`test_slow_wall_clock_of_the_previous_head_does_not_end_its_caps_in_the_forecast`.

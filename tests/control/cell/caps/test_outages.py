@@ -160,6 +160,20 @@ def test_one_differing_wall_clock_does_not_age_held_caps(head_and_follower_offse
     assert expected_w / 1e6 == pytest.approx(get_capped_mw(run), abs=0.1)
 
 
+def test_slow_wall_clock_of_the_previous_head_does_not_end_its_caps_in_the_forecast():
+    run, offsets_s = start_run_with_clock_offsets({0: -9})
+    cluster = run.cluster
+    cluster.run_for(20)
+    offsets_s[head_node := cluster.find_head_node(CELL_GROUP)] = -300
+    cluster.run_for(49.5)
+    cluster.kill_node(head_node)
+    for _ in range(8):
+        cluster.run_for(1)
+        (head,) = cluster.list_heads(CELL_GROUP)
+        expected_w = head.envelopes.offering.caps.estimator.predict_change_w(head.context.now_s + 4)
+        assert expected_w.sum() / 1e6 == pytest.approx(get_capped_mw(run), rel=0.05)
+
+
 @mark_known_issue("a head cannot tell a partitioned gateway from a dead one")
 def test_direct_homes_do_not_offset_caps_that_a_partitioned_gateway_has_dropped():
     run = start_run({0: -9, STOP_S: 0}, 200)

@@ -154,7 +154,7 @@ class CapDispatch:
         gains = self._direct_gains * (1 - unresponsive_counts / self._direct_counts.clip(1))
         estimator.record_telemetry(reported, gains[CAPPED_KINDS])
         next_caps_w = self._sent_caps_w
-        if (self._inherited_fraction or self._keeps_caps) and now_s < self._inherited_expiry_s:
+        if (self._inherited_fraction or self._keeps_caps) and now_s < self._correct_expiry_s():
             next_caps_w = estimator.held_caps_w  # gateways still serve the previous head's caps
         sent_w = sent.compute_changes_w(next_caps_w)
         estimator.update_estimate(reported, powers, sent_w, now_s)
@@ -212,6 +212,14 @@ class CapDispatch:
         range_w = self._due_range_w[UP if step_w > 0 else DOWN]
         factor = min(abs(step_w) / max(range_w.sum(), 1), 1)
         estimate.bias_w[:, UP if step_w > 0 else DOWN] += factor * range_w
+
+    def _correct_expiry_s(self) -> float:
+        """Return the inherited dispatch's expiry. A later fetch of a cap overrules wall clocks."""
+        is_capped = (self.estimator.held_caps_w != UNKNOWN).any(axis=0)
+        fetched_s = float(self.estimator.fetched_s.max(initial=-np.inf, where=is_capped))
+        if fetched_s > self._inherited_expiry_s + self._timing.renewal_s:
+            self._inherited_expiry_s = fetched_s + self._timing.target_validity_s
+        return self._inherited_expiry_s
 
     def _gather_sent_powers(self, limits: HomeLimits) -> PolledPowers:
         """Return the powers under `limits`, which decide how much surplus solar a home charges."""
