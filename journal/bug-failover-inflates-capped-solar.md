@@ -11,7 +11,8 @@ the sun may really have risen, the cap is lifted for a new reading, 6 to 12 poll
 reading's irradiance would be exact, but changes a stored format. Both cases now give -6.0 kW on real processes.
 
 **Cost.** Until a new reading, `capped_mw` of those four homes is -16.5 kW instead of -6.0, and the range is wider by that difference. A change that has
-grown since the reading is understated until then, inside the range. A lifted cap gives nothing until a reading has shown the power.
+grown since the reading is understated until then, inside the range. A lifted cap gives nothing until a reading has shown the power: the four were lifted
+in turn, and gave -4.5 kW for 155 s, as reported.
 
 **Tests.** `test_new_head_counts_no_more_solar_power_than_a_capped_home_has_read`,
 `test_inherited_cap_is_lifted_if_its_reading_differs_from_the_direct_homes`.
