@@ -186,6 +186,11 @@ def _check_summands(path: Path, channels: list[Series], is_solar: bool) -> None:
         )
     if not is_solar and is_production(labels[0]):
         raise InputError(f"{path}: the channel {labels[0]} of {channels[0].title} is no load")
+    if not labels[1:] and "controlled" in labels[0]:
+        raise InputError(
+            f"{path}: the channel {labels[0]} of {channels[0].title} is only a circuit; give the "
+            "whole load, titled load"
+        )
     if labels[1:] and max(map(len, labels)) > 2:
         raise InputError(
             f"{path}: {channels[0].title} has the channels {' and '.join(labels)}, which may "

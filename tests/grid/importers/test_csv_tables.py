@@ -160,6 +160,15 @@ def test_dash_for_a_device_is_zero(tmp_path):
         ("homes", "Phasing", "phases"),
         ("branches", "ampacity", "rating_kva"),
         ("branches", "Thermal rating", "rating_kva"),
+        ("homes", "Ph", "phases"),
+        ("branches", "Rated current", "rating_kva"),
+        ("branches", "Thermal limit", "rating_kva"),
+        ("branches", "NormalRating", "rating_kva"),
+        ("branches", "Capacity", "rating_kva"),
+        ("branches", "kVA", "rating_kva"),
+        ("buses", "Embedded generation", "generation_kw"),
+        ("buses", "PeakLoad", "load_kw"),
+        ("buses", "Load (summer)", "load_kw"),
         ("buses", "Peak load", "load_kw"),
         ("buses", "Maximum demand", "load_kw"),
     ],
@@ -173,3 +182,14 @@ def test_synonym_of_an_absent_column_is_refused(tmp_path, table, title, expected
 
     with pytest.raises(InputError, match=rf"\(the table has no {expected}\)"):
         import_file(tmp_path, skip_invalid_cells=True)
+
+
+@pytest.mark.parametrize("title", ["Enphase serial", "Voltage rating", "Operating area"])
+def test_unrelated_column_is_ignored_with_a_warning(tmp_path, title):
+    for name, text in TABLES.items():
+        header, rows = text.split("\n", 1)
+        (tmp_path / f"{name}.csv").write_text(
+            f"{header.removesuffix(',rating_kva')},{title}\n{rows}"
+        )
+
+    assert any("branches.csv are ignored" in note for note in import_file(tmp_path).notes)

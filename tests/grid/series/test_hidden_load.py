@@ -136,6 +136,8 @@ def test_multiplier_with_a_money_word_among_others_is_refused(tmp_path):
         ("Import,Feed-in,unit", "0,1.5,kWh", True),
         ("Import,Grid export", "0,3", True),
         ("Import,B1", "0,3", True),
+        ("Import,Solar output", "0,3", True),
+        ("Import,Net export", "0,3", True),
         ("Import,Solar capacity", "1,5", False),
         ("Import,Solar export", "1,no", False),
     ],
@@ -195,3 +197,34 @@ def test_export_limit_beside_the_load_is_accepted(tmp_path):
     titles = "time,nmi,Import (kW),Export limit (kW)"
 
     assert read_table(tmp_path, titles, "home,2,5", "home,2,5").power_w.max() == 2000
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "message"),
+    [
+        ("General,Controlled load,Export,unit", "7,0.1,0,kW", "only a circuit"),
+        ("Hot water power (kW),Total (kW)", "0.5,8", "only a part of Total"),
+        ("E2 (kWh),Export (kWh),Total (kWh)", "0.5,9,8", "only a part of Total"),
+        ("E1 (kWh),E2", "1,1", "E2 has no unit"),
+    ],
+)
+def test_circuit_is_not_read_as_the_whole_load(tmp_path, titles, cells, message):
+    with pytest.raises(InputError, match=message):
+        read_table(tmp_path, f"time,nmi,{titles}", f"home,{cells}", f"home,{cells}")
+
+
+@pytest.mark.parametrize(
+    ("titles", "first", "second"),
+    [
+        ("E1 (kWh),E2 (kWh),Total (kWh)", "0.3,0.2,0.5", "0.4,0.1,0.5"),
+        ("Mains (kW),Total (kWh)", "2,100", "2,100.5"),
+        ("Consumed (kWh),Total (kWh)", "0.5,100", "0.5,100.5"),
+        ("Consumption (kW),Generated", "2,2026-08-01", "2,2026-08-01"),
+        ("Import (kWh),Total import", "0.5,100", "0.5,100.5"),
+    ],
+)
+def test_whole_load_is_read_beside_a_sum_a_register_or_a_date(tmp_path, titles, first, second):
+    profiles = read_table(tmp_path, f"time,nmi,{titles}", f"home,{first}", f"home,{second}")
+
+    assert profiles.power_w.tolist() == [[2000], [2000]]
+    assert not profiles.net_columns

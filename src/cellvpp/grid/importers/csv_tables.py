@@ -54,9 +54,13 @@ _SYNONYM_PATTERNS: Final = (
     ("export|feed_?in|inject", ("export_limit_kw",)),
     ("import|offtake", ("import_limit_kw",)),
     ("limit|approved|(^|_)(cap|max)", ("export_limit_kw", "import_limit_kw")),
-    ("phas(e|ing)", ("phases",)),
-    ("(^|_)rating(_|$)|ampacity", ("rating_kva",)),
-    ("(^|_)(load|demand)$", ("load_kw",)),
+    ("(?<!en)phas(e|ing)|^ph$", ("phases",)),
+    (
+        "(?<!ope)(?<!voltage_)rating|rated_current|thermal_limit|ampacity|capacity|^kva$",
+        ("rating_kva",),
+    ),
+    ("(load|demand)(_summer|_winter|_peak)?$", ("load_kw",)),
+    ("generation$", ("generation_kw",)),
 )
 _POWER_UNIT: Final = re.compile(r"(^|_)([km]?(w|va)|watts)$")
 _FLAG_BY_LABEL: Final = {

@@ -18,7 +18,8 @@ _PRODUCTION: Final = re.compile("produc(ed|tion)|generated")
 _LIMIT_OR_SELF_CONSUMPTION: Final = re.compile("(^|_)limits?(_|$)|self_?consum")
 _QUANTITY_WORDS: Final = re.compile(
     r"((export(s|ed)?|feed_?in|solar|generat(ion|ed)|produc(ed|tion)|pv|import(s|ed)?|consumption"
-    r"|load|usage|demand|controlled|grid|site|total|general|active|energy|power|to|from)(_|$))+"
+    r"|load|usage|demand|controlled|grid|site|total|general|active|energy|power|to|from"
+    r"|output|yield|net(?=_export))(_|$))+"
 )
 
 

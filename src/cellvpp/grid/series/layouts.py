@@ -15,6 +15,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.series.cells import TIME_ROLES, Cells
 from cellvpp.grid.series.channels import is_channel_title
+from cellvpp.grid.series.circuits import check_circuits
 from cellvpp.grid.series.columns import (
     KNOWN_UNIT,
     SECONDS_BY_COLUMN,
@@ -41,7 +42,7 @@ _QUANTITY: Final = re.compile(
     "value|reading|power|energy|load|demand|usage|consumption|import|export|solar|generation|pv"
 )
 _REGISTER_TITLE: Final = re.compile(r"[be]\d")
-_TOTAL_TITLE: Final = re.compile("(total|sum)_[km]?wh?")
+_DATE_SEPARATOR: Final = re.compile(r"\d[-/:]\d")
 _PROFILE_TITLES: Final = ("home", "site", "customer")  # may also title a typical profile
 _USABLE_QUALITY: Final = re.compile(
     r"([aefs]\d*|actual|estimated?|final|(final )?substituted?|measured|good|ok|valid(ated)?)?"
@@ -98,6 +99,8 @@ def read_series_table(cells: Cells, is_relative: bool) -> SeriesFile:
     _apply_quality_flags(cells, columns, values)
     _check_assumed_unit(cells, columns, values, groups)
     check_unread_columns(cells, columns)
+    if meter_column:
+        check_circuits(cells, columns, values, [rows for _, rows in groups])
     is_sampled = axis.has_dates or bool(meter_column)
     if is_sampled:
         groups = _drop_blank_groups(groups, values)
@@ -153,7 +156,6 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
     meter_column = find_column(cells.columns, Role.METER)
     if meter_column and quantities:
         columns = [each for each in candidates if each in quantities or _is_channel(cells, each)]
-        _check_total(cells, columns)
     else:
         meter_column = None
         columns = [each for each in candidates if each.unit or not cells.is_label_column(each)]
@@ -172,22 +174,13 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
 
 
 def _is_channel(cells: Cells, column: Column) -> bool:
+    """Return whether a column without a unit has readings, and no running total or date."""
+    if not len(cells.codes):
+        return False
     name = normalise_name(column.name)
-    has_title = is_channel_title(name) or _REGISTER_TITLE.fullmatch(name)
-    return bool(has_title) and not cells.is_label_column(column)
-
-
-def _check_total(cells: Cells, columns: list[Column]) -> None:
-    """Refuse a long table that has a total of power or energy, and otherwise only circuits."""
-    names = [normalise_name(each.name) for each in columns if each.unit in ("", *WATTS_BY_UNIT)]
-    if any(not name or (_QUANTITY.search(name) and "controlled" not in name) for name in names):
-        return
-    for total in cells.columns:
-        if _TOTAL_TITLE.fullmatch(normalise_name(total.title)):
-            raise InputError(
-                f"{cells.path}: {columns[0].title} may be only a part of {total.title}; keep the "
-                "column that has each home's whole load, and title it load, with its unit"
-            )
+    has_title = (is_channel_title(name) and "total" not in name) or _REGISTER_TITLE.fullmatch(name)
+    is_date = _DATE_SEPARATOR.search(cells.texts[cells.codes[0, column.position]])
+    return bool(has_title) and not (is_date or cells.is_label_column(column))
 
 
 def _read_clock_axis(
