@@ -67,8 +67,8 @@ def read_true_exports_w(cluster):
         if isinstance(record, HomeNames):
             names[record.shard] = record.names
         elif isinstance(record, TraceStep):
-            steps[record.shard] = zip(
-                names[record.shard], record.net_export_w.tolist(), strict=True
+            steps[record.shard] = list(
+                zip(names[record.shard], record.net_export_w.tolist(), strict=True)
             )
     return {name: export_w for step in steps.values() for name, export_w in step}
 
