@@ -22,3 +22,7 @@ No file of the answering hosts has the ids, so the node cannot tell that request
 `test_unknown_nodes_can_be_named_as_lost_if_tombstones_show_a_move`, `tests/cli/test_recover.py`.
 
 **Cost.** A node's announcements after a restart have one position for each tombstone, until it hears that group's head.
+
+**A regression, fixed.** An independent test restarted three of four nodes on disks from before a drain. The count took an old disk's tombstone for a current one,
+so `recover` demanded an added node that did not exist. Only tombstones beyond the best reachable log count now:
+`test_tombstone_on_an_old_disk_does_not_count_as_an_unknown_node`. The wire version between nodes is 5, for the new fields.

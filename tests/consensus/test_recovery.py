@@ -1,6 +1,7 @@
 """A group that may lack a committed entry waits for an operator, and then for old leases."""
 
 import contextlib
+import copy
 
 import pytest
 from msgspec.structs import replace
@@ -458,3 +459,33 @@ def test_recovery_after_an_upgrade_is_refused_if_it_names_other_ids_than_the_add
     with contextlib.suppress(InputError):
         force_recovery(cluster, 0, [6, 7, 8])
     assert cluster.get_host(0).recovery.get_decision(0) is None
+
+
+def test_tombstone_on_an_old_disk_does_not_count_as_an_unknown_node():
+    cluster = start_cluster(0, 4, heartbeat_s=0.2)
+    first, second, _ = cluster.placement[0]
+
+    def move_replica(node):
+        expected_nodes = sorted({0, 1, 2, 3} - {node})
+        operations = cluster.processes[expected_nodes[0]].operations
+        operations.set_drained(node, True)
+        cluster.run_until(
+            lambda: sorted(describe_group(cluster, expected_nodes[0]).replicas) == expected_nodes,
+            120,
+        )
+        cluster.run_for(5.0)
+
+    move_replica(first)
+    old_disks = {node: copy.deepcopy(cluster.disks[node]) for node in range(4) if node != second}
+    cluster.processes[second].operations.set_drained(first, False)
+    cluster.run_for(1.0)
+    move_replica(second)
+    cluster.checks_safety = False
+    for node in range(4):
+        cluster.kill_node(node)
+    cluster.start_node(second)
+    for node, disk in old_disks.items():
+        cluster.restart_node(node, disk)
+    cluster.run_for(LEASE_EXPIRY_S + 2)
+
+    assert cluster.get_host(second).recovery.count_unknown_replicas(0) == 0

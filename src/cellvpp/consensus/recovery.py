@@ -130,13 +130,16 @@ class Recovery:
         """Return how many replicas of `group`, at least, are on nodes that this one does not know.
 
         A tombstone beyond every reachable log shows a configuration that no such log names. Nodes
-        with tombstones are not in it. Releases up to 0.4.0 stored no list of the added nodes.
+        with such tombstones are not in it; an older one may be on an old disk of a member.
+        Releases up to 0.4.0 stored no list of the added nodes.
         """
+        log, surveys = self.find_best_log(group), self._list_surveys()
         removals = [
-            survey.removals[group] for _, survey in self._list_surveys() if group in survey.removals
+            removal
+            for _, survey in surveys
+            if (removal := survey.removals.get(group)) and not (log and log.last >= removal)
         ]
-        log = self.find_best_log(group)
-        if not removals or (log and log.last >= max(removals)):
+        if not removals:
             return 0
         candidate_count = 1 + len(self._peers.by_node) - len(removals)
         return max(len(self._directory.get_first_membership(group).nodes) - candidate_count, 0)
