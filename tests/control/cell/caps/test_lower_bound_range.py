@@ -30,8 +30,8 @@ def report_lower_bounds(frame):
     )
 
 
-@mark_known_issue("the range allows only for the limits that the head knows to be fetched")
-def test_range_covers_a_lower_bound_under_a_higher_limit_that_homes_are_due_to_fetch():
+def run_until_limits_rise():
+    """Return the ranges of the reports before and after that round, and the true change."""
     limit = OperatorLimitEvent(
         at_s=0, duration_s=60, name="works", feeders=(0,), export_limit_mw=0.05
     )
@@ -57,7 +57,19 @@ def test_range_covers_a_lower_bound_under_a_higher_limit_that_homes_are_due_to_f
         if ledger.limits[EXPORT].sum() > 2 * limit.export_limit_mw * 1e6:
             break
         cluster.run_for(0.1)
+    earlier_report = run.desk.records[-1].report
     cluster.run_for(3.9)  # until after the next report, but before the next telemetry
-
     true_mw = measure_change_mw(cluster)
-    assert run.desk.records[-1].report.expected_range_mw[0] <= true_mw < limited_mw - 0.05
+    assert true_mw < limited_mw - 0.05
+    return earlier_report.expected_range_mw, run.desk.records[-1].report.expected_range_mw, true_mw
+
+
+def test_range_covers_a_lower_bound_under_a_higher_limit_that_homes_are_due_to_fetch():
+    _, (low_mw, high_mw), true_mw = run_until_limits_rise()
+    assert low_mw <= true_mw <= high_mw
+
+
+@mark_known_issue("a report does not foresee the limits of the next round")
+def test_range_covers_a_higher_limit_that_is_sent_within_its_interval():
+    (low_mw, high_mw), _, true_mw = run_until_limits_rise()
+    assert low_mw <= true_mw <= high_mw

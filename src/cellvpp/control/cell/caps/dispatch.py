@@ -157,7 +157,7 @@ class CapDispatch:
         if (self._inherited_fraction or self._keeps_caps) and now_s < self._correct_expiry_s():
             next_caps_w = estimator.held_caps_w  # gateways still serve the previous head's caps
         sent_w = sent.compute_changes_w(next_caps_w)
-        estimator.update_estimate(reported, powers, sent_w, now_s)
+        estimator.update_estimate(reported, powers, sent_w, sent.envelope_w, now_s)
         offers.capped_w[:] = estimator.capped_w
 
         is_leased = limits.is_offering[devices.homes]

@@ -87,11 +87,17 @@ class CapEstimator:
         self._expiry_s = telemetry.fetched_expiry_s[homes]
 
     def update_estimate(
-        self, reported: PolledPowers, present: PolledPowers, sent_w: Int32Array, now_s: float
+        self,
+        reported: PolledPowers,
+        present: PolledPowers,
+        sent_w: Int32Array,
+        sent_envelope_w: Int32Array,
+        now_s: float,
     ) -> None:
         """`present` is `reported` in the present weather. The range covers both.
 
-        `sent_w` is the change that each home makes once it has fetched the newest caps.
+        `sent_w` is the change that each home makes once it has fetched the newest caps, which
+        come with `sent_envelope_w`.
         """
         stages_w = self._previous_caps_w, self.held_caps_w
         changes_w = np.stack([*map(present.compute_changes_w, stages_w), sent_w])
@@ -104,9 +110,8 @@ class CapEstimator:
         is_lower_bound = self._devices.find_flagged_devices(PREFERRED_LOWER_BOUND)
         is_lower_bound = (is_lower_bound | self._devices.is_inherited) & is_capped
         is_doubtful = (is_expired & is_capped) | is_lower_bound
-        largest_w = self._devices.apply_ratings(present, is_doubtful).compute_changes_w(
-            self.held_caps_w
-        )
+        rated = self._devices.apply_ratings(present, is_doubtful)
+        largest_w = rated.compute_changes_w(self.held_caps_w)
         possible_w = changes_w.copy()
         np.copyto(possible_w[1], largest_w, where=is_lower_bound.any(axis=0))
         self.capped_w, outage_range_w, inherited = self.outages.update_bounds(
@@ -114,14 +119,20 @@ class CapEstimator:
         )
         is_expired |= self._devices.find_flagged_devices(CAP_UNCONFIRMED) & is_capped
         least_w = changes_w[1] * ~(is_expired & is_capped).any(axis=0)
+        # A higher limit enlarges the change of a lower bound, which `sent_w` does not show.
+        polls_s = self._timing.predict_polls_s(self.fetched_s, now_s)
+        horizon_s = compute_leads_s(self._timing)[-1]
+        raised_w = rated._replace(envelope_w=sent_envelope_w).compute_changes_w(self.held_caps_w)
+        may_rise = is_lower_bound.any(axis=0) & (polls_s < now_s + horizon_s)
+        largest_w = np.where(may_rise & (np.abs(raised_w) > np.abs(largest_w)), raised_w, largest_w)
         expired_w = np.stack([least_w, largest_w]) - changes_w[1]
         homes = np.flatnonzero(changes_w.any(axis=0))
         changes_w, cells = changes_w.take(homes, axis=1), self._devices.cells[homes]
         devices, is_online = ((changes_w.sum(axis=0) <= 0) * 1, homes), self._is_online[homes]
         previous_w, held_w, next_w = changes_w * self.gains[devices]
         fetched_s, expiry_s = self.fetched_s[homes], self._expiry_s[homes]
-        due_s = np.where(is_online, self._timing.predict_polls_s(fetched_s, now_s), np.inf)
-        kept_w, horizon_s = held_w * (due_s < expiry_s), compute_leads_s(self._timing)[-1]
+        due_s = np.where(is_online, polls_s[homes], np.inf)
+        kept_w = held_w * (due_s < expiry_s)
         initial_w = np.where(now_s < fetched_s + self._ramp_s, previous_w, held_w)
         # The part of a held cap's change that the next one retains. The rest is not fetched yet.
         retained_w = next_w.clip(kept_w.clip(max=0), kept_w.clip(min=0))
