@@ -13,7 +13,8 @@
 as the whole load where `General` was ignored. An independent test found both. The total is now compared with the readings, and a lone controlled load is refused.
 
 **Cost.** In a forecast, a home with a gap in its export channel gets at least its share of the load bound: 36 kW of import instead of 76 in that case.
-So does a home without solar power whose export column is blank. The last two kinds of table, and `Usage` beside `Controlled load`, must be edited.
+So does a home without solar power whose export column is blank. The last two kinds of table, and `Usage` beside `Controlled load`, must be edited. So must a load with an unknown title, such as `Mains`,
+beside a larger total that does not rise, because it cannot be told from a circuit.
 
 **Tests:** `test_import_is_a_lower_bound_unless_output_is_known_to_be_zero`, `test_readings_that_may_not_be_the_whole_load_are_refused`,
 `test_circuit_is_not_read_as_the_whole_load`, `test_whole_load_is_read_beside_a_sum_a_register_or_a_date`.
