@@ -15,6 +15,7 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
 from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, finish_run, start_run
 from tests.control.cell.test_validation import alter_frames
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 EV_SURGE = EvSurge(at_s=0, ev_chargers=30, ramp_s=0)
@@ -51,9 +52,9 @@ def test_new_head_does_not_take_a_hidden_solar_power_for_a_present_one():
     assert reports[-1].expected_mw == pytest.approx(true_mw[-1], rel=0.1)
 
 
-def inherit_hidden_solar(duration_s, fraction):
+def inherit_hidden_solar(duration_s, *events, fraction):
     """Fail over at 56 s, while the gateway repeats `fraction` of each polled solar power."""
-    cluster = (run := start_run({0: -9}, duration_s)).cluster
+    cluster = (run := start_run({0: -9}, duration_s, *events)).cluster
     cluster.run_for(48)
     devices = get_offering(cluster).caps._devices.indices[SOLAR]
     devices = devices[devices >= 0]
@@ -100,6 +101,14 @@ def test_inherited_cap_is_lifted_if_its_reading_differs_from_the_direct_homes():
     run, _ = inherit_hidden_solar(600, fraction=0.4)
     run.cluster.run_for(14 * POLL_INTERVAL_S)
     assert get_offering(run.cluster).caps.device_change_w.sum() == 0
+
+
+@mark_known_issue("the log has no irradiance for a reading that a cap hides")
+def test_new_head_keeps_the_effect_of_a_cloud_on_shaded_capped_homes():
+    cloud = CloudEdge(at_s=49, solar_systems=480, ramp_s=0, irradiance=0.7)
+    run, change_w = inherit_hidden_solar(400, cloud, fraction=0.6)
+    run.cluster.run_for(12)
+    assert get_offering(run.cluster).caps.device_change_w.sum() == pytest.approx(change_w, rel=0.1)
 
 
 def test_expired_charging_power_is_not_delivered_and_the_range_covers_no_vehicle():

@@ -174,6 +174,25 @@ def test_slow_wall_clock_of_the_previous_head_does_not_end_its_caps_in_the_forec
         assert expected_w.sum() / 1e6 == pytest.approx(get_capped_mw(run), rel=0.05)
 
 
+@mark_known_issue("one head's wall clock dates the setpoints, and the next head's ages them")
+def test_slow_wall_clock_of_the_previous_head_does_not_end_its_setpoints_in_the_estimate():
+    changes_w = []
+    for offset_s in (0, -300):
+        run, offsets_s = start_run_with_clock_offsets({0: -0.5})
+        cluster = run.cluster
+        cluster.run_for(20)
+        offsets_s[head_node := cluster.find_head_node(CELL_GROUP)] = offset_s
+        cluster.run_for(29.5)
+        cut_gateway(run)
+        cluster.kill_node(head_node)
+        cluster.run_for(3)
+        (head,) = cluster.list_heads(CELL_GROUP)
+        commands = head.envelopes.offering.record.evidence.commands
+        changes_w.append(commands.held_w @ (commands.held_expiry_s > head.context.now_s))
+    assert changes_w[0] < -300_000
+    assert changes_w[1] == pytest.approx(changes_w[0], rel=0.1)
+
+
 @mark_known_issue("a head cannot tell a partitioned gateway from a dead one")
 def test_direct_homes_do_not_offset_caps_that_a_partitioned_gateway_has_dropped():
     run = start_run({0: -9, STOP_S: 0}, 200)
