@@ -9,7 +9,11 @@ at -7.8 kW for a target of 0, while `expected_mw` and `overshoot_mw` were 0.
 has answered, a head estimates by its own clock, and logs the inherited caps unchanged. The plant is now at +0.2 kW, as with correct clocks.
 
 The same clock made the inherited dispatch look expired. For 5 s, a virtual run with polls of 32 s then forecast -0.80 MW of caps for a true -1.08. A cap
-that a home fetched after that expiry now overrules it. `accepted_at` keeps the head's clock, because its other readers need it before any replica has answered.
+that a home fetched after that expiry now overrules it.
+
+**Open.** `accepted_at` keeps the head's clock, because its other readers age it before any replica has answered. A median date would mislead a head that succeeds
+itself with a wrong clock. So a new head can expect no setpoints of a silent gateway's homes, which hold them for up to 12 s:
+`test_slow_wall_clock_of_the_previous_head_does_not_end_its_setpoints_in_the_estimate` is an expected failure.
 
 **Cost.** None measured: history already requests these readings.
 

@@ -97,8 +97,9 @@ def test_new_head_counts_no_more_solar_power_than_a_capped_home_has_read():
     assert offering.offers.capped_w.sum() == pytest.approx(change_w, rel=0.1)
 
 
-def test_inherited_cap_is_lifted_if_its_reading_differs_from_the_direct_homes():
-    run, _ = inherit_hidden_solar(600, fraction=0.4)
+@pytest.mark.parametrize("fraction", [0.4, 1])
+def test_inherited_solar_cap_is_lifted_for_a_new_reading(fraction):
+    run, _ = inherit_hidden_solar(600, fraction=fraction)
     run.cluster.run_for(14 * POLL_INTERVAL_S)
     assert get_offering(run.cluster).caps.device_change_w.sum() == 0
 

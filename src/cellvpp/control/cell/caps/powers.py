@@ -25,7 +25,6 @@ from cellvpp.numerics.arrays import (
 
 CAPPED_KINDS: Final = [EV_CHARGER, SOLAR]
 _NO_DEVICE: Final = -1
-_MAX_IRRADIANCE_DIFFERENCE: Final = 0.1  # between an inherited solar power and the direct homes
 
 
 class PolledPowers(NamedTuple):
@@ -87,8 +86,7 @@ class PolledDevices:
         self._was_unread = np.zeros(len(self.homes), np.bool_)
         # (2, homes) the solar powers that a cap has hidden since before this head's first round.
         self.is_inherited = np.zeros((2, len(self.homes)), np.bool_)
-        # Their age when they first differed from the direct homes' irradiance.
-        self._diverged_age_ms = np.full(len(self.homes), np.inf)
+        self._inherited_age_ms = np.zeros(len(self.homes), np.int32)  # their age in that round
 
     def gather_devices(self, power_w: Int32Array, kinds: int | list[int] | slice) -> Int32Array:
         """Return the elements of `power_w`, (devices,), by kind and home. No device gives 0."""
@@ -103,11 +101,11 @@ class PolledDevices:
     def compute_unobserved_durations_s(self) -> Float64Array:
         """Return for how long no reading has shown each uncapped power, in shape (2, homes).
 
-        Direct homes show an inherited solar power only until their irradiance differs from it.
+        Direct homes showed an inherited solar power only to the previous head.
         """
         age_ms = self.gather_devices(self._telemetry.preferred_age_ms, CAPPED_KINDS).clip(0)
-        diverged_ms = (age_ms - self._diverged_age_ms).clip(0) * self.is_inherited
-        return np.where(self.is_unobserved, age_ms, diverged_ms) / 1000
+        inherited_ms = (age_ms - self._inherited_age_ms).clip(0) * self.is_inherited
+        return np.where(self.is_unobserved, age_ms, inherited_ms) / 1000
 
     def find_flagged_devices(self, flag: int) -> BoolArray:
         """Mark the devices that have `flag` in `Telemetry.cap_flags`, in shape (2, homes)."""
@@ -166,10 +164,7 @@ class PolledDevices:
         )
         np.copyto(self._reported_irradiance, new_irradiance, where=is_new)
         self._reported_w, self._was_unread = reported_w, is_unread
-        self._diverged_age_ms[is_new] = np.inf
-        has_diverged = np.abs(irradiance - own_irradiance) > _MAX_IRRADIANCE_DIFFERENCE
-        has_diverged &= is_inherited & np.isinf(self._diverged_age_ms)
-        self._diverged_age_ms[has_diverged] = age_ms[has_diverged]
+        np.copyto(self._inherited_age_ms, age_ms, where=is_new)
         step_w = np.nan_to_num(irradiance - self._reported_irradiance) * self._rating_w
         highest_w = np.where(is_inherited, reported_w, self._rating_w)
         solar_w = np.minimum(reported_w + step_w.astype(np.int32), highest_w).clip(0)
