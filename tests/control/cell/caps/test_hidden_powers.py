@@ -90,6 +90,7 @@ def test_new_head_counts_no_more_solar_power_than_a_capped_home_has_read():
     # The sun may have risen since the readings, as far as the export limits allow.
     assert offering.offers.capped_w.sum() < 1.2 * change_w
     assert estimate.bias_w[:, DOWN].sum() > -0.2 * change_w
+    assert estimate.bias_w[:, UP].sum() > -0.9 * change_w  # or a cloud may have come
 
     run.is_hidden = False  # new readings show the same powers
     run.cluster.run_for(8)

@@ -118,7 +118,8 @@ class CapEstimator:
             possible_w * may_respond, now_s
         )
         is_expired |= self._devices.find_flagged_devices(CAP_UNCONFIRMED) & is_capped
-        least_w = changes_w[1] * ~(is_expired & is_capped).any(axis=0)
+        may_be_zero = (is_expired | self._devices.is_inherited) & is_capped
+        least_w = changes_w[1] * ~may_be_zero.any(axis=0)
         # A higher limit enlarges the change of a lower bound, which `sent_w` does not show.
         polls_s = self._timing.predict_polls_s(self.fetched_s, now_s)
         horizon_s = compute_leads_s(self._timing)[-1]
