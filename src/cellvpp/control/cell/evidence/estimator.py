@@ -137,6 +137,7 @@ class HomeEstimator:
             due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) * ~self._is_polled / 500
         may_lapse = record.evidence.leases.latest_expiry_s < due_s
         may_lapse |= record.evidence.readings.status == LAPSED
+        may_lapse |= self._find_expiring_before_poll(is_reachable, now_s, end_s)
         is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s)
         holders, _ = self._list_holders(is_listed, is_reachable, now_s)
         # A home that has timed out is offline, although no telemetry has said so yet.
@@ -150,6 +151,18 @@ class HomeEstimator:
         estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
         self._pool_weather(estimate, holders, end_s)
         return estimate
+
+    def _find_expiring_before_poll(
+        self, is_reachable: BoolArray, now_s: float, end_s: float
+    ) -> BoolArray:
+        """Mark the reachable polled homes whose leases end before `end_s` and their next poll."""
+        telemetry, is_expiring = self._telemetry, is_reachable & self._is_polled
+        if len(homes := np.flatnonzero(is_expiring)):
+            fetched_s, expiry_s = telemetry.fetched_s[homes], telemetry.fetched_expiry_s[homes]
+            due_s = np.minimum(self._timing.predict_polls_s(fetched_s, now_s), end_s)
+            # A fetch of unknown time or duration has `expiry_s == fetched_s`.
+            is_expiring[homes] = (fetched_s < expiry_s) & (expiry_s < due_s)
+        return is_expiring
 
     def _bin_pending_lapses(self, offers: Offers, holders: Holders, now_s: float) -> None:
         """The first bin also has the rest of lapses in progress. A longer polled lease has none."""
