@@ -84,6 +84,12 @@ class DispatchLoop:
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
         self._shares_due_s = -np.inf
+        self._started_s = context.now_s
+        self._inherited_age_s = (
+            state.shares.estimate_age_s(context.settings.read_wall_clock())
+            if state.shares
+            else np.inf
+        )
         self._previous_answers: tuple[int, Int32Array] | None = None  # with their sequence
 
     def handle_shares(self, message: Shares) -> None:
@@ -172,6 +178,17 @@ class DispatchLoop:
     def get_unexpired_dispatch(self) -> ActiveDispatch | None:
         active = self.active
         return active if active and self._context.now_s < active.deadlines.expiry_s else None
+
+    def may_have_inherited_setpoints(self) -> bool:
+        """Homes follow the previous head's setpoints until those expire or are replaced."""
+        expiry_s = self._started_s + self._context.timing.target_validity_s
+        is_inherited = self._state.shares is not None and self.active is None
+        return is_inherited and self._context.now_s < expiry_s
+
+    def has_inherited_setpoints(self) -> bool:
+        """As `may_have_inherited_setpoints`, if the logged dispatch was valid at the takeover."""
+        was_valid = self._inherited_age_s < self._context.timing.target_validity_s
+        return was_valid and self.may_have_inherited_setpoints()
 
     def list_answers_w(self, homes: Selection) -> Int32Array:
         """Return the change that each of `homes` has acknowledged, or `NO_ANSWER`."""

@@ -21,7 +21,15 @@ from cellvpp.grid.model import Grid
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
-from cellvpp.numerics.arrays import EXPORT, IMPORT, KIND_COUNT, UNKNOWN, Float64Array, Int32Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
@@ -86,6 +94,11 @@ class CellInspector:
         is_in_force = self._dispatch.get_unexpired_dispatch() is not None
         setpoints_w = self._envelopes.offering.list_changes_w(is_in_force)
         previous_setpoints_w = self._held_limits.previous_setpoints_w
+        if self._dispatch.has_inherited_setpoints():
+            inherited_w, is_unexpired = self._estimate_inherited_setpoints()
+            setpoints_w = setpoints_w + inherited_w * is_unexpired
+            # The expiry is an estimate, so a measured change still counts after it.
+            previous_setpoints_w = np.where(inherited_w, inherited_w, previous_setpoints_w)
         return lambda cells: sample_cells(
             self._telemetry,
             setpoints_w,
@@ -93,6 +106,18 @@ class CellInspector:
             self._held_limits.describe_cells(cells, self._context.now_s),
             previous_setpoints_w,
         )
+
+    def _estimate_inherited_setpoints(self) -> tuple[Int32Array, BoolArray]:
+        """Return each device's setpoint, and whether it is expected to be in force.
+
+        A direct home's first device has its whole change, which sampling divides in merit order.
+        """
+        commands = self._envelopes.offering.record.evidence.commands
+        device_homes = self._telemetry.table.home
+        homes, devices = np.unique(device_homes, return_index=True)
+        setpoints_w = np.zeros(len(device_homes), np.int32)
+        setpoints_w[devices] = commands.held_w[homes] * ~self._model.register.is_polled[homes]
+        return setpoints_w, self._context.now_s < commands.held_expiry_s[device_homes]
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""

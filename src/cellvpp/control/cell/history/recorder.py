@@ -66,7 +66,6 @@ class HistoryRecorder:
         self._averages, self._read_s = PowerAverages(), context.now_s
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
-        self._inherited_expiry_s = context.now_s + context.timing.target_validity_s
         self._due_s = self._round_s = context.now_s
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
 
@@ -174,7 +173,7 @@ class HistoryRecorder:
             self._context.commit(sent.entry, schedule_next_sample)
 
     def _is_provisional(self) -> bool:
-        """Homes follow the previous head's setpoints until those expire or are replaced."""
-        is_inherited = self._state.shares is not None and self._dispatch.active is None
-        is_inherited &= self._context.now_s < self._inherited_expiry_s
-        return self._is_first_sample or is_inherited
+        """A retry or a wrong wall clock can hide that the logged dispatch is still in force."""
+        dispatch = self._dispatch
+        is_unknown = dispatch.may_have_inherited_setpoints() > dispatch.has_inherited_setpoints()
+        return self._is_first_sample or is_unknown
