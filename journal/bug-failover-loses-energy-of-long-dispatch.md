@@ -14,6 +14,6 @@ two failovers give -14,205 Wh instead of -11,106, against -14,007 without them.
 instead of -15,495, against -14,007. The case `just after a change` is an expected failure.
 
 **Cost.** Until the first target, a home that was sent nothing in a dispatched cell also counts its deviation from the baseline, if any.
-Live, the same restarts give -25,037 Wh for a true -24,998.
+Live, the same restarts give -24,971 Wh for a true -24,991.
 
 **Test.** `test_failovers_lose_no_energy_of_a_long_dispatch`.
