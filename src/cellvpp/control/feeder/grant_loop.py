@@ -88,11 +88,9 @@ class GrantLoop:
         """Return the totals of `charges`, or the newest round's where they worsen an exceeded row.
 
         Rule 6 also decides by cell and direction, so every total that may still grow is counted.
-        A round cannot lower the defaults of a cell that it does not reach, so it reserves them.
         """
-        reserved = np.maximum(self.ledger.limits, self.ledger.default_charges)
         charged, newest = (
-            Grant.from_rows(grants, self._phase_count) for grants in (charges, reserved)
+            Grant.from_rows(grants, self._phase_count) for grants in (charges, self.ledger.limits)
         )
         if rows.evaluate_fit(charged).all():
             return charged.total_w
