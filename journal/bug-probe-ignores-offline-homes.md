@@ -38,3 +38,6 @@ as much of the logged sum as they cover. After a restart of all nodes there is n
 digest from its own start. `test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses` is an expected failure.
 
 **Test.** `test_new_dispatcher_head_offsets_pending_lapses_when_they_are_due`, and the rest of `tests/control/estimation/test_offline_homes.py`.
+
+**Longer cases, open.** An independent test on real processes cut off a shard with half of its homes offline. After a model change, the plant reached -1.41 MW for -1, for four
+intervals (-1.68 for eleven before the beacons had the dates). With polled homes, it held -0.88 MW for -0.5 for over 40 s, with `overshoot_mw` as low as 0.05. No report left its range.

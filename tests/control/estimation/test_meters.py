@@ -9,7 +9,12 @@ from cellvpp.control.estimation.meters import sum_readings
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import create_offers, sum_rows
 from cellvpp.protocol.gateway_frames import MeterReading
-from cellvpp.protocol.messages import METERED_COLUMN_COUNT, METERED_HOME_COUNT, METERED_NET_EXPORT
+from cellvpp.protocol.messages import (
+    METERED_COLUMN_COUNT,
+    METERED_HOME_COUNT,
+    METERED_NET_EXPORT,
+    METERED_OFFLINE_LEASED,
+)
 from cellvpp.simulator.field_events import CutCells, FieldLink
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -79,3 +84,12 @@ def test_cut_cell_counts_inside_its_envelopes_until_it_lapses(link):
     report = read_metered_report(cluster, cluster.post_target(0))
     assert report.metered_home_fraction < 0.98
     assert report.metered_net_export_mw == pytest.approx(measure_net_export_mw(cluster), abs=0.03)
+
+
+def test_live_leases_of_offline_homes_and_of_a_silent_shard_add_to_their_defaults():
+    power_w, totals = np.zeros((1, METERED_COLUMN_COUNT), np.int64), sum_rows(create_offers(1))
+    power_w[0, [METERED_NET_EXPORT, METERED_HOME_COUNT]] = 96 * 2000, 96
+    power_w[0, METERED_OFFLINE_LEASED] = 700
+    totals = totals._replace(baseline_w=100 * 2000, lapse_change_w=-100 * 1000)
+    entry = sum_readings(1, [SimpleNamespace(power_w=power_w)], 100, totals, missing_leased_w=3000)
+    assert 1e6 * entry.net_export_mw == pytest.approx(96 * 2000 + 4 * 1000 + 700 + 3000)
