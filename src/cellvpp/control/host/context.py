@@ -53,6 +53,7 @@ class HeadContext:
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
         self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
+        self.is_closed = False
         self._scheduler = scheduler
         self._outbox = outbox
         self._replicas = replicas
@@ -74,7 +75,10 @@ class HeadContext:
         self._commit_callbacks[index] = on_commit
 
     def confirm_leadership(self, on_confirmed: Callable[[], None]) -> None:
-        """Call `on_confirmed` once a majority has confirmed that no newer head exists."""
+        """Call `on_confirmed` once a majority has confirmed that no newer head exists.
+
+        A model change may have stopped this head by then, which `is_closed` shows.
+        """
         self._replicas.confirm_leadership(self.group, on_confirmed)
 
     @contextmanager
@@ -137,6 +141,7 @@ class HeadContext:
         self._outbox.send_to_gateway(gateway_id, frame)
 
     def close(self) -> None:
+        self.is_closed = True
         self._scheduler.cancel_group(self.group)
 
     def _send_versioned(self, message: RoleMessage | HeadToken) -> None:

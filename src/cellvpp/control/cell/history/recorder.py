@@ -155,6 +155,8 @@ class HistoryRecorder:
         context = self._context
         sent = self._sent = _SentSample(entry, next_due_s, set())
         context.publish(context.group, sample)
+        if context.is_closed:
+            return
         context.call_later(_RECEIPT_TIMEOUT_S, lambda: self._log_sample(sent))
         self._record_receipt(sent, context.settings.node_id)
 
