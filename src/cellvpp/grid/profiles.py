@@ -17,6 +17,7 @@ from cellvpp.grid.series.channels import (
     find_channel_kind,
     has_ambiguous_direction,
     is_channel_title,
+    is_controlled_load,
     is_gross_load,
     is_limit_or_self_consumption,
     is_production,
@@ -186,7 +187,7 @@ def _check_summands(path: Path, channels: list[Series], is_solar: bool) -> None:
         )
     if not is_solar and is_production(labels[0]):
         raise InputError(f"{path}: the channel {labels[0]} of {channels[0].title} is no load")
-    if not labels[1:] and "controlled" in labels[0]:
+    if not labels[1:] and is_controlled_load(labels[0]):
         raise InputError(
             f"{path}: the channel {labels[0]} of {channels[0].title} is only a circuit; give the "
             "whole load, titled load"

@@ -138,6 +138,7 @@ def test_multiplier_with_a_money_word_among_others_is_refused(tmp_path):
         ("Import,B1", "0,3", True),
         ("Import,Solar output", "0,3", True),
         ("Import,Net export", "0,3", True),
+        ("Import,Total export", "0,3", True),
         ("Import,Solar capacity", "1,5", False),
         ("Import,Solar export", "1,no", False),
     ],
@@ -202,10 +203,14 @@ def test_export_limit_beside_the_load_is_accepted(tmp_path):
 @pytest.mark.parametrize(
     ("titles", "cells", "message"),
     [
-        ("General,Controlled load,Export,unit", "7,0.1,0,kW", "only a circuit"),
+        ("General,Controlled load,Export,unit", "7,0.1,0,kW", "needs .* one column of kW"),
+        ("General,Controlled load (kW)", "7,0.1", "only a circuit"),
         ("Hot water power (kW),Total (kW)", "0.5,8", "only a part of Total"),
         ("E2 (kWh),Export (kWh),Total (kWh)", "0.5,9,8", "only a part of Total"),
         ("E1 (kWh),E2", "1,1", "E2 has no unit"),
+        ("General,E2,Export,unit", "7,0,0,kW", "needs .* one column of kW or kWh of load"),
+        ("Hot water (kW),Total (kWh)", "1.8,1.75", "only a part of Total"),
+        ("Hot water (kW),Total load", "0.5,7", "only a part of Total"),
     ],
 )
 def test_circuit_is_not_read_as_the_whole_load(tmp_path, titles, cells, message):
@@ -219,6 +224,8 @@ def test_circuit_is_not_read_as_the_whole_load(tmp_path, titles, cells, message)
         ("E1 (kWh),E2 (kWh),Total (kWh)", "0.3,0.2,0.5", "0.4,0.1,0.5"),
         ("Mains (kW),Total (kWh)", "2,100", "2,100.5"),
         ("Consumed (kWh),Total (kWh)", "0.5,100", "0.5,100.5"),
+        ("Mains (kWh),Total (kW)", "0.5,2", "0.5,2"),
+        ("Uncontrolled load (kW)", "2", "2"),
         ("Consumption (kW),Generated", "2,2026-08-01", "2,2026-08-01"),
         ("Import (kWh),Total import", "0.5,100", "0.5,100.5"),
     ],
@@ -228,3 +235,8 @@ def test_whole_load_is_read_beside_a_sum_a_register_or_a_date(tmp_path, titles, 
 
     assert profiles.power_w.tolist() == [[2000], [2000]]
     assert not profiles.net_columns
+
+
+def test_rising_total_of_power_is_no_running_total(tmp_path):
+    with pytest.raises(InputError, match="only a part of Total"):
+        read_table(tmp_path, "time,nmi,Hot water (kW),Total (kW)", "home,0.5,7", "home,0.5,7.3")

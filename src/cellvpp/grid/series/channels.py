@@ -28,6 +28,15 @@ def find_channel_kind(channel: str) -> str:
     return next((kind for kind, each in _PATTERN_BY_KIND.items() if each.search(channel)), "")
 
 
+def is_output(channel: str) -> bool:
+    return find_channel_kind(channel) in ("export", "solar")
+
+
+def is_controlled_load(channel: str) -> bool:
+    """Return whether it is only a circuit that the network switches, such as hot water."""
+    return channel.startswith("controlled")
+
+
 def is_production(channel: str) -> bool:
     """Return whether it is no load, but could be solar power or a net meter's export."""
     return not find_channel_kind(channel) and bool(_PRODUCTION.search(channel))

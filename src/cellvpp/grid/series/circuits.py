@@ -7,39 +7,53 @@ import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.grid.series.cells import Cells
-from cellvpp.grid.series.channels import find_channel_kind, is_channel_title
+from cellvpp.grid.series.channels import (
+    find_channel_kind,
+    is_channel_title,
+    is_controlled_load,
+    is_output,
+)
 from cellvpp.grid.series.columns import Column
-from cellvpp.grid.series.readings import WATTS_BY_UNIT
+from cellvpp.grid.series.readings import HOUR_S, WATTS_BY_UNIT, infer_interval_s
 from cellvpp.grid.tables import normalise_name
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
-_TOTAL_TITLE: Final = re.compile("(?:total|sum)_([km]?wh?)")
+_TOTAL_TITLE: Final = re.compile(
+    "(?:total|sum)_(?:([km]?wh?)|load|consumption|usage|demand|import)"
+)
 _PLAIN_TITLE: Final = re.compile("|value|reading|power|energy")
 _ROUNDING_FRACTION: Final = 0.05
+_ROUNDING_W: Final = 100
 
 
 def check_circuits(
-    cells: Cells, columns: list[Column], values: Float64Array, groups: list[Int64Array]
+    cells: Cells,
+    columns: list[Column],
+    values: Float64Array,
+    times_s: Float64Array,
+    groups: list[Int64Array],
 ) -> None:
     """`values` are the readings of `columns`, and `groups` are the rows of each series."""
     is_load = [
-        each.unit in ("", *WATTS_BY_UNIT)
-        and find_channel_kind(normalise_name(each.name)) not in ("export", "solar")
+        each.unit in ("", *WATTS_BY_UNIT) and not is_output(normalise_name(each.name))
         for each in columns
     ]
     loads = [each for each, is_selected in zip(columns, is_load, strict=True) if is_selected]
     _check_units(cells, loads)
     if not loads or any(_is_whole_load(normalise_name(each.name)) for each in loads):
         return
+    interval_h = (infer_interval_s(np.unique(times_s)) or HOUR_S) / HOUR_S
+
+    def get_scale_w(unit: str) -> float:
+        return WATTS_BY_UNIT[unit] / (interval_h if unit.endswith("h") else 1)
+
     for total in cells.columns:
-        if match := _TOTAL_TITLE.fullmatch(normalise_name(total.title)):
-            scale = WATTS_BY_UNIT[match[1]]
-            sums = (
-                np.array([WATTS_BY_UNIT.get(each.unit, scale) for each in loads]) @ values[is_load]
-            )
-            [totals] = cells.parse_columns([total]) * scale
-            is_above = totals > sums + _ROUNDING_FRACTION * np.nanmax(totals, initial=0)
-            if is_above.any() and not _is_register(totals, groups):
+        if total not in columns and (match := _TOTAL_TITLE.fullmatch(normalise_name(total.title))):
+            unit = match[1] or loads[0].unit or "kwh"  # without any unit, both have the same
+            sums_w = np.array([get_scale_w(each.unit or unit) for each in loads]) @ values[is_load]
+            [totals_w] = cells.parse_columns([total]) * get_scale_w(unit)
+            is_above = totals_w > sums_w * (1 + _ROUNDING_FRACTION) + _ROUNDING_W
+            if is_above.any() and not (unit.endswith("h") and _is_register(totals_w, groups)):
                 raise InputError(
                     f"{cells.path}: {loads[0].title} may be only a part of {total.title}; keep "
                     "the column that has each home's whole load, and title it load, with its unit"
@@ -48,7 +62,7 @@ def check_circuits(
 
 def _is_whole_load(title: str) -> bool:
     return bool(_PLAIN_TITLE.fullmatch(title)) or (
-        is_channel_title(title) and "controlled" not in title
+        is_channel_title(title) and not is_controlled_load(title)
     )
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.series.cells import TIME_ROLES, Cells
-from cellvpp.grid.series.channels import is_channel_title
+from cellvpp.grid.series.channels import is_channel_title, is_output
 from cellvpp.grid.series.circuits import check_circuits
 from cellvpp.grid.series.columns import (
     KNOWN_UNIT,
@@ -100,7 +100,7 @@ def read_series_table(cells: Cells, is_relative: bool) -> SeriesFile:
     _check_assumed_unit(cells, columns, values, groups)
     check_unread_columns(cells, columns)
     if meter_column:
-        check_circuits(cells, columns, values, [rows for _, rows in groups])
+        check_circuits(cells, columns, values, axis.times_s, [rows for _, rows in groups])
     is_sampled = axis.has_dates or bool(meter_column)
     if is_sampled:
         groups = _drop_blank_groups(groups, values)
@@ -155,7 +155,10 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
     ]
     meter_column = find_column(cells.columns, Role.METER)
     if meter_column and quantities:
-        columns = [each for each in candidates if each in quantities or _is_channel(cells, each)]
+        has_load = not all(is_output(normalise_name(each.name)) for each in quantities)
+        columns = [
+            each for each in candidates if each in quantities or _is_channel(cells, each, has_load)
+        ]
     else:
         meter_column = None
         columns = [each for each in candidates if each.unit or not cells.is_label_column(each)]
@@ -173,12 +176,18 @@ def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | No
     return meter_column, columns
 
 
-def _is_channel(cells: Cells, column: Column) -> bool:
-    """Return whether a column without a unit has readings, and no running total or date."""
+def _is_channel(cells: Cells, column: Column, has_load: bool) -> bool:
+    """Return whether a column without a unit has readings.
+
+    A load only adds to another, because the main one may have an unknown title, such as General.
+    A total of load is compared with the others instead.
+    """
     if not len(cells.codes):
         return False
     name = normalise_name(column.name)
-    has_title = (is_channel_title(name) and "total" not in name) or _REGISTER_TITLE.fullmatch(name)
+    if not is_output(name) and ("total" in name or not has_load):
+        return False
+    has_title = is_channel_title(name) or _REGISTER_TITLE.fullmatch(name)
     is_date = _DATE_SEPARATOR.search(cells.texts[cells.codes[0, column.position]])
     return bool(has_title) and not (is_date or cells.is_label_column(column))
 
