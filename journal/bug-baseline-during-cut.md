@@ -29,3 +29,7 @@ range omits the solar power that covers that load.
 **Tests:** `test_absolute_target_allows_for_a_cloud_after_a_long_cut`,
 `test_cloud_over_the_cut_cells_alone_changes_the_truth_but_not_the_report`.
 **Expected failure:** `test_baseline_is_accurate_when_a_cloud_arrives_during_a_cut`.
+
+**Also open.** The shortfall takes the larger side of the unobserved weather, because a wrong baseline can reverse the direction of the change. So it can exceed
+the far end of the range: 13.6 MW for a change of -9.2, with a range of -26.2 to -4.9. The live check of the promises fails its report arithmetic on that, and was left as it is.
+Taking only the side against the target was not tried, as the other side's error would then go unreported. See `test_shortfall_of_an_absolute_target_stays_within_the_range`.

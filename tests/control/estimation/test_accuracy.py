@@ -67,3 +67,20 @@ def test_export_continues_after_a_cut_that_is_shorter_than_every_lease():
     scores, _ = play_target(0, 60, CutCells(at_s=14, duration_s=10, cells=9), phases=3)
     true_mw = compute_true_baselines_mw(scores)
     assert true_mw[3:].min() >= 0.9 * true_mw[2]
+
+
+@mark_known_issue("an absolute target's shortfall takes the larger side of unobserved weather")
+def test_shortfall_of_an_absolute_target_stays_within_the_range():
+    scenario = Scenario(
+        grid=GridSpec(homes=1800, cells=9, feeders=3),
+        duration_s=32,
+        field=FieldSettings("realistic"),
+        desk=DeskTable(targets=(Target(0, net_export_mw=2),)),
+        events=(CutCells(at_s=8, cells=4),),
+    )
+    reports = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end().stored_reports
+    for report in reports:
+        end_mw = report.expected_range_mw[report.target_mw < 0]
+        worst_mw = max(np.sign(report.target_mw) * (report.target_mw - end_mw), 0)
+        counted_mw = abs(report.target_mw - report.delivered_mw - report.fallback_mw)
+        assert report.shortfall_mw <= max(worst_mw, counted_mw) + 0.01
