@@ -142,7 +142,7 @@ class PolledDevices:
         """Move each available solar power as its cell's `irradiance` has moved since its report.
 
         A power that a cap already hid at this head's first round is from an unknown irradiance.
-        It therefore counts for no more than its reading, nor than `irradiance` gives its rating.
+        The mean of its cell's inherited readings stands for that, if it exceeds `irradiance`.
         A home without any reading asks for a power that only `irradiance` determines.
         """
         irradiance, (charging_w, reported_w) = irradiance[self.cells], reported.uncapped_w
@@ -157,16 +157,18 @@ class PolledDevices:
         is_undated = is_hidden & (is_first | (self._reported_w == 0)) & np.isfinite(irradiance)
         np.copyto(is_inherited, is_undated, where=is_new)
         own_irradiance = reported_w / self._rating_w.clip(1)
+        inherited_w = np.bincount(self.cells, reported_w * is_inherited)
+        ratings_w = np.bincount(self.cells, self._rating_w * (is_inherited & (reported_w > 0)))
+        mean_irradiance = (inherited_w / ratings_w.clip(1))[self.cells]
         new_irradiance = np.select(
             [is_unread, is_inherited],
-            [own_irradiance, np.maximum(own_irradiance, irradiance)],
+            [own_irradiance, np.maximum(mean_irradiance, irradiance)],
             irradiance,
         )
         np.copyto(self._reported_irradiance, new_irradiance, where=is_new)
         self._reported_w, self._was_unread = reported_w, is_unread
         np.copyto(self._inherited_age_ms, age_ms, where=is_new)
         step_w = np.nan_to_num(irradiance - self._reported_irradiance) * self._rating_w
-        highest_w = np.where(is_inherited, reported_w, self._rating_w)
-        solar_w = np.minimum(reported_w + step_w.astype(np.int32), highest_w).clip(0)
+        solar_w = np.minimum(reported_w + step_w.astype(np.int32), self._rating_w).clip(0)
         total_w = reported.total_w + solar_w - reported_w
         return reported._replace(total_w=total_w, uncapped_w=np.stack([charging_w, solar_w]))
