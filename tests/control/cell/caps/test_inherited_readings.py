@@ -8,6 +8,7 @@ import pytest
 from cellvpp.control.cell.caps.powers import PolledDevices, PolledPowers
 from cellvpp.market.offers import DOWN
 from cellvpp.numerics.arrays import KIND_COUNT, SOLAR, UNKNOWN
+from tests.known_issues import mark_known_issue
 
 
 def estimate_solar_w(readings_w, irradiances):
@@ -43,3 +44,8 @@ def test_unequal_inherited_readings_are_unchanged_at_a_steady_irradiance():
 
 def test_inherited_readings_fall_by_the_excess_of_their_mean_over_the_irradiance():
     assert estimate_solar_w([4500, 3500], [0.3]) == pytest.approx([2000, 1000], abs=1)
+
+
+@mark_known_issue("the log has no irradiance for a reading that a cap hides")
+def test_inherited_readings_above_the_direct_homes_are_unchanged_at_a_steady_irradiance():
+    assert estimate_solar_w([1700, 1700], [0.25, 0.25]) == pytest.approx([1700, 1700], abs=1)
