@@ -18,10 +18,10 @@ from tests.known_issues import mark_known_issue
 TARGET_MW = -0.03
 
 
-def measure_changes_mw(charger_count, has_charged_vehicles=False):
+def measure_changes_mw(charger_count, has_charged_vehicles=False, limit_duration_s=60):
     """Return the true change after each of seven rounds around the end of an operator limit."""
     limit = OperatorLimitEvent(
-        at_s=0, duration_s=60, name="works", feeders=(0,), export_limit_mw=0.05
+        at_s=0, duration_s=limit_duration_s, name="works", feeders=(0,), export_limit_mw=0.05
     )
     scenario = Scenario(
         duration_s=80,
@@ -45,8 +45,10 @@ def measure_changes_mw(charger_count, has_charged_vehicles=False):
     return changes_mw
 
 
-def test_caps_make_their_change_under_the_limits_of_their_own_round():
-    assert measure_changes_mw(charger_count=60) == pytest.approx(7 * [TARGET_MW], rel=0.01)
+@pytest.mark.parametrize("limit_duration_s", [None, 60], ids=["steady limits", "rising limits"])
+def test_caps_make_their_change_under_the_limits_of_their_own_round(limit_duration_s):
+    changes_mw = measure_changes_mw(charger_count=60, limit_duration_s=limit_duration_s)
+    assert changes_mw == pytest.approx(7 * [TARGET_MW], rel=0.01)
 
 
 @mark_known_issue("a fraction of the old offers is applied to the higher ones", is_strict=False)
