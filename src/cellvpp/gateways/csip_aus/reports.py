@@ -108,12 +108,15 @@ class ShardReport:
         self._solar_w = np.where(is_split, generation_w, self._device_w).clip(0, frame.solar_w)
         charging_w = np.where(is_split, device_w - generation_w, self._device_w)
         self._charging_w = charging_w.clip(-frame.ev_charger_w, 0)
+        caps_w = np.stack([rows["ramp_start_w"].T[2:], self._followed_w[2:]])
+        highest_caps_w = caps_w.max(axis=0, initial=-np.inf, where=np.isfinite(caps_w))
         self._limits_w = self._compute_limits_at_reading(now_s, terms.settle_s)
         self._is_solar_hidden, self._is_charging_hidden = map(
             self._find_hidden,
             (self._solar_w, -self._charging_w),
             (rows["available_w"], -rows["charging_w"]),
             self._limits_w[2:] - POWER_TOLERANCE_W,
+            highest_caps_w + POWER_TOLERANCE_W,
         )
         self._load_w = estimate_load_w(
             rows,
@@ -292,11 +295,20 @@ class ShardReport:
         return estimate._replace(preferred_w=np.where(is_waiting, rated_w, estimate.preferred_w))
 
     def _find_hidden(
-        self, power_w: Float64Array, previous_w: Float64Array, cap_w: Float64Array
+        self,
+        power_w: Float64Array,
+        previous_w: Float64Array,
+        cap_w: Float64Array,
+        highest_cap_w: Float64Array,
     ) -> BoolArray:
-        """Mark the devices whose cap may hold them below `previous_w`. All are magnitudes."""
-        is_at_cap = (power_w >= cap_w) & (power_w < previous_w)
+        """Mark the devices whose cap may hold them below their uncapped power. All are magnitudes.
+
+        `highest_cap_w`, of the last two controls, can exceed the estimate `previous_w`, because
+        the head fits caps to the present weather.
+        """
         is_capped = np.isfinite(cap_w) & ~np.isnan(previous_w)
+        is_at_cap = is_capped & (power_w >= cap_w)
+        is_at_cap &= (power_w < previous_w) | (power_w <= highest_cap_w)
         return np.where(self._has_gross_powers, is_at_cap, is_capped)
 
     def _store_estimate(
