@@ -84,3 +84,13 @@ def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
 @mark_known_issue("the newest grants omit part of a cut-off cell's defaults", is_strict=False)
 def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():
     assert list_safety_failures(35100148) == []
+
+
+@mark_known_issue("limits do not cover every meter error at a voltage limit", is_strict=False)
+def test_meter_errors_do_not_let_devices_take_a_bus_beyond_its_limit():
+    assert list_safety_failures(17002437) == []
+
+
+@mark_known_issue("limits grow on an overloaded branch after a model change", is_strict=False)
+def test_limits_add_no_current_to_an_overloaded_branch_after_a_model_change():
+    assert list_safety_failures(17004810) == []

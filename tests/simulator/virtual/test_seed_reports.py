@@ -84,3 +84,13 @@ def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
 @mark_known_issue("reports omit a reboot, and the revisions that follow them", is_strict=False)
 def test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers():
     assert [each for each in run_seed(26000093).failures if "false_report" in each] == []
+
+
+@mark_known_issue("pooled EV charging leaves a steady tracking error", is_strict=False)
+def test_plant_meets_a_steady_target_with_additional_ev_charging():
+    assert run_seed(17000548).failures == []
+
+
+@mark_known_issue("the realistic field needs longer than the recovery time", is_strict=False)
+def test_plant_meets_its_target_soon_after_faults_in_the_realistic_field():
+    assert run_seed(17002093).failures == []

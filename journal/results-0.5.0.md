@@ -1,0 +1,47 @@
+# Results of 0.5.0
+
+## Seeds
+
+`cellvpp seeds --first 17000000 --count 5000` ran once, at commit 43285d7d. 4,954 seeds pass and 46 fail. Of those 46, 44 also fail at 52f82e8e,
+with the same kind of failure. The other two, 17000548 and 17003976, miss a target. The seeds that pass were not run at 52f82e8e.
+
+| failure | seeds | also at 52f82e8e |
+| --- | --- | --- |
+| a voltage or a rating is exceeded, or envelopes permit that | 11 | 11 |
+| envelopes fail a feeder's headroom check | 1 | 1 |
+| an exception in a node | 1 | 1 |
+| false reports | 1 | 1 |
+| a cell is unavailable after the faults end | 2 | 2 |
+| a target is missed after the faults end | 30 | 28 |
+
+Each seed counts once, under its worst failure: 17000965 and 17004539 also miss their target.
+
+The evidence below comes from reruns at 493ca1ea that each change one thing. Such a change also moves later events, so a pass suggests a cause,
+but does not prove it. "Later" means a run that is 48 s longer.
+
+| failure | cause | seeds | evidence |
+| --- | --- | --- | --- |
+| voltage | a volt-var response that its gateway cannot disable | 17000011, 17000965, 17002955, 17003211, 17003264, 17004258, 17004644, 17004963 | Each passes with `fixed_volt_var_fraction = 0`. In 17004963, only the worst case of the envelopes was found beyond the limit, which ends the run |
+| rating | the same | 17000907 | It passes with `fixed_volt_var_fraction = 0` |
+| voltage | meter errors; mechanism not traced | 17002437 | Load alone gives 1.0691 pu, and devices in two other cells take that to 1.0713, for a limit of 1.07. It has no volt-var response, and passes with `voltage_error_pu = 0` or `meter_gain_error = 0` |
+| rating | not traced | 17004810 | 5 s after a model change, a round permits 134.3% on a branch that load alone takes to 133.4%. It has the ideal field and no volt-var response. Without the model change, it only misses its target |
+| headroom | the computed headroom omits old defaults while they are being lowered | 17000051 | Homes hold 21.0 kW, and the last computed headroom is 20.3 kW, after which the feeder publishes nothing for 26 s. It passes without its changes of defaults |
+| exception | [a stopped head logs a sample](bug-stopped-head-logs-a-sample.md) | 17000565 | Fixed by 3a3d5133, and passes now |
+| false reports | [rebooted homes stay offline](bug-reboot-and-lower-limits-in-reports.md) | 17003286 | Seven reports in a row, with -10.6 kW for -2.0. It passes without the reboot |
+| unavailable cell | polled homes return slowly | 17003513, 17004539 | Homes poll every 16 s. Each passes later, and with no polled homes |
+| target | a cell [withdraws its offers](bug-dispatch-ends-relief.md) beside an undervoltage | 17000749, 17000861, 17000930, 17001067, 17001496, 17002128, 17002232, 17002308, 17003891, 17004848 | Downward offers are withdrawn in the last 16 s. Each passes without the withdrawal, and then ends at 0.89 to 0.95 pu |
+| target | polled homes together with a model change | 17000204, 17000717, 17000826, 17000986, 17000997, 17001395, 17001405, 17001465, 17001585, 17002077, 17003308, 17003976 | Each passes later, with no polled homes, and with no model change |
+| target | polled homes | 17002081, 17002188, 17004932 | Each passes later, and with no polled homes |
+| target | polled homes; mechanism not traced | 17003431 | It overshoots: -12.1 kW for -11, and still -11.2 later. It passes with no polled homes |
+| target | a model change | 17002182 | It passes later, and with no model change |
+| target | `rotate_setpoints`, which pools additional EV charging; mechanism not traced | 17000548 | It stays near -13.2 kW for -15 later, also at 52f82e8e. It passes without that function, but not without the minimum of 6 A |
+| target | not traced | 17002093, 17002974 | Both have the realistic field and no polled homes, and pass later. 17002974 also passes with `fixed_volt_var_fraction = 0`. Its offers are withdrawn, but it fails without that too |
+
+**New expected failures:**
+
+| seed | test |
+| --- | --- |
+| 17002437 | `test_meter_errors_do_not_let_devices_take_a_bus_beyond_its_limit` |
+| 17004810 | `test_limits_add_no_current_to_an_overloaded_branch_after_a_model_change` |
+| 17000548 | `test_plant_meets_a_steady_target_with_additional_ev_charging` |
+| 17002093 | `test_plant_meets_its_target_soon_after_faults_in_the_realistic_field` |
