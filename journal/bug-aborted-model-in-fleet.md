@@ -10,7 +10,7 @@ at once, and defers the frames until the answer. That adds one round trip to an 
 they no longer see an aborted one either.
 
 **Test.** `test_fleet_does_not_switch_to_an_aborted_model_with_the_active_version_number`.
-The tester's script removes a home with `--already-switched`, which now needs `--disconnected`. `python -m checks.model_changes.aborted_model`
+The original script removes a home with `--already-switched`, which now needs `--disconnected`. `python -m checks.model_changes.aborted_model`
 replaces it, and also requires a lease for every home.
 
 **Cost.** Not measured separately.

@@ -9,3 +9,5 @@ baseline belongs to the closed loop, which a shard with instant devices does not
 **Open.** No fix was tried: extrapolating the offers would change the reports of every such shard.
 
 **Test:** `test_shortfall_is_not_understated_during_the_ramp_of_a_cloud`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

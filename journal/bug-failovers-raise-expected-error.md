@@ -8,3 +8,5 @@ without faults, and 22% with a cell head killed every 8 s. With a cell head or t
 **Open.** Which of a new head's estimates is wrong was not traced.
 
 **Test:** `test_expected_power_has_a_median_error_within_10_percent_on_three_phases`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

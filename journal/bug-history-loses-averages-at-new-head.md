@@ -16,3 +16,5 @@
 **Open.** A dead head's readings exist nowhere else. Sending each round to the replicas would triple the samples, and was not tried.
 
 **Test:** `test_dispatched_energy_follows_changing_targets_through_new_heads`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

@@ -8,3 +8,5 @@ the load, with no warning.
 **Fix.** A channel that would be read as load or solar power is refused if its name has the word `limit`, or `self-consumption`.
 
 **Test.** `test_limit_or_self_consumption_is_not_read_as_load`.
+
+**Cost.** Such a table must be edited.

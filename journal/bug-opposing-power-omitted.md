@@ -8,3 +8,5 @@
 | A failover 1 s before the target reverses, with 30% loss and polled homes | -1.09, -1.31 MW | Not traced. Without the failover, or without the loss, the report is right | `test_delivered_power_allows_for_earlier_commands_over_slow_and_lossy_links` |
 
 **Open.** No fix was tried. The range and the shortfall are right in the second case, as they were in the seed's reports.
+
+**Cost.** None, because no fix is in the product.

@@ -10,3 +10,5 @@ and only its division into baseline and change is wrong.
 of a new cluster without overload, whose limits still grow, misses in the same way.
 
 **Open.** No fix was tried. **Test:** `test_reports_of_an_absolute_target_are_accurate_after_an_overload`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

@@ -17,3 +17,5 @@ In report 13 the dispatcher also adds the 4.5 kW between the share and `goal_w` 
 assumed. For report 13, `_actuate_shares` could log a revision for `goal_w` before it answers. That delays the outcome after a failover, and was not tried.
 
 **Test:** `test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

@@ -10,3 +10,5 @@ demanded every node of `cluster.toml` that the status lacked.
 that is a replica of a waiting group.
 
 **Test.** `test_revoked_node_may_be_named_or_omitted`.
+
+**Cost.** None: a revoked node can never return with its logs.

@@ -13,3 +13,5 @@ a node that was never emptied. File names and frames keep their format.
 directory before the next copy to such a node.
 
 **Test.** `test_copy_of_a_restored_log_overwrites_no_segment_of_a_log_that_started_empty`.
+
+**Cost.** None at run time. Only the numbers of new segments change.

@@ -8,3 +8,5 @@ virtual time, one shard's ended 2 s after they were sent, and its next round cam
 
 **Open.** Ranking by the earliest expiry is untried. The commit stays, because the same run lapsed 0 instead of 202,079 after a new limit.
 `test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes` is an expected failure.
+
+**Cost.** None, because no fix is in the product.

@@ -9,3 +9,5 @@ has lost its vote. Every lease of the shard lapses.
 **Open.** The quorum of three keeps each entry on three disks. Letting the head choose other voters was not tried.
 
 **Test:** `test_heads_reach_the_replica_that_can_serve_their_shard`, an expected failure.
+
+**Cost.** None, because no fix is in the product.

@@ -8,3 +8,5 @@
 the export, so it would revert settings that were applied since.
 
 **Test.** `test_settings_file_that_is_not_read_is_reported`.
+
+**Cost.** One more line of output.

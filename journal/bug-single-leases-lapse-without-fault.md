@@ -7,3 +7,5 @@ offline, for a mean of 5 to 80 s, with polls every 20 to 300 s. They had 21,872 
 The live hour was not repeated, and virtual time has none of its delays.
 
 **Test:** `test_no_online_home_lapses_while_others_keep_losing_their_links`, which passes.
+
+**Cost.** None, because no fix is in the product.

@@ -23,8 +23,8 @@ but does not prove it. "Later" means a run that is 48 s longer.
 | --- | --- | --- | --- |
 | voltage | a volt-var response that its gateway cannot disable | 17000011, 17000965, 17002955, 17003211, 17003264, 17004258, 17004644, 17004963 | Each passes with `fixed_volt_var_fraction = 0`. In 17004963, only the worst case of the envelopes was found beyond the limit, which ends the run |
 | rating | the same | 17000907 | It passes with `fixed_volt_var_fraction = 0` |
-| voltage | meter errors; mechanism not traced | 17002437 | Load alone gives 1.0691 pu, and devices in two other cells take that to 1.0713, for a limit of 1.07. It has no volt-var response, and passes with `voltage_error_pu = 0` or `meter_gain_error = 0` |
-| rating | not traced | 17004810 | 5 s after a model change, a round permits 134.3% on a branch that load alone takes to 133.4%. It has the ideal field and no volt-var response. Without the model change, it only misses its target |
+| voltage | [an unread load](bug-zero-limit-with-unread-load.md) | 17002437 | Load alone gives 1.0691 pu, and devices in two other cells take that to 1.0713, for a limit of 1.07. It has no volt-var response, and passes with `voltage_error_pu = 0` or `meter_gain_error = 0` |
+| rating | [three overloaded conductors](bug-export-beside-three-overloaded-conductors.md) | 17004810 | 5 s after a model change, a round permits 134.3% on a branch that load alone takes to 133.4%. It has the ideal field and no volt-var response. Without the model change, it only misses its target |
 | headroom | the computed headroom omits old defaults while they are being lowered | 17000051 | Homes hold 21.0 kW, and the last computed headroom is 20.3 kW, after which the feeder publishes nothing for 26 s. It passes without its changes of defaults |
 | exception | [a stopped head logs a sample](bug-stopped-head-logs-a-sample.md) | 17000565 | Fixed by 3a3d5133, and passes now |
 | false reports | [rebooted homes stay offline](bug-reboot-and-lower-limits-in-reports.md) | 17003286 | Seven reports in a row, with -10.6 kW for -2.0. It passes without the reboot |
@@ -41,7 +41,7 @@ but does not prove it. "Later" means a run that is 48 s longer.
 
 | seed | test |
 | --- | --- |
-| 17002437 | `test_meter_errors_do_not_let_devices_take_a_bus_beyond_its_limit` |
-| 17004810 | `test_limits_add_no_current_to_an_overloaded_branch_after_a_model_change` |
+| 17002437 | `test_home_with_an_unread_load_does_not_take_a_bus_beyond_its_limit` |
+| 17004810 | `test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors` |
 | 17000548 | `test_plant_meets_a_steady_target_with_additional_ev_charging` |
 | 17002093 | `test_plant_meets_its_target_soon_after_faults_in_the_realistic_field` |
