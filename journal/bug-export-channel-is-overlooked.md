@@ -12,6 +12,7 @@
 **Failed attempt.** The first fix judged a total by titles alone, so it refused `E1`, `E2` and their sum, and passed `Hot water power`. It also read `Controlled load`
 as the whole load where `General` was ignored. An independent test found both. The total is now compared with the readings, and a lone controlled load is refused.
 A second test found the same with `E2`, and totals in another unit. A load without a unit now only adds to another load, and totals are compared as power.
+A third found `Off-peak controlled load` and a bare `Total`, which are now covered. Titles are free text, so other spellings of a circuit probably remain.
 
 **Cost.** In a forecast, a home with a gap in its export channel gets at least its share of the load bound: 36 kW of import instead of 76 in that case.
 So does a home without solar power whose export column is blank. The last two kinds of table, and `Usage` beside `Controlled load`, must be edited. So must a load with an unknown title, such as `Mains`,

@@ -9,7 +9,11 @@ previous estimate. It stored 1,836 W as the exact available power, and the head 
 **Fix.** A reading between the caps of the last two controls also counts as hidden. The head keeps its weather estimate, and the old reading keeps ageing.
 A reading below or above those caps still replaces the estimate.
 
-**Cost.** That case now makes -3.3 kW. Its range is -4.4 to -0.5, which is 1.7 kW wider, because the power counts as unobserved. Like any other that hides
-a power, the cap is lifted for a new reading after 6 to 12 poll intervals. That cost was not measured separately.
+**Cost.** That case now makes -3.3 kW. Its range is -4.4 to -0.5, which is 1.7 kW wider, because the power counts as unobserved. Beside direct solar, the raised cap
+is not lifted for a new reading: it stayed for all 17 polls of one run.
+
+**A regression that stays.** An independent test then killed the cell head. The new head took the old 750 W for the present power, and the plant made -4.5 kW for -3.3 for 10 polls,
+with `overshoot_mw` = 0, inside the range. Before the fix, that sequence met its target. The old bug needed no fault and left the range, so it was worse.
+Counting an inherited power for at least the measured one is untried.
 
 **Tests:** `test_reading_at_a_cap_above_the_estimate_keeps_the_estimate` and `test_reading_between_two_caps_keeps_the_estimate`.

@@ -34,7 +34,8 @@ def is_output(channel: str) -> bool:
 
 def is_controlled_load(channel: str) -> bool:
     """Return whether it is only a circuit that the network switches, such as hot water."""
-    return channel.startswith("controlled")
+    words = set(channel.split("_"))
+    return "controlled" in words and not words & {"general", "total"}
 
 
 def is_production(channel: str) -> bool:

@@ -19,7 +19,7 @@ from cellvpp.grid.tables import normalise_name
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 _TOTAL_TITLE: Final = re.compile(
-    "(?:total|sum)_(?:([km]?wh?)|load|consumption|usage|demand|import)"
+    "(?:total|sum)(?:_(?:([km]?wh?)|load|consumption|usage|demand|import|power|energy))?"
 )
 _PLAIN_TITLE: Final = re.compile("|value|reading|power|energy")
 _ROUNDING_FRACTION: Final = 0.05
