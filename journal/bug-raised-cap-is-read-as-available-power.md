@@ -14,6 +14,6 @@ is not lifted for a new reading: it stayed for all 17 polls of one run.
 
 **A regression that stays.** An independent test then killed the cell head. The new head took the old 750 W for the present power, and the plant made -4.5 kW for -3.3 for 10 polls,
 with `overshoot_mw` = 0, inside the range. Before the fix, that sequence met its target. The old bug needed no fault and left the range, so it was worse.
-Counting an inherited power for at least the measured one is untried.
+Counting an inherited power for at least the measured one is untried. See `test_inherited_reading_includes_a_rise_of_the_irradiance_before_the_failover`.
 
 **Tests:** `test_reading_at_a_cap_above_the_estimate_keeps_the_estimate` and `test_reading_between_two_caps_keeps_the_estimate`.

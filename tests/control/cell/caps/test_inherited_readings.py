@@ -49,3 +49,9 @@ def test_inherited_readings_fall_by_the_excess_of_their_mean_over_the_irradiance
 @mark_known_issue("the log has no irradiance for a reading that a cap hides")
 def test_inherited_readings_above_the_direct_homes_are_unchanged_at_a_steady_irradiance():
     assert estimate_solar_w([1700, 1700], [0.25, 0.25]) == pytest.approx([1700, 1700], abs=1)
+
+
+@mark_known_issue("the log has no irradiance for a reading that a cap hides")
+def test_inherited_reading_includes_a_rise_of_the_irradiance_before_the_failover():
+    """The home was read at an irradiance of 0.15, and the new head first sees 0.7."""
+    assert estimate_solar_w([750], [0.7, 0.7]) == pytest.approx([3500], abs=1)
