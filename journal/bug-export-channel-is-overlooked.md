@@ -12,7 +12,11 @@
 **Failed attempt.** The first fix judged a total by titles alone, so it refused `E1`, `E2` and their sum, and passed `Hot water power`. It also read `Controlled load`
 as the whole load where `General` was ignored. An independent test found both. The total is now compared with the readings, and a lone controlled load is refused.
 A second test found the same with `E2`, and totals in another unit. A load without a unit now only adds to another load, and totals are compared as power.
-A third found `Off-peak controlled load` and a bare `Total`, which are now covered. Titles are free text, so other spellings of a circuit probably remain.
+A third found `Off-peak controlled load` and a bare `Total`, which are now covered. A fourth found that this lost `ControlledLoad` and `Controlled load total`, so any title with `controlled` now counts.
+
+**Open.** A circuit with a unit, such as `Hot water (kW)`, is still the whole load beside an ignored `General` or `Grand total`: 71 kW of import where 3 is safe. Four lists of
+words each left other titles. Refusing every ignored numeric column would end it, and would also refuse tables with a column such as a postcode.
+See `test_circuit_beside_a_load_with_an_unknown_title_is_not_the_whole_load`.
 
 **Cost.** In a forecast, a home with a gap in its export channel gets at least its share of the load bound: 36 kW of import instead of 76 in that case.
 So does a home without solar power whose export column is blank. The last two kinds of table, and `Usage` beside `Controlled load`, must be edited. So must a load with an unknown title, such as `Mains`,

@@ -5,6 +5,7 @@ import pytest
 
 from cellvpp.errors import InputError
 from tests.grid.series.test_titles import read_table, read_text
+from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize(
@@ -208,6 +209,9 @@ def test_export_limit_beside_the_load_is_accepted(tmp_path):
         ("Hot water power (kW),Total (kW)", "0.5,8", "only a part of Total"),
         ("E2 (kWh),Export (kWh),Total (kWh)", "0.5,9,8", "only a part of Total"),
         ("E1 (kWh),E2", "1,1", "E2 has no unit"),
+        ("General,Controlled load total (kW)", "7,0.1", "only a circuit"),
+        ("General,Total controlled load (kW)", "7,0.1", "only a circuit"),
+        ("General,ControlledLoad (kW)", "7,0.1", "only a circuit"),
         ("General,Off-peak controlled load (kW)", "7,0.1", "only a circuit"),
         ("channel,kW", "Tariff 31 controlled load,0.1", "only a circuit"),
         ("Hot water (kW),Total", "0.5,7", "only a part of Total"),
@@ -230,6 +234,8 @@ def test_circuit_is_not_read_as_the_whole_load(tmp_path, titles, cells, message)
         ("Consumed (kWh),Total (kWh)", "0.5,100", "0.5,100.5"),
         ("Mains (kWh),Total (kW)", "0.5,2", "0.5,2"),
         ("Uncontrolled load (kW)", "2", "2"),
+        ("Non-controlled load (kW)", "2", "2"),
+        ("Load incl. controlled (kW)", "2", "2"),
         ("General and controlled load (kW)", "2", "2"),
         ("Consumption (kW),Generated", "2,2026-08-01", "2,2026-08-01"),
         ("Import (kWh),Total import", "0.5,100", "0.5,100.5"),
@@ -245,3 +251,15 @@ def test_whole_load_is_read_beside_a_sum_a_register_or_a_date(tmp_path, titles, 
 def test_rising_total_of_power_is_no_running_total(tmp_path):
     with pytest.raises(InputError, match="only a part of Total"):
         read_table(tmp_path, "time,nmi,Hot water (kW),Total (kW)", "home,0.5,7", "home,0.5,7.3")
+
+
+@mark_known_issue("a numeric column with an unknown title and no unit is ignored")
+@pytest.mark.parametrize("title", ["General", "Grand total"])
+def test_circuit_beside_a_load_with_an_unknown_title_is_not_the_whole_load(tmp_path, title):
+    rows = ["home,7.5,0.5"] * 2
+    try:
+        profiles = read_table(tmp_path, f"time,nmi,{title},Hot water (kW)", *rows)
+    except InputError:
+        return
+
+    assert profiles.net_columns or profiles.power_w.min() >= 7500

@@ -14,6 +14,7 @@ _GROSS_LOAD: Final = re.compile(
     r"|k?wh?|\d+)_?)+"
 )
 _UNKNOWN_DIRECTION: Final = re.compile("received|reverse")
+_WITH_OTHER_LOAD: Final = re.compile("(un|non_?)controlled|general|incl")
 _PRODUCTION: Final = re.compile("produc(ed|tion)|generated")
 _LIMIT_OR_SELF_CONSUMPTION: Final = re.compile("(^|_)limits?(_|$)|self_?consum")
 _QUANTITY_WORDS: Final = re.compile(
@@ -34,8 +35,7 @@ def is_output(channel: str) -> bool:
 
 def is_controlled_load(channel: str) -> bool:
     """Return whether it is only a circuit that the network switches, such as hot water."""
-    words = set(channel.split("_"))
-    return "controlled" in words and not words & {"general", "total"}
+    return "controlled" in channel and not _WITH_OTHER_LOAD.search(channel)
 
 
 def is_production(channel: str) -> bool:
