@@ -102,7 +102,7 @@ class ShardSimulation:
         self._recorder.append(ModelSwitch(*self._recorder.create_header(), version, feeder_ids))
         self.homes.audit.repeat_records()
         self._apply_transition(self._started_s)
-        list(self._solve_step())  # meters must not read a solution of other loads and powers
+        list(self._solve_step(None))  # meters must not read a solution of other loads and powers
         self.homes.schedule_worst_case_check(0.0)
         if predecessor._next_interval is not None:
             self.start_sampling(predecessor._next_interval)
@@ -167,7 +167,8 @@ class ShardSimulation:
     def _start_step(self) -> None:
         self._scheduler.start_task(0, self._run_step())
 
-    def _solve_step(self) -> Iterator[None]:
+    def _solve_step(self, row_time_s: float | None) -> Iterator[None]:
+        """Trace the solution at `row_time_s`, unless that is None."""
         homes = self.homes
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
@@ -183,7 +184,6 @@ class ShardSimulation:
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
         homes.audit.start_step(injections, load_var, self._scheduler.now_s)
-        row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT]
         if row_time_s is not None:
             export_limit_w = export_limit_w.copy()  # it can change between slices
@@ -199,7 +199,7 @@ class ShardSimulation:
         step_s = self._settings.physics_step_s
         self._step_homes()
         self._record_limited_power()
-        yield from self._solve_step()
+        yield from self._solve_step(self._get_trace_time_s())
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
         self._skipped_step_count += min(

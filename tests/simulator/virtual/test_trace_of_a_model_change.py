@@ -1,0 +1,31 @@
+"""A trace keeps each row's home through a model change."""
+
+import polars as pl
+
+from cellvpp.audit.records import HomeNames, TraceStep
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.trace import write_trace
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+
+def test_each_traced_step_has_the_names_of_its_own_model(tmp_path):
+    scenario = Scenario(
+        grid=GridSpec(homes=60, cells=4, feeders=2),
+        duration_s=60,
+        trace=True,
+        events=(ApplyModelEvent(at_s=4, added_homes=3),),
+    )
+    records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
+
+    name_counts = []
+    for _, record in records.field:
+        if isinstance(record, HomeNames):
+            name_counts.append(len(record.names))
+        elif isinstance(record, TraceStep):
+            assert len(record.net_export_w) == name_counts[-1]
+    assert name_counts == [60, 63]
+    write_trace(tmp_path / "trace.csv", records)
+    assert not pl.read_csv(tmp_path / "trace.csv")[:, :2].is_duplicated().any()
