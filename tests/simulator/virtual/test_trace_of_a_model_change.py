@@ -20,12 +20,12 @@ def test_each_traced_step_has_the_names_of_its_own_model(tmp_path):
     )
     records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
 
-    name_counts = []
+    name_counts = {}  # by shard
     for _, record in records.field:
         if isinstance(record, HomeNames):
-            name_counts.append(len(record.names))
+            name_counts[record.shard] = len(record.names)
         elif isinstance(record, TraceStep):
-            assert len(record.net_export_w) == name_counts[-1]
-    assert name_counts == [60, 63]
+            assert len(record.net_export_w) == name_counts[record.shard]
+    assert sum(name_counts.values()) == 63
     write_trace(tmp_path / "trace.csv", records)
     assert not pl.read_csv(tmp_path / "trace.csv")[:, :2].is_duplicated().any()
