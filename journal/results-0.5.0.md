@@ -2,7 +2,8 @@
 
 ## Seeds
 
-`cellvpp seeds --first 17000000 --count 5000` ran once, at commit 43285d7d. 4,954 seeds pass and 46 fail. Of those 46, 44 also fail at 52f82e8e,
+`cellvpp seeds --first 17000000 --count 5000` ran at commit 43285d7d, and again at 68b1feca, where the same seeds fail, except 17000565, which was fixed.
+In the first run, 4,954 seeds pass and 46 fail. Of those 46, 44 also fail at 52f82e8e,
 with the same kind of failure. The other two, 17000548 and 17003976, miss a target. The seeds that pass were not run at 52f82e8e.
 
 | failure | seeds | also at 52f82e8e |
@@ -45,3 +46,22 @@ but does not prove it. "Later" means a run that is 48 s longer.
 | 17004810 | `test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors` |
 | 17000548 | `test_plant_meets_a_steady_target_with_additional_ev_charging` |
 | 17002093 | `test_plant_meets_its_target_soon_after_faults_in_the_realistic_field` |
+
+## Promises
+
+Each row is one run of `python -m checks.promises`, on 8 to 12 cores of a busy machine. None passes every check. Every check of leases, voltages, headroom and the log passes in each.
+
+| options | commit | checks passed | failures |
+| --- | --- | --- | --- |
+| `--preset town --seed 9401` | 12d04f2c | 48 of 50 | the shortfall of five reports [exceeds their range](bug-baseline-during-cut.md); `expected_mw` has a median error of 11.1%, for a limit of 10% |
+| the same | 4eb2ce5d | 48 of 50 | that shortfall, in three reports; one `delivered_mw` of -0.76 MW for a true 8.45, which was not traced |
+| `--preset town --short --seed 9402` | ae029442 | 43 of 44 | a median error of 17.8% |
+| `--preset ruvela --short --nodes 6 --seed 8111` | ae029442 | 42 of 44 | a median error of 10.5%; no report reached most cells for 12 s after a node's loss in a model change |
+
+## Other runs
+
+- Two independent record checks at e536590f, of 400 s and 20 faults each, found no lost write, missed range or changed final history row. In one, the cut of a node cost two
+  intervals, which is unexplained. Both had slow or missed answers in their first minute, probably while kernels compiled.
+- Data of 0.1.0, 0.2.0, 0.3.0 and 0.4.0, and a backup of 0.4.0, were upgraded, backed up and restored whole at 493ca1ea.
+- `make run` in a fresh clone of 68b1feca had no violation, 24 of 30 intervals on target, one shortfall understated by 72 MW, and a peak of 7,534 MB.
+- The short scorecard at 68b1feca gave the figures in [Results](../docs/results.md#cost-of-the-safety-fixes).
