@@ -12,16 +12,20 @@ from cellvpp.spreadsheets import escape_formula
 
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")
+_FIELD_COUNT_OF_0_5_0: Final = Report.__struct_fields__.index("resource")
+_RANGE_NAMES: Final = ("expected", "baseline", "net_export", "final")
 COLUMNS: Final = tuple(
     name
     for name in (
         *Report.__struct_fields__[:_FIELD_COUNT_BEFORE_CAUSES],
         *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
-        *Report.__struct_fields__[_FIELD_COUNT_BEFORE_CAUSES:],
+        *Report.__struct_fields__[_FIELD_COUNT_BEFORE_CAUSES:_FIELD_COUNT_OF_0_5_0],
         *("expected_low_mw", "expected_high_mw"),
         *(f"planned_{kind}_mw" for kind in PowerByKind.__struct_fields__),
+        *Report.__struct_fields__[_FIELD_COUNT_OF_0_5_0:],
+        *(f"{name}_{end}_mw" for name in _RANGE_NAMES[1:] for end in ("low", "high")),
     )
-    if name not in ("shortfall_by_cause_mw", "expected_range_mw", "planned_by_kind_mw")
+    if name not in ("shortfall_by_cause_mw", "planned_by_kind_mw") and "_range_" not in name
 )
 CSV_HEADER: Final = ",".join(COLUMNS) + "\r\n"
 
@@ -36,8 +40,9 @@ def format_csv_rows(reports: Iterable[Report]) -> str:
             fields[f"shortfall_{cause}_mw"] = part_mw
         for kind in PowerByKind.__struct_fields__:
             fields[f"planned_{kind}_mw"] = (fields["planned_by_kind_mw"] or {}).get(kind)
-        range_mw = report.expected_range_mw or (None, None)
-        fields["expected_low_mw"], fields["expected_high_mw"] = range_mw
+        for name in _RANGE_NAMES:
+            range_mw = fields[f"{name}_range_mw"] or (None, None)
+            fields[f"{name}_low_mw"], fields[f"{name}_high_mw"] = range_mw
         fields["request_id"] = escape_formula(report.request_id)
         fields["client_id"] = escape_formula(report.client_id or "")
         fields["affected_feeders"] = " ".join(map(str, report.affected_feeders))

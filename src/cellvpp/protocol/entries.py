@@ -29,6 +29,7 @@ from cellvpp.protocol.model_change import (
 )
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import PostTarget
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 from cellvpp.protocol.views import Report
 
 HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
@@ -142,6 +143,15 @@ class Plan(Entry, frozen=True, tag=4):
     polled_w: int = 0  # the change expected from caps that polled homes have fetched
     cap_fraction: float = 0.0  # of the polled homes' offers, for the next caps; negative is down
     offset_w: int = 0  # the change that it assumes of unreachable homes
+    resource: str = DEFAULT_RESOURCE
+
+
+class Schedule(Entry, frozen=True, tag=80):
+    """Replaces the blocks of one resource."""
+
+    resource: str
+    version: int
+    blocks: tuple[Block, ...]  # disjoint, in the order of their starts
 
 
 class Reported(Entry, frozen=True, tag=5):
@@ -159,6 +169,8 @@ class Metered(Entry, frozen=True, tag=6):
     change_mw: float
     net_export_mw: float  # NaN if unknown
     home_fraction: float | None = None
+    final_mw: float | None = None
+    final_range_mw: tuple[float, float] | None = None
 
 
 class Barrier(Entry, frozen=True, tag=7):

@@ -37,6 +37,8 @@ LEASED: Final = 2  # holds a lease
 # Bits of `Telemetry.capabilities`.
 REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
 VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offline home
+ENERGISATION_CONTROL: Final = 8  # follows `Envelopes.is_energised`; also valid for an offline home
+BLOCK_CONTROL: Final = 16  # a polled home that follows `Envelopes.block_*`
 
 # Bits of `Telemetry.cap_flags`.
 PREFERRED_LOWER_BOUND: Final = 1  # without its cap, the device may reach its rating
@@ -54,6 +56,9 @@ Axis = Literal["cells", "bands", "homes", "devices"]
 PerCell = Annotated[Int32Array, "cells"]
 PerHome = Annotated[Int32Array, "homes"]
 PerDevice = Annotated[Int32Array, "devices"]
+OptionalPerCell = Annotated[Int32Array | None, "cells"]
+OptionalSecondsPerCell = Annotated[Float32Array | None, "cells"]
+OptionalFlagPerHome = Annotated[UInt8Array | None, "homes"]  # 0 or 1
 OptionalPerBand = Annotated[Int32Array | None, "bands"]
 OptionalPerHome = Annotated[Int32Array | None, "homes"]
 OptionalPerDevice = Annotated[Int32Array | None, "devices"]
@@ -146,6 +151,14 @@ class Telemetry(GatewayFrame, frozen=True):
     cap_flags: Annotated[UInt8Array | None, "devices"] = None
     # Of a polled home's lowest and highest phase voltage, the one that is not `voltage_mpu`.
     opposite_voltage_mpu: OptionalPerHome = None
+    # As they came in `Envelopes.checksum` and `Setpoints.checksum`; 0 if there was none.
+    lease_checksum: int = 0
+    setpoints_checksum: int = 0
+    default_is_energised: OptionalFlagPerHome = None  # as the home has stored it; absent: all 1
+    # Energy counters in watt-seconds, at the time of the home's readings. They wrap modulo 2^32.
+    net_export_ws: OptionalPerHome = None
+    change_ws: OptionalPerHome = None  # net export minus baseline
+    counter_epoch: OptionalPerHome = None  # two readings are comparable only if this is equal
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -174,6 +187,18 @@ class Envelopes(GatewayFrame, frozen=True):
     cap_validity_s: float = 0.0  # from the token; a home that fetches the lease later gets no caps
     absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
     keeps_caps: bool = False  # the previous frame's caps stay, until the end of their own validity
+    checksum: int = 0  # of `lease_id`; the gateway stores it and echoes it in `Telemetry`
+    # Whether the home's inverters may be connected. Absent: all 1.
+    is_energised: OptionalFlagPerHome = None
+    default_is_energised: OptionalFlagPerHome = None  # sent and stored with the other defaults
+    # A polled home's part of a block. These terms lie inside the envelope, and end with the block
+    # or the lease. The times count from the token, and are per cell because resources differ.
+    block_start_s: OptionalSecondsPerCell = None
+    block_end_s: OptionalSecondsPerCell = None
+    block_ramp_s: OptionalSecondsPerCell = None
+    block_export_limit_w: OptionalPerHome = None  # replaces `export_limit_w`
+    block_import_limit_w: OptionalPerHome = None  # replaces `import_limit_w`
+    block_battery_w: OptionalPerHome = None  # the battery's change from its baseline
 
 
 class Setpoints(GatewayFrame, frozen=True):
@@ -186,6 +211,7 @@ class Setpoints(GatewayFrame, frozen=True):
     addressed: Annotated[UInt8Array, "cells"]  # 0 where the frame has nothing for the cell
     change_w: PerDevice
     revision: int = 0  # orders frames of one `lease_id`; below `REVISION_COUNT`
+    checksum: int = 0  # of `lease_id`; the gateway stores it and echoes it in `Telemetry`
 
 
 class Acknowledgement(GatewayFrame, frozen=True):
@@ -208,6 +234,7 @@ class MeterReading(GatewayFrame, frozen=True):
     kind_change_w: OptionalPerBand = None
     # Of `home_count`, the homes whose net export rests on an estimated load.
     estimated_home_count: Annotated[Int32Array | None, "cells"] = None
+    held_w: OptionalPerCell = None  # the sum of the setpoints in force at those readings
 
 
 class ChangeNotice(GatewayFrame, frozen=True):

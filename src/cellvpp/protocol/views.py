@@ -4,6 +4,8 @@ from datetime import datetime
 
 import msgspec
 
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+
 
 class View(msgspec.Struct, frozen=True, kw_only=True):
     """A response body."""
@@ -60,6 +62,12 @@ class Report(View, frozen=True):
     client_id: str | None = None  # of the request
     polled_mw: float | None = None  # the part of `delivered_mw` from caps that homes have fetched
     capped_mw: float | None = None  # the change from all caps that homes may hold; after 0.4.0
+    resource: str = DEFAULT_RESOURCE
+    # The following are null in reports stored by 0.5.0 or earlier.
+    baseline_range_mw: tuple[float, float] | None = None
+    net_export_range_mw: tuple[float, float] | None = None  # for an absolute target
+    final_mw: float | None = None  # the interval's mean change of all homes, from energy counters
+    final_range_mw: tuple[float, float] | None = None
 
 
 class ReportPage(View, frozen=True):
