@@ -1,0 +1,1 @@
+"""Judges dispatch from outside, by reports, frames and true power alone."""
