@@ -3,7 +3,6 @@
 import shutil
 from datetime import UTC, datetime, timedelta
 
-from cellvpp.backup.credentials import register_backup
 from cellvpp.backup.layout import BackupDirectory
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.membership import Membership
@@ -46,7 +45,6 @@ def write_backup(operator, path, age=timedelta(hours=1), drained_node_ids=(), hi
     for history_path in history_paths:
         write_file_atomically(backup.history / history_path, b"rows")
     backup.write_manifest(datetime.now(UTC) - age)
-    register_backup(operator, path)
     return backup
 
 

@@ -1,18 +1,17 @@
 """Revocations and added hosts that followed a backup."""
 
-import itertools
 import shutil
 
 import pytest
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
 from cellvpp.backup.layout import BackupDirectory
-from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.tokens import PersonalToken
 from checks.harness.processes import run_cli
 from tests.backup.support import create_operator, run_restore, write_backup
-from tests.deployment.support import interrupt_write
 from tests.runtime.support import write_hosts
 
 
@@ -31,100 +30,117 @@ def read_credentials(directory):
     return directory.load_config(), directory.load_tokens().people, directory.load_tokens().operate
 
 
-def check_credentials(restored, expected):
-    for directory in (restored, get_host_directory(restored, "east")):
-        assert read_credentials(directory) == expected
+def read_files(path):
+    return {file: file.read_bytes() for file in path.rglob("*") if file.is_file()}
 
 
-def test_backup_keeps_later_changes_if_the_operators_directory_is_lost(tmp_path):
-    operator = create_operator(tmp_path)
-    backup = write_backup(operator, tmp_path / "backup")
-    change_credentials(operator, tmp_path)
-    expected = read_credentials(operator)
-    shutil.rmtree(operator.path)
-    check_credentials(run_restore(backup, tmp_path / "restored"), expected)
+def is_certificate_trusted(certificate_pem, directory):
+    authority = x509.load_pem_x509_certificate(directory.ca_file.read_bytes())
+    try:
+        x509.load_pem_x509_certificate(certificate_pem).verify_directly_issued_by(authority)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def read_certificate(operator, host_name, peer_name):
+    return get_host_directory(operator, host_name).get_key_file(peer_name).read_bytes()
 
 
 @pytest.mark.parametrize("has_option", [True, False])
-def test_moved_backup_gets_later_changes_from_the_operators_directory(
+def test_restore_takes_later_changes_from_the_operators_directory(
     tmp_path, monkeypatch, has_option
 ):
     operator = create_operator(tmp_path)
-    backup = BackupDirectory(write_backup(operator, tmp_path / "b").path.rename(tmp_path / "moved"))
+    backup = write_backup(operator, tmp_path / "backup")
     change_credentials(operator, tmp_path)
     monkeypatch.setenv("CELLVPP_DATA_DIR", str(tmp_path / "lost" if has_option else operator.path))
     options = ["--data-dir", operator.path] if has_option else []
+
     restored = run_restore(backup, tmp_path / "restored", *options)
-    check_credentials(restored, read_credentials(operator))
+
+    host = get_host_directory(restored, "east")
+    assert read_credentials(restored) == read_credentials(host) == read_credentials(operator)
+    assert is_certificate_trusted(read_certificate(operator, "field", "gateway-0"), host)
 
 
-def test_moved_backup_gets_later_changes_from_an_earlier_backup(tmp_path):
+def test_no_command_writes_to_a_backup(tmp_path):
     operator = create_operator(tmp_path)
-    write_backup(operator, tmp_path / "earlier")
+    backup = write_backup(operator, tmp_path / "backup")
+    files = read_files(backup.path)
+
+    change_credentials(operator, tmp_path)
+    restored = run_restore(backup, tmp_path / "restored", "--data-dir", operator.path)
+    assert run_cli("rekey", "--tokens", "--data-dir", restored.path) == 0
+
+    assert read_files(backup.path) == files
+
+
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_revocation_survives_the_loss_of_all_but_an_earlier_copy_of_a_backup(
+    tmp_path, capsys, is_revoked
+):
+    """Both histories leave the same bytes, so `restore` must refuse the credentials in both."""
+    operator = create_operator(tmp_path)
+    options = ["--data-dir", operator.path]
+    capsys.readouterr()
+    assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
+    personal_token, shared = capsys.readouterr().out.strip(), operator.load_tokens()
+    tokens = [personal_token, shared.read, shared.dispatch, shared.operate]
+    assert all(shared.identify_caller(token).permissions for token in tokens)
+    peers = [("field", "gateway-0"), ("host-3", "node-3")]
+    certificates = [read_certificate(operator, *peer) for peer in peers]
     backup = BackupDirectory(write_backup(operator, tmp_path / "b").path.rename(tmp_path / "moved"))
-    change_credentials(operator, tmp_path)
-    check_credentials(run_restore(backup, tmp_path / "restored"), read_credentials(operator))
+    files = read_files(backup.path)
+    if is_revoked:
+        assert run_cli("rekey", "--revoke-node", 3, "--revoke-gateway", 0, *options) == 0
+    shutil.rmtree(operator.path)
+    assert read_files(backup.path) == files
+
+    restored = run_restore(backup, tmp_path / "restored")
+
+    for directory in (restored, get_host_directory(restored, "host-0")):
+        new_tokens = directory.load_tokens()
+        assert not any(new_tokens.identify_caller(token).permissions for token in tokens)
+        assert not any(is_certificate_trusted(each, directory) for each in certificates)
+        assert new_tokens.identify_caller(restored.load_tokens().operate).permissions
+        assert is_certificate_trusted(read_certificate(restored, *peers[0]), directory)
+    assert "every token and certificate is new" in capsys.readouterr().err
 
 
-def test_directory_restored_from_an_older_copy_does_not_undo_a_newer_backup(tmp_path):
-    operator = create_operator(tmp_path)
-    older = BackupDirectory(write_backup(operator, tmp_path / "b").path.rename(tmp_path / "moved"))
-    change_credentials(operator, tmp_path)
-    newer = write_backup(operator, tmp_path / "newer")
-    first = run_restore(older, tmp_path / "first")
-    second = run_restore(newer, tmp_path / "second", "--data-dir", first.path)
-    check_credentials(second, read_credentials(operator))
+def test_directory_with_new_credentials_keeps_them_in_the_next_restore(tmp_path):
+    backup = write_backup(create_operator(tmp_path), tmp_path / "backup")
+    first = run_restore(backup, tmp_path / "first")
+
+    second = run_restore(backup, tmp_path / "second", "--data-dir", first.path)
+
+    assert read_credentials(second) == read_credentials(first)
+    assert is_certificate_trusted(read_certificate(first, "field", "gateway-0"), second)
 
 
-@pytest.mark.parametrize("copy_function", [shutil.copy, shutil.copy2])
-@pytest.mark.parametrize("is_backup_later", [False, True])
-def test_backup_from_a_copy_of_the_operators_directory_undoes_no_change(
-    tmp_path, is_backup_later, copy_function
-):
-    operator = create_operator(tmp_path)
-    options = ["--data-dir", operator.path]
-    assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
-    copy = ClusterDirectory(tmp_path / "copy")
-    shutil.copytree(operator.path, copy.path, copy_function=copy_function)
-    backup = None if is_backup_later else write_backup(copy, tmp_path / "backup")
-    change_credentials(operator, tmp_path)
-    assert run_cli("token", "revoke", "ann", *options) == 0
-    assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
-    backup = backup or write_backup(copy, tmp_path / "backup")
-
-    restored = run_restore(backup, tmp_path / "restored", *options)
-
-    check_credentials(restored, read_credentials(operator))
-
-
-@pytest.mark.parametrize("is_rotated", [False, True])
-@pytest.mark.parametrize("is_copy_backed_up", [False, True])
-def test_outdated_copy_with_new_file_times_undoes_no_revocation(
-    tmp_path, is_copy_backed_up, is_rotated
-):
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["grow"], "node 4"),
+        (["rekey", "--revoke-node", 3], "the revocation of node 3"),
+        (["rekey", "--revoke-gateway", 0], "a revocation of gateway 0"),
+        (["rekey", "--tokens"], "a revocation or rotation of tokens"),
+        (["token", "revoke", "ann"], "a revocation or rotation of tokens"),
+    ],
+)
+def test_directory_that_is_older_than_the_backup_is_refused(tmp_path, capsys, arguments, message):
     operator = create_operator(tmp_path)
     options = ["--data-dir", operator.path]
     assert run_cli("token", "issue", "ann", "--permission", "operate", *options) == 0
-    archive_path = shutil.copytree(operator.path, tmp_path / "archive")
-    assert run_cli("token", "revoke", "ann", *options) == 0
-    if is_rotated:
-        assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
-    for name in ("ann", "bob"):
-        assert run_cli("token", "issue", name, "--permission", "read", *options) == 0
-    backup = None if is_copy_backed_up else write_backup(operator, tmp_path / "backup")
-    copy = ClusterDirectory(
-        shutil.copytree(archive_path, tmp_path / "copy", copy_function=shutil.copy)
-    )
-    backup = backup or write_backup(copy, tmp_path / "backup")
-    survivor = operator if is_copy_backed_up else copy
+    copy_path = shutil.copytree(operator.path, tmp_path / "copy")
+    hosts = [write_hosts(tmp_path, [{"name": "east"}])] if arguments == ["grow"] else []
+    assert run_cli(*arguments, *hosts, *options) == 0
+    backup, output_path = write_backup(operator, tmp_path / "backup"), tmp_path / "restored"
 
-    restored = run_restore(backup, tmp_path / "restored", "--data-dir", survivor.path)
+    assert run_cli("restore", backup.path, "--output", output_path, "--data-dir", copy_path) == 2
 
-    assert read_credentials(restored) == read_credentials(operator)
-    again = run_restore(
-        write_backup(restored, tmp_path / "b"), tmp_path / "again", "--data-dir", copy.path
-    )
-    assert read_credentials(again) == read_credentials(operator)
+    assert f"it lacks {message}" in " ".join(capsys.readouterr().err.split())
+    assert not output_path.exists()
 
 
 def test_backup_does_not_restore_a_token_that_0_4_0_has_revoked(tmp_path):
@@ -139,20 +155,6 @@ def test_backup_does_not_restore_a_token_that_0_4_0_has_revoked(tmp_path):
     assert restored.load_tokens() == tokens
 
 
-def test_repeat_of_an_interrupted_revocation_reaches_the_backup(tmp_path):
-    operator = create_operator(tmp_path)
-    backup = write_backup(operator, tmp_path / "backup")
-    options = ["alice", "--data-dir", operator.path]
-    for write_index in itertools.count():
-        assert run_cli("token", "issue", *options, "--permission", "read") == 0
-        with interrupt_write(write_index):
-            if run_cli("token", "revoke", *options) == 0:
-                break
-        run_cli("token", "revoke", *options)
-        assert not run_restore(backup, tmp_path / f"restored-{write_index}").load_tokens().people
-    assert write_index > 5
-
-
 def test_wrong_data_directory_is_refused_as_an_option_and_ignored_in_the_environment(
     tmp_path, monkeypatch
 ):
@@ -164,73 +166,5 @@ def test_wrong_data_directory_is_refused_as_an_option_and_ignored_in_the_environ
         output_path = tmp_path / f"restored-{index}"
         assert run_cli("restore", backup.path, "--output", output_path, "--data-dir", path) == 2
         monkeypatch.setenv("CELLVPP_DATA_DIR", str(path))
-        assert run_restore(backup, output_path).load_tokens() == operator.load_tokens()
-
-
-@pytest.mark.parametrize("has_survivor", [True, False])
-def test_later_change_in_a_trial_restore_undoes_no_revocation(tmp_path, has_survivor):
-    operator = create_operator(tmp_path)
-    backup = write_backup(operator, tmp_path / "backup")
-    leaked_token = operator.load_tokens().operate
-    trial = run_restore(backup, tmp_path / "trial")
-    assert run_cli("rekey", "--tokens", "--overlap-s", 0, "--data-dir", operator.path) == 0
-    assert run_cli("token", "issue", "eve", "--permission", "read", "--data-dir", trial.path) == 0
-    options = ["--data-dir", operator.path] if has_survivor else []
-
-    tokens = run_restore(backup, tmp_path / "restored", *options).load_tokens()
-    assert not tokens.identify_caller(leaked_token).permissions
-    assert tokens.operate == operator.load_tokens().operate
-
-
-@pytest.mark.parametrize("has_survivor", [True, False])
-def test_data_directory_overrides_the_hosts_and_people_of_a_trial_restore(tmp_path, has_survivor):
-    operator = create_operator(tmp_path)
-    backup = write_backup(operator, tmp_path / "backup")
-    trial = run_restore(backup, tmp_path / "trial")
-    trial.cluster_file.write_text(trial.cluster_file.read_text().replace("host-0", "trial-0"))
-    assert run_cli("rekey", "--data-dir", trial.path) == 0
-    assert run_cli("token", "issue", "eve", "--permission", "read", "--data-dir", trial.path) == 0
-    options = ["--data-dir", operator.path] if has_survivor else []
-
-    restored = run_restore(backup, tmp_path / "restored", *options)
-    assert read_credentials(restored) == read_credentials(operator)
-
-
-@pytest.mark.parametrize("has_survivor", [True, False])
-def test_revocations_of_an_original_and_a_restored_directory_both_hold(tmp_path, has_survivor):
-    operator = create_operator(tmp_path)
-    for name in ("alice", "bob", "carol"):
-        options = ["--permission", "read", "--data-dir", operator.path]
-        assert run_cli("token", "issue", name, *options) == 0
-    backup = write_backup(operator, tmp_path / "backup")
-    first = run_restore(backup, tmp_path / "first")
-    assert run_cli("token", "revoke", "alice", "--data-dir", operator.path) == 0
-    assert run_cli("token", "revoke", "bob", "--data-dir", first.path) == 0
-    options = ["--data-dir", operator.path] if has_survivor else []
-
-    people = run_restore(backup, tmp_path / "second", *options).load_tokens().people
-    assert [person.name for person in people] == ["carol"]
-
-
-def test_restored_data_directory_keeps_its_people_after_a_change_in_the_original(tmp_path):
-    operator = create_operator(tmp_path)
-    options = ["--permission", "read", "--data-dir"]
-    assert run_cli("token", "issue", "bob", *options, operator.path) == 0
-    backup = write_backup(operator, tmp_path / "backup")
-    first = run_restore(backup, tmp_path / "first")
-    assert run_cli("token", "issue", "alice", *options, first.path) == 0
-    assert run_cli("token", "revoke", "bob", "--data-dir", operator.path) == 0
-
-    second = run_restore(backup, tmp_path / "second", "--data-dir", first.path)
-    assert [person.name for person in second.load_tokens().people] == ["alice"]
-
-
-@pytest.mark.xfail(strict=True, reason="nothing that survives has a record of the revocation")
-def test_revocation_survives_the_loss_of_all_but_an_earlier_copy_of_a_backup(tmp_path):
-    operator = create_operator(tmp_path)
-    backup = BackupDirectory(write_backup(operator, tmp_path / "b").path.rename(tmp_path / "moved"))
-    token = operator.load_tokens().operate
-    assert run_cli("rekey", "--tokens", "--overlap-s", 0, "--data-dir", operator.path) == 0
-    shutil.rmtree(operator.path)
-    tokens = run_restore(backup, tmp_path / "restored").load_tokens()
-    assert not tokens.identify_caller(token).permissions
+        token = run_restore(backup, output_path).load_tokens().operate
+        assert token not in (operator.load_tokens().operate, other.load_tokens().operate)

@@ -19,7 +19,7 @@ def test_node_that_is_out_of_service_gets_no_replica_and_no_history(tmp_path, re
     )
     if removal == "revoke":
         assert run_cli("rekey", "--revoke-node", removed_id, "--data-dir", operator.path) == 0
-    restored = run_restore(backup, tmp_path / "restored")
+    restored = run_restore(backup, tmp_path / "restored", "--data-dir", operator.path)
 
     expected_ids, history_paths = {node.id for node in config.nodes} - {removed_id}, []
     for node_id in expected_ids:

@@ -4,8 +4,8 @@ backup.toml      written last: the time, and the SHA-256 of every other file
 operator/        the operator's files and secrets, and the model
 groups/ID.wal    each group's checkpoint and the drain flags, as frames of the log
 history/         the union of the nodes' history files
-latest/          the cluster file and the tokens as of their newest change; not in `backup.toml`
-latest/from-ID/  the same for each other operator's directory, which `restore` wrote
+
+Nothing writes to a complete backup. The `latest/` in a backup of 0.5.0 is ignored.
 """
 
 import hashlib
@@ -42,7 +42,6 @@ class BackupDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.operator = ClusterDirectory(path / "operator")
-        self.latest = ClusterDirectory(path / "latest")
         self.history = path / "history"
         self._manifest_file = path / "backup.toml"
 

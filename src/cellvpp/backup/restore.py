@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.backup.credentials import merge_credentials
+from cellvpp.backup.credentials import copy_credentials, create_credentials
 from cellvpp.backup.layout import BackupDirectory, create_output_directory
 from cellvpp.consensus.log import Log
 from cellvpp.consensus.membership import Membership
@@ -66,7 +66,8 @@ def restore_cluster(
 ) -> ModelIndex:
     """Write the operator's directory, with every node's log and history, and return the model.
 
-    `survivor` is the lost cluster's operator's directory, if it still exists.
+    `survivor` is the lost cluster's operator's directory, if it still exists. Without it, every
+    credential is new.
     """
     created_at = backup.verify_files().created_at
     if now <= created_at:
@@ -74,7 +75,10 @@ def restore_cluster(
     with create_output_directory(output_path) as staging_path:
         operator = ClusterDirectory(staging_path)
         _copy_private_files(backup.operator.path, staging_path)
-        merge_credentials(operator, backup, survivor)
+        if survivor:
+            copy_credentials(survivor, operator)
+        else:
+            create_credentials(operator)
         config = operator.load_config()
         checkpoints = _read_checkpoints(backup, config, operator.load_index())
         directories = {

@@ -5,13 +5,11 @@ from typing import Annotated
 
 import typer
 
-from cellvpp.backup.credentials import register_backup
 from cellvpp.backup.download import download_backup
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.cli.host_options import OperatorPath
-from cellvpp.cli.output import print_warning, report_disk_error
+from cellvpp.cli.output import report_disk_error
 from cellvpp.deployment.cluster_directory import ClusterDirectory
-from cellvpp.errors import InputError
 
 
 def run_command(
@@ -24,8 +22,4 @@ def run_command(
         run_with_client(
             operator_path, lambda client: download_backup(client, operator, output_directory)
         )
-    try:
-        register_backup(operator, output_directory)
-    except (InputError, OSError) as error:  # the backup itself is complete
-        print_warning(f"later revocations will not reach {output_directory}: {error}")
     typer.echo(f"Wrote {output_directory}. It holds the cluster's secrets and customers' data.")

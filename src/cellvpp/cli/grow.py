@@ -2,9 +2,7 @@
 
 import typer
 
-from cellvpp.backup.credentials import update_backups
 from cellvpp.cli.host_options import HostsPath, OperatorPath, print_hosts
-from cellvpp.cli.output import print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
@@ -15,8 +13,7 @@ def run_command(hosts_path: HostsPath, operator_path: OperatorPath) -> None:
     """Add hosts to a cluster. The running nodes need no restart."""
     hosts = read_toml_file(hosts_path, HostsFile).hosts
     operator = ClusterDirectory(operator_path)
-    with update_backups(operator, print_warning):
-        config = add_hosts(operator, hosts)
+    config = add_hosts(operator, hosts)
     typer.echo("Copy each of these directories to its host:")
     print_hosts(config, [host.name for host in hosts], operator_path)
     typer.echo(f"Give each desk the new `urls` of {operator_path / 'client.json'}.")

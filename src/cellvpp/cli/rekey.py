@@ -5,9 +5,7 @@ from typing import Annotated, Final
 
 import typer
 
-from cellvpp.backup.credentials import update_backups
 from cellvpp.cli.host_options import OperatorPath, print_hosts
-from cellvpp.cli.output import print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import list_host_names, renew_secrets
 from cellvpp.errors import InputError
@@ -48,8 +46,7 @@ def run_command(
     else:
         raise InputError("--overlap-s requires --tokens or --revoke-node")
     operator = ClusterDirectory(operator_path)
-    with update_backups(operator, print_warning):
-        renew_secrets(operator, overlap, revoked_node_ids or (), revoked_gateway_ids or ())
+    renew_secrets(operator, overlap, revoked_node_ids or (), revoked_gateway_ids or ())
     config, tokens = operator.load_config(), operator.load_tokens()
     typer.echo("Copy each of these directories over its host's:")
     print_hosts(config, list_host_names(config), operator_path)

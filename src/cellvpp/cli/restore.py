@@ -14,6 +14,7 @@ from cellvpp.cli.output import print_next_command, print_warning, report_disk_er
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import list_host_names
 from cellvpp.errors import InputError
+from cellvpp.runtime.tokens import TOKENS_FILE
 
 
 def run_command(
@@ -27,7 +28,7 @@ def run_command(
         typer.Option(
             "--data-dir",
             envvar="CELLVPP_DATA_DIR",
-            help="The output directory of `init`, if it survives: its revocations are kept.",
+            help="The output directory of `init`. Without it, all credentials are new.",
         ),
     ] = None,
 ) -> None:
@@ -49,12 +50,18 @@ def run_command(
         f"the lost cluster runs.\nOnce all nodes are up, they wait "
         f"{index.timing.lease_expiry_s:.0f} s for its leases to expire."
     )
+    config = ClusterDirectory(output_directory).load_config()
     if not survivor:
+        certificates = " and certificate" if config.tls else ""
         print_warning(
-            "without --data-dir, the credentials are those of this copy of the backup. Repeat any "
-            "`token revoke` or `rekey` that ran after the copy left its original path."
+            f"without --data-dir, every token{certificates} is new. Give each desk its token from "
+            f"{output_directory / TOKENS_FILE}, and issue the personal tokens again."
         )
-    if (config := ClusterDirectory(output_directory).load_config()).tls:
+    if not survivor and config.tls:
+        print_warning(
+            f"give each desk {output_directory / 'ca.pem'}, and each gateway its new directory."
+        )
+    if config.tls:
         typer.echo("Copy each of these directories to an empty directory on its host:")
         print_hosts(config, list_host_names(config), output_directory)
         typer.echo("Next, on each host: cellvpp host --data-dir DIRECTORY")

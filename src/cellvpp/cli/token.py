@@ -5,9 +5,7 @@ from typing import Annotated
 
 import typer
 
-from cellvpp.backup.credentials import update_backups
 from cellvpp.cli.host_options import OperatorPath
-from cellvpp.cli.output import print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import distribute_tokens
 from cellvpp.errors import InputError
@@ -32,7 +30,7 @@ def issue_token(
     """Print a new token. Only its digest is stored, so it cannot be shown again."""
     operator = _open_operator_directory(operator_path)
     revoked_node_ids = operator.load_config().revoked_nodes
-    with update_backups(operator, print_warning), operator.lock("token"):
+    with operator.lock("token"):
         tokens, token = add_personal_token(
             operator.load_tokens(), name, permission, revoked_node_ids
         )
@@ -45,7 +43,7 @@ def issue_token(
 def revoke_token(name: Name, operator_path: OperatorPath) -> None:
     """Remove a person's token."""
     operator = _open_operator_directory(operator_path)
-    with update_backups(operator, print_warning), operator.lock("token"):
+    with operator.lock("token"):
         distribute_tokens(operator, remove_personal_token(operator.load_tokens(), name))
     _print_next_step("refuse")
 
@@ -69,6 +67,7 @@ def _open_operator_directory(path: Path) -> ClusterDirectory:
         raise InputError(
             f"{path} is a host's directory; pass the output directory of `cellvpp init`"
         )
+    directory.load_config()  # a lock would create a directory that is missing
     return directory
 
 

@@ -8,7 +8,7 @@ import hashlib
 import hmac
 import re
 import secrets
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, Final, Literal, NamedTuple
 
@@ -61,7 +61,7 @@ class Tokens(TokenSet, frozen=True):
 
     previous: tuple[PreviousTokens, ...] = ()
     people: tuple[PersonalToken, ...] = ()
-    revoked_digests: tuple[str, ...] = ()  # of personal tokens, so that no older copy restores one
+    revoked_digests: tuple[str, ...] = ()  # of personal tokens; they identify an older copy
 
     def list_unexpired(self) -> tuple[PreviousTokens, ...]:
         return tuple(tokens for tokens in self.previous if tokens.expires_at > datetime.now(UTC))
@@ -109,12 +109,16 @@ def remove_personal_token(tokens: Tokens, name: str) -> Tokens:
     digests = {person.digest for person in people if person.name.casefold() == name.casefold()}
     if not digests:
         raise InputError(f"{name!r} has no token")
-    return revoke_digests(tokens, digests)
 
+    def exclude_people(people: tuple[PersonalToken, ...]) -> tuple[PersonalToken, ...]:
+        return tuple(person for person in people if person.digest not in digests)
 
-def revoke_digests(tokens: Tokens, digests: set[str]) -> Tokens:
-    revoked_digests = tuple(sorted(digests.union(tokens.revoked_digests)))
-    return replace(exclude_tokens(tokens, digests), revoked_digests=revoked_digests)
+    return replace(
+        tokens,
+        previous=tuple(replace(old, people=exclude_people(old.people)) for old in tokens.previous),
+        people=exclude_people(tokens.people),
+        revoked_digests=tuple(sorted(digests.union(tokens.revoked_digests))),
+    )
 
 
 def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequence[int]) -> Tokens:
@@ -130,28 +134,12 @@ def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequenc
     return replace(tokens, previous=kept, revoked_digests=current.revoked_digests)
 
 
-def list_token_digests(tokens: Tokens | PreviousTokens) -> set[str]:
-    """Return the digests of the shared and personal tokens, without those in `previous`."""
-    shared = {_compute_digest(getattr(tokens, permission)) for permission in PERMISSIONS}
-    return shared | {person.digest for person in tokens.people}
-
-
-def has_shared_token(tokens: TokenSet, digests: Container[str]) -> bool:
-    return any(_compute_digest(getattr(tokens, name)) in digests for name in PERMISSIONS)
-
-
-def exclude_tokens(tokens: Tokens, digests: Container[str]) -> Tokens:
-    """Return `tokens` without the personal and previous tokens that have one of `digests`."""
-
-    def exclude_people(people: tuple[PersonalToken, ...]) -> tuple[PersonalToken, ...]:
-        return tuple(person for person in people if person.digest not in digests)
-
-    previous = tuple(
-        replace(old, people=exclude_people(old.people))
-        for old in tokens.previous
-        if not has_shared_token(old, digests)
-    )
-    return replace(tokens, previous=previous, people=exclude_people(tokens.people))
+def has_revoked_token(tokens: Tokens, other: Tokens) -> bool:
+    """Return whether `tokens` lack a rotation or a revocation that `other` has recorded."""
+    token_sets: list[Tokens | PreviousTokens] = [tokens, *tokens.list_unexpired()]
+    digests = {person.digest for each in token_sets for person in each.people}
+    is_rotated = any(old.operate == tokens.operate for old in other.previous)
+    return is_rotated or not digests.isdisjoint(other.revoked_digests)
 
 
 def parse_revoked_node_ids(token: str) -> set[int]:
