@@ -60,7 +60,7 @@ class FieldAudit:
         self._steps = StepChecker(self.network, powers, state, recorder)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
-        self._tracking = TrackingMeter(powers, state)
+        self._tracking = TrackingMeter(powers, state, self.network.is_polled)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]

@@ -81,10 +81,6 @@ class LeaseChecker:
                 homes, old_w = _replace_limits(default_w, is_new, permissions.default_w[direction])
                 self._keep_lowered(direction, homes, old_w, now_s)
         _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
-        for cap_w in (frame.generation_cap_w, frame.load_cap_w):
-            if cap_w is not None:
-                deadlines_s = self._permissions.setpoint_deadline_s, self._permissions.deadline_s
-                np.copyto(*deadlines_s, where=is_accepted & (cap_w >= 0))
         self._envelopes_live_until_s = self._permissions.deadline_s.min()
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:

@@ -101,7 +101,7 @@ class Tracking(msgspec.Struct, frozen=True):
 
     true_w: int  # of all homes
     reachable_w: int
-    reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
+    reachable_minimum_w: int  # the feasible range of reachable homes; polled ones stay as they are
     reachable_maximum_w: int
     cut_off_home_count: int
     undispatched_w: int = 0  # of the direct homes out of reach that lack the newest setpoints

@@ -17,8 +17,8 @@ from cellvpp.numerics.compiler import inline_kernel, kernel
 class TrackingMeter:
     """Measures one shard, and apart from it the homes that the scenario has not cut off."""
 
-    def __init__(self, powers: HomePowers, state: ControllerState) -> None:
-        self._powers, self._state = powers, state
+    def __init__(self, powers: HomePowers, state: ControllerState, is_polled: BoolArray) -> None:
+        self._powers, self._state, self._is_polled = powers, state, is_polled
         self.set_cut_off_homes(np.zeros_like(state.is_leased))
 
     def set_cut_off_homes(self, is_cut_off: BoolArray) -> None:
@@ -35,6 +35,9 @@ class TrackingMeter:
         powers, state, homes = self._powers, self._state, self._cut_off_homes
         true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
         cut_off_w, cut_off_minimum_w, cut_off_maximum_w = _sum_homes(powers, state, homes).tolist()
+        # A polled home takes no setpoints, so its true change is its only feasible one.
+        polled = np.flatnonzero(self._is_polled & ~self._is_cut_off)
+        polled_w, polled_minimum_w, polled_maximum_w = _sum_homes(powers, state, polled).tolist()
         is_undispatched = (self._is_cut_off | is_unaddressed) & lacks_setpoints
         undispatched_w, lapsed_w = (
             int(_sum_homes(powers, state, np.flatnonzero(mask))[0])
@@ -43,8 +46,8 @@ class TrackingMeter:
         return Tracking(
             true_w=true_w,
             reachable_w=true_w - cut_off_w,
-            reachable_minimum_w=minimum_w - cut_off_minimum_w,
-            reachable_maximum_w=maximum_w - cut_off_maximum_w,
+            reachable_minimum_w=minimum_w - cut_off_minimum_w - polled_minimum_w + polled_w,
+            reachable_maximum_w=maximum_w - cut_off_maximum_w - polled_maximum_w + polled_w,
             cut_off_home_count=len(homes),
             undispatched_w=undispatched_w,
             lapsed_w=lapsed_w,

@@ -27,7 +27,7 @@ class Offers(NamedTuple):
     weather_sums: Int64Array  # (rows, 2, 2) numerators and denominators of the sun and EV charging
     pending_lapse_w: Int64Array  # (rows, expiry bins) of unreachable homes, by the time until it
     lost_w: Int64Array  # (rows, 2) what unreachable homes would offer
-    polled_w: Int64Array  # (rows, 2) what polled homes offer through caps
+    polled_w: Int64Array  # (rows, 2) what polled homes offer for blocks
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
     sun_range_w: Int64Array  # (rows, 2) the most that the sun can move their export on defaults
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
@@ -36,7 +36,7 @@ class Offers(NamedTuple):
     lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
     polled_lapse_change_w: Int64Array  # the reachable polled homes' part of that
     unreachable_lapse_change_w: Int64Array  # the unreachable homes' part
-    capped_w: Int64Array  # the change from the caps that polled homes may hold, reachable or not
+    committed_w: Int64Array  # the change from blocks that polled homes may hold, reachable or not
     stored_wh: Int64Array
     storable_wh: Int64Array
     recovery_wh: Int64Array  # what batteries would store without past dispatches, less `stored_wh`

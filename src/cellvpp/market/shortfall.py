@@ -31,7 +31,7 @@ class PlanTerms(NamedTuple):
     is_absolute: bool = False  # the target is a net export
     retired_fallback_w: int | None = None
     correction: int = 0  # orders the plans of one dispatch
-    cap_fraction: float = 0.0  # see `Plan`
+    retired_cap_fraction: float = 0.0  # stored by 0.5.0
     retired_deferred_w: int = 0
     # The other shards' irradiance, active chargers, default export, and spread of irradiance.
     surroundings: tuple[float, ...] | None = None

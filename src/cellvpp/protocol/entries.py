@@ -68,10 +68,9 @@ class HomeDigest(Entry, frozen=True, tag=12):
     recent_lapse_change_w: Int32Array  # (cells,) their sum
     expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
     recent_range_w: Int32Array | None = None  # (cells, 2) the most that one lapse adds, removes
-    capped_w: Int32Array | None = None  # (cells,) see `Offers`; None without caps
-    # (cells, bins) the expected part of that, by remaining lease, in equal parts of a polled lease.
-    held_caps_w: Int32Array | None = None
-    held_caps_at: datetime | None = None  # by the replicas' wall clocks; no bound may depend on it
+    retired_capped_w: Int32Array | None = None  # stored by 0.5.0, as are the next two
+    retired_held_w: Int32Array | None = None
+    retired_time: datetime | None = None
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):
@@ -140,8 +139,8 @@ class Plan(Entry, frozen=True, tag=4):
     share_w: Int32Array  # (feeders,)
     retired_totals: Int64Array | None = None  # stored before 0.4.0, as is the next
     retired_allowance_w: int = 0
-    polled_w: int = 0  # the change expected from caps that polled homes have fetched
-    cap_fraction: float = 0.0  # of the polled homes' offers, for the next caps; negative is down
+    polled_w: int = 0  # the change expected from blocks that polled homes have fetched
+    retired_cap_fraction: float = 0.0  # stored by 0.5.0
     offset_w: int = 0  # the change that it assumes of unreachable homes
     resource: str = DEFAULT_RESOURCE
 

@@ -29,8 +29,7 @@ class Estimate(NamedTuple):
 
     expected_w: Float64Array  # of all homes
     delivered_w: Float64Array  # the part from the setpoints of reachable homes
-    polled_w: Float64Array  # the part from the caps that reachable polled homes hold
-    uncertain_polled_w: Float64Array  # the part from their unfetched and unverified caps
+    polled_w: Float64Array  # the part from the blocks that reachable polled homes hold
     fallback_w: Float64Array  # the part from certain lapses
     squared_spans_w2: Float64Array  # of the homes in `independent_w`
     saturation_w2: Float64Array  # the same of reachable devices, which a step of load may clip
@@ -48,11 +47,11 @@ class Forecast(NamedTuple):
     low_w: Float32Array  # the range of all unreachable homes, without reboots and weather
     high_w: Float32Array
     expired_w: Float32Array  # lapses that have become part of the baseline since the offers
-    polled_w: Float32Array  # from caps
+    polled_w: Float32Array  # from blocks
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((7, row_count)), *np.zeros((5, row_count, 2)))
+    return Estimate(*np.zeros((6, row_count)), *np.zeros((5, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

@@ -60,8 +60,8 @@ class Report(View, frozen=True):
     exhaustion_s: float | None = None  # for which the plan can be held; null from 2 hours
     recovery_mwh: float | None = None  # net energy that earlier dispatches took from batteries
     client_id: str | None = None  # of the request
-    polled_mw: float | None = None  # the part of `delivered_mw` from caps that homes have fetched
-    capped_mw: float | None = None  # the change from all caps that homes may hold; after 0.4.0
+    polled_mw: float | None = None  # the part of `delivered_mw` from blocks that homes have fetched
+    capped_mw: float | None = None  # the change from all blocks that polled homes may hold
     resource: str = DEFAULT_RESOURCE
     # The following are null in reports stored by 0.5.0 or earlier.
     baseline_range_mw: tuple[float, float] | None = None

@@ -7,8 +7,12 @@ from msgspec.structs import replace
 from cellvpp.numerics.arrays import EV_CHARGER, IMPORT, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import MeterReading, Telemetry
 from cellvpp.simulator.field_events import CloudEdge
-from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, start_run
-from tests.control.cell.caps.test_hidden_powers import EV_SURGE, get_offering
+from tests.control.cell.polled.test_targets import (
+    EV_SURGE,
+    POLL_INTERVAL_S,
+    get_offering,
+    start_run,
+)
 from tests.control.cell.test_validation import alter_frames, set_values
 from tests.control.estimation.test_estimates import read_metered_report
 from tests.control.support import start_cluster
@@ -40,9 +44,9 @@ def test_home_without_a_reading_does_not_count_at_the_rating_that_it_asks_for():
     ).cluster
     cluster.run_for(70)
     offering = get_offering(cluster)
-    devices, baseline_w = offering.caps._devices, offering.offers.baseline_w.sum()
+    devices, baseline_w = offering.polled.devices, offering.offers.baseline_w.sum()
     has_solar = devices.indices[SOLAR] >= 0
-    indices, ratings_w = devices.indices[SOLAR, has_solar], devices._rating_w[has_solar]
+    indices, ratings_w = devices.indices[SOLAR, has_solar], devices.solar_rating_w[has_solar]
 
     def remove_readings(frame):
         frame = set_values(frame, indices, preferred_w=ratings_w, maximum_w=ratings_w)
@@ -105,7 +109,7 @@ def test_net_export_is_unknown_if_many_homes_are_estimated(fraction, is_known):
 def test_import_request_leaves_room_for_the_load(includes_load, charging_w, site_w, is_rated):
     cluster = start_run({0: 0}, 60, EV_SURGE).cluster
     cluster.run_for(20)
-    head, devices = cluster.list_heads(CELL_GROUP)[-1], get_offering(cluster).caps._devices
+    head, devices = cluster.list_heads(CELL_GROUP)[-1], get_offering(cluster).polled.devices
     telemetry, tracker, register = head.telemetry, head.envelopes.demand, head.model.register
     has_charger = (devices.indices[EV_CHARGER] >= 0) & (register.battery_w[devices.homes] == 0)
     homes, chargers = devices.homes[has_charger], devices.indices[EV_CHARGER, has_charger]

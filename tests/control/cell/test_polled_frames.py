@@ -16,7 +16,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
-from tests.control.cell.caps.test_dispatch import POLL_INTERVAL_S, start_run
+from tests.control.cell.polled.test_targets import POLL_INTERVAL_S, start_run
 from tests.control.cell.test_validation import alter_frames, set_values, start_cluster
 from tests.simulator.virtual.clusters import CELL_GROUP
 

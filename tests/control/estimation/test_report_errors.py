@@ -15,7 +15,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.control.cell.caps.test_dispatch import start_run
+from tests.control.cell.polled.test_targets import start_run
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from cellvpp.audit.records import Violation
 from cellvpp.grid.source import open_grid
-from cellvpp.numerics.arrays import EV_CHARGER, SOLAR
 from cellvpp.protocol.gateway_frames import LEASED, MeterReading
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_settings import FieldSettings
@@ -17,9 +16,7 @@ def send_round(head, **values):
     head.poll_homes()
     arrays = {name: np.full(1200, value, np.int32) for name, value in values.items()}
     duration_s = np.full(head.cell_count, 132, np.float32)
-    head.send_frame(
-        replace(head.create_envelopes(), polled_duration_s=duration_s, cap_validity_s=132, **arrays)
-    )
+    head.send_frame(replace(head.create_envelopes(), polled_duration_s=duration_s, **arrays))
 
 
 @pytest.fixture
@@ -50,17 +47,13 @@ def test_homes_fetch_and_report_a_round_over_one_poll_interval(head):
         assert (sequences == 2).mean() == pytest.approx(expected_fraction, abs=0.07)
 
 
-def test_polled_home_follows_its_caps_until_its_longer_lease_expires(head):
+def test_polled_home_keeps_its_limits_until_its_longer_lease_expires(head):
     is_polled = head.homes.polled.is_polled
-    send_round(head, generation_cap_w=300, load_cap_w=0)
+    send_round(head)
     head.run_for(125)
     assert np.array_equal(head.poll_homes().status == LEASED, is_polled)
-    assert head.powers.actual_w[SOLAR, is_polled].max() == 300
-    assert (head.powers.actual_w >= head.powers.maximum_w)[EV_CHARGER, is_polled].all()
     head.run_for(10)
     assert not head.state.is_leased.any()
-    assert head.powers.actual_w[SOLAR, is_polled].max() > 1000
-    assert (head.powers.actual_w < head.powers.maximum_w)[EV_CHARGER, is_polled].any()
     assert head.list_records(Violation) == []
 
 

@@ -1,7 +1,5 @@
 """Each checker must fail when its promise is broken."""
 
-from contextlib import nullcontext
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,10 +7,8 @@ from msgspec.structs import replace
 from cellvpp.audit.network.live_box import LiveBoxChecker
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.cell.caps.dispatch import CapDispatch
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.errors import SafetyError
-from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.protocol.timing import Timing
@@ -21,7 +17,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
-from cellvpp.simulator.virtual.checkers.device_bounds import measure_unreported_w
 from cellvpp.simulator.virtual.checkers.headroom import HeadroomChecker
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -163,22 +158,6 @@ def test_share_that_is_not_durable_breaks_p3(monkeypatch):
         cluster.post_target(-0.01)
 
 
-@pytest.mark.parametrize("cap_fraction", [0.0, -0.5])
-def test_caps_need_a_logged_dispatch_even_if_it_commits_with_its_successor(cap_fraction):
-    cluster = start_cluster()
-    frame = capture_frame(cluster, Envelopes)
-    head = cluster.list_heads(CELL_GROUP)[0]
-    shares, sequence = head.state.shares, head.state.last_sequence
-    for offset, fraction in (1, cap_fraction), (2, 0.0):
-        terms = shares.terms._replace(cap_fraction=fraction)
-        head.context.commit(replace(shares, sequence=sequence + offset, terms=terms), lambda: None)
-    cluster.wait_until(lambda: head.state.last_sequence == sequence + 2)
-    capped = replace(frame, generation_cap_w=frame.export_limit_w)
-
-    with nullcontext() if cap_fraction else pytest.raises(SafetyError, match="no dispatch has"):
-        cluster.network.send_packet(Packet(cluster.find_head_node(CELL_GROUP), GATEWAY, capped))
-
-
 def test_replica_that_loses_an_accepted_share_breaks_p3():
     cluster = start_cluster()
     cluster.post_target(-0.01)
@@ -218,36 +197,13 @@ def test_cluster_without_a_majority_has_not_recovered():
     assert "group 0 is still waiting" in failures
 
 
-@pytest.mark.parametrize("has_caps", [True, False])
-def test_polled_homes_that_get_no_cap_have_not_recovered(monkeypatch, has_caps):
-    field = FieldSettings(polled_fraction=1.0, poll_interval_s=8)
-    desk = DeskTable(targets=(Target(0, -0.02),))
-    grid = replace(GRID, batteries=0, ev_chargers=0)
-    cluster = VirtualCluster(Scenario(grid=grid, field=field, desk=desk, duration_s=48))
-    run, monitor = VirtualRun(cluster), PendingLeaseMonitor(cluster)
-    run.desk.observers.append(monitor.record_post)
-    if not has_caps:
-        monkeypatch.setattr(CapDispatch, "add_caps", lambda _, frame, *__: frame)
-    records = run.play_to_end()
-
-    failures = find_recovery_failures(
-        records,
-        audit_run(records).scores,
-        cluster.get_status(),
-        is_ideal_field=False,  # one appliance moves 30 homes by more than 2%
-        uncappable_w=monitor.uncappable_w,
-    )
-    assert any("intervals is on target" in each for each in failures) != has_caps
-
-
 def is_recovered_on_target(run, monitor):
     records = run.play_to_end()
     failures = find_recovery_failures(
         records,
         audit_run(records).scores,
         run.cluster.get_status(),
-        uncappable_w=monitor.uncappable_w,
-        unreported_w=monitor.unreported_w,
+        uncontrollable_w=monitor.uncontrollable_w,
     )
     return not any("intervals is on target" in each for each in failures)
 
@@ -263,23 +219,3 @@ def test_recovery_requires_the_power_of_every_responsive_device(monkeypatch, has
             ComplianceMonitor, "add_test_setpoints", lambda _, row: row[::4].fill(0)
         )
     assert is_recovered_on_target(run, monitor) == has_setpoints
-
-
-def test_load_step_of_a_capped_home_is_excused_only_until_it_is_reported():
-    field = FieldSettings(polled_fraction=1.0, poll_interval_s=16)
-    desk = DeskTable(targets=(Target(0, -9),))
-    grid = replace(GRID, batteries=0, ev_chargers=0)
-    cluster = VirtualCluster(Scenario(grid=grid, field=field, desk=desk, duration_s=48))
-    VirtualRun(cluster)
-    cluster.run_for(40)
-    homes = cluster.fleet.machine.simulations[0].homes
-    powers, now_s = homes.equipment.powers, cluster.loop.now_s
-    home = powers.preferred_w[SOLAR].argmax()
-    homes.leases.state.applied_w[EXPORT, home], powers.load_w[home] = 0, 200
-    reported_w = powers.load_w.copy()
-    assert measure_unreported_w(homes, reported_w, now_s) == 0
-
-    powers.load_w[home] += 700
-
-    assert measure_unreported_w(homes, reported_w, now_s) == -700
-    assert measure_unreported_w(homes, powers.load_w, now_s) == 0

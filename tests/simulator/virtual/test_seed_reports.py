@@ -56,7 +56,7 @@ def test_plant_meets_its_target_where_only_part_of_the_solar_power_relieves_an_u
     assert [each for each in run_seed(8003384).failures if "is on target" in each] == []
 
 
-@mark_known_issue("limits and caps need longer than the recovery time", is_strict=False)
+@mark_known_issue("limits need longer than the recovery time", is_strict=False)
 @pytest.mark.parametrize("seed", [8708514, 8820051, 8820053, 9320183, 13300092])
 def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change(seed):
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
@@ -75,10 +75,6 @@ def test_infeasible_target_follows_capacity_that_grows_in_each_interval():
 
 def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
-
-
-def test_log_check_passes_caps_of_a_dispatch_that_commits_with_its_successor():
-    assert run_seed(15000384).failures == []
 
 
 @mark_known_issue("reports omit a reboot, and the revisions that follow them", is_strict=False)

@@ -220,8 +220,6 @@ class DispatchLoop:
             return
         if self.active and not self._tracker.is_learning:
             self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
-        if self._offering.caps:
-            self._offering.caps.record_dispatch(shares, deadlines.expiry_s)
         lease_id, correction = (
             LeaseId(self._context.epoch, shares.sequence),
             shares.terms.correction,
@@ -251,8 +249,6 @@ class DispatchLoop:
             active.revision, active.is_committing = entry.revision, False
             if context.now_s > deadlines.start_s:
                 return
-            if self._offering.caps:
-                self._offering.caps.record_dispatch(active.shares, deadlines.expiry_s)
             active.started_s, active.deadlines, active.goal_w = context.now_s, deadlines, goal_w
             active.stranded_w, active.is_outcome_due = 0, True
             self._send_commands(active, band_w)
@@ -387,8 +383,8 @@ class DispatchLoop:
         estimate = offering.estimator.estimate_unreachable(answers, context.now_s, end_s)
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
         self._tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
-        if offering.caps:
-            offering.caps.add_estimate(estimate, end_s)
+        if offering.polled:
+            offering.polled.add_estimate(estimate)
         has_failed = (answers.reachable_count == 0) & (self._telemetry.home_counts > 0)
         delivery = create_delivery(len(has_failed))._replace(
             accepted_w=active.shares.share_w.astype(np.int64),

@@ -79,9 +79,7 @@ class CellHead:
         self.telemetry = TelemetryStore(model.devices, gateways)
         self._register_sender = RegisterSender(context, model)
         self._clock = SampleClock(context)
-        self.envelopes = EnvelopeLoop(
-            context, state, model, self.telemetry, self._clock, self._handle_offers
-        )
+        self.envelopes = EnvelopeLoop(context, state, model, self.telemetry, self._handle_offers)
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
@@ -131,7 +129,7 @@ class CellHead:
         self._false_ids = FalseIdMonitor(context, state, alarms)
         self._poller.needs_home_readings = True
         self._poller.is_assessment_due = self._needs_home_readings
-        self._poller.needs_device_readings |= self.envelopes.offering.caps is not None
+        self._poller.needs_device_readings |= self.envelopes.offering.polled is not None
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:

@@ -1,16 +1,12 @@
 """The offers of a shard's cells, and the setpoints that are drawn from them."""
 
-from datetime import UTC, datetime
-
 import numpy as np
-from msgspec.structs import replace
 
-from cellvpp.control.cell.caps.dispatch import CapDispatch, create_cap_dispatch
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.digest import has_changed
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
-from cellvpp.control.cell.history.clock import SampleClock
+from cellvpp.control.cell.polled.estimator import PolledEstimator
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
@@ -22,7 +18,6 @@ from cellvpp.market.flexibility import compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
 from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Int32Array
-from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.forecast import create_forecast
 
 
@@ -35,7 +30,6 @@ class CellOffering:
         state: CellState,
         model: ShardModel,
         telemetry: TelemetryStore,
-        clock: SampleClock,
     ) -> None:
         register, cell_count = model.register, len(telemetry.home_counts)
         self._context, self._telemetry, self._logged_digest = context, telemetry, state.digest
@@ -44,18 +38,12 @@ class CellOffering:
         self.estimator = HomeEstimator(
             self.record, telemetry, register.is_polled, context.timing, state.digest
         )
-        self._state, self._clock, self._started_s = state, clock, context.now_s
-        self._undated_digest = state.digest  # until a majority of clocks has given its age
-        self.caps = create_cap_dispatch(
-            self.record, telemetry, register, context.timing, state.digest
+        terms = context.timing.polled
+        self.polled = (
+            PolledEstimator(self.record, telemetry, register, terms)
+            if terms and register.is_polled.any()
+            else None
         )
-        if self.caps and state.digest:
-            now = context.settings.read_wall_clock()
-            self.caps.estimator.outages.inherit_held_caps(state.digest, now)
-        if self.caps and state.shares:
-            age_s = state.shares.estimate_age_s(context.settings.read_wall_clock())
-            expiry_s = context.now_s + context.timing.target_validity_s - age_s
-            self.caps.inherit_dispatch(state.shares, expiry_s)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.limit_steps = LimitSteps(~register.is_polled, context.timing.renewal_s)
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
@@ -63,7 +51,7 @@ class CellOffering:
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
         # (cells, 2) by direction, where it would worsen a voltage that is beyond its limit.
         self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)
-        self.offered_s = self._held_caps_due_s = -np.inf
+        self.offered_s = -np.inf
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # in force
@@ -99,27 +87,19 @@ class CellOffering:
                 offers.storable_wh[gateway.cells] += gateway.storable_wh
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
-        if self.caps:
-            self._age_inherited_caps(self.caps)
-            self.caps.is_withdrawn = self.is_withdrawn
-            self.caps.update_offers(
-                limits, leases.limits_w, flexibility, self.compliance.counts, offers, now_s
-            )
+        if self.polled:
+            self.polled.update_offers(limits, flexibility, offers, now_s)
         self.forecast, digest = self.estimator.complete_offers(offers, now_s)
-        if self.caps:
-            self.forecast.polled_w[:] = self.caps.estimator.compute_forecast_w(now_s)
-            digest = replace(digest, held_caps_w=self.caps.estimator.held_bins_w)
         self._estimate_lost_offers()
         self._estimate_lease_age()
-        is_due = digest.held_caps_w is not None and now_s >= self._held_caps_due_s
-        if is_due or has_changed(digest, self._logged_digest):
-            self._logged_digest = self._date_held_caps(digest) if self.caps else digest
-            self._context.commit(self._logged_digest, lambda: None)
+        if has_changed(digest, self._logged_digest):
+            self._logged_digest = digest
+            self._context.commit(digest, lambda: None)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
-        """Return the change that setpoints, if they are in force, or a cap ask of each device."""
+        """Return the change that setpoints, if they are in force, ask of each device."""
         setpoints_w: Int32Array = self.setpoints_w[devices] * has_setpoints
-        return setpoints_w + self.caps.device_change_w[devices] if self.caps else setpoints_w
+        return setpoints_w
 
     def withdraw_unresponsive(self) -> None:
         powers = self._telemetry.powers
@@ -138,27 +118,6 @@ class CellOffering:
         self.compliance.add_test_setpoints(setpoints_w)
         self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
-
-    def _age_inherited_caps(self, caps: CapDispatch) -> None:
-        """Replace the age that this node's wall clock gave them by that of the replicas' clocks."""
-        digest = self._undated_digest
-        if digest and (start := self._clock.convert_time(self._started_s, digest.held_caps_at)):
-            caps.estimator.outages.inherit_held_caps(digest, start)
-            self._undated_digest = None
-
-    def _date_held_caps(self, digest: HomeDigest) -> HomeDigest:
-        """Without a majority of clocks, repeat the logged caps and their date."""
-        now_s, terms = self._context.now_s, self._context.timing.polled
-        sample = self._state.sample_time
-        sampled_at = datetime.fromtimestamp(sample.time_s, UTC) if sample else None
-        now = self._clock.convert_time(now_s, sampled_at)
-        if now is None and (logged := self._logged_digest):
-            return replace(digest, held_caps_w=logged.held_caps_w, held_caps_at=logged.held_caps_at)
-        if digest.held_caps_w is None or not terms:
-            return digest
-        # Homes renew steady caps, so an old digest would pass for expired ones.
-        self._held_caps_due_s = now_s + terms.lease_s / digest.held_caps_w.shape[1]
-        return replace(digest, held_caps_at=now)
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

@@ -195,5 +195,5 @@ class CellState:
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
         if self.digest:
-            cell_fields = set(HomeDigest.__struct_fields__) - {"expiry_s", "held_caps_at"}
+            cell_fields = set(HomeDigest.__struct_fields__) - {"expiry_s", "retired_time"}
             self.digest = remap_fields(self.digest, cells, *cell_fields)

@@ -17,7 +17,6 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
-    UInt8Array,
 )
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Telemetry
 
@@ -28,10 +27,8 @@ _ABSENT_VALUES: Final = {
     "net_export_w": UNKNOWN,
     "net_export_var": UNKNOWN,
     "capabilities": 0,
-    "preferred_age_ms": UNKNOWN,
     "import_limit_includes_load": 0,
     "estimated_load_w": UNKNOWN,
-    "cap_flags": 0,
     "opposite_voltage_mpu": UNKNOWN,
 }
 
@@ -90,26 +87,12 @@ class TelemetryStore:
         return np.full((2, len(self.status)), UNKNOWN, np.int32)
 
     @cached_property
-    def caps_w(self) -> Int32Array:
-        """The load cap precedes the generation cap."""
-        return np.full((2, len(self.status)), UNKNOWN, np.int32)
-
-    @cached_property
     def import_limit_includes_load(self) -> BoolArray:
         return np.zeros(len(self.status), np.bool_)
 
     @cached_property
-    def preferred_age_ms(self) -> Int32Array:
-        """By device; `UNKNOWN` unless a cap hides its preferred power."""
-        return np.full(len(self.table.home), UNKNOWN, np.int32)
-
-    @cached_property
     def estimated_load_w(self) -> Int32Array:
         return np.full(len(self.status), UNKNOWN, np.int32)
-
-    @cached_property
-    def cap_flags(self) -> UInt8Array:
-        return np.zeros(len(self.table.home), np.uint8)
 
     @cached_property
     def opposite_voltage_mpu(self) -> Int32Array:
@@ -198,7 +181,6 @@ class TelemetryStore:
             for values in (
                 frame.fetched_duration_ms,
                 *(frame.export_limit_w, frame.import_limit_w),
-                *(frame.load_cap_w, frame.generation_cap_w),
             )
         )
         self.fetched_s[homes] = fetched_s = now_s - age_ms[known] / 1000
@@ -207,7 +189,7 @@ class TelemetryStore:
         self.fetched_expiry_s[homes] = np.where(
             duration_ms != 0, expiry_s, np.minimum(self.fetched_expiry_s[homes], expiry_s)
         )
-        self.fetched_limits_w[:, homes], self.caps_w[:, homes] = terms_w[:2], terms_w[2:]
+        self.fetched_limits_w[:, homes] = terms_w
 
     def _store_optional_readings(self, gateway: Gateway, frame: Telemetry) -> None:
         for name, absent_value in _ABSENT_VALUES.items():

@@ -176,12 +176,9 @@ class FrameValidator:
             "opposite_voltage_mpu": _VOLTAGE_MPU,
             "fetch_age_ms": _AGE_MS,
             "fetched_duration_ms": _AGE_MS,
-            "preferred_age_ms": _AGE_MS,
             "estimated_load_w": self._ranges.home_load_w,
             "export_limit_w": _EXPORT_LIMIT_W,
             "import_limit_w": _LIMIT_W,
-            "generation_cap_w": _LIMIT_W,
-            "load_cap_w": _LIMIT_W,
         }
         readings: dict[str, Any] = {
             name: self._discard_faults(gateway, frame, name, valid, is_online)

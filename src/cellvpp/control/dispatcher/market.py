@@ -4,7 +4,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.dispatcher.cap_planner import CapPlanner
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
@@ -37,7 +36,7 @@ class Clearing(NamedTuple):
     baseline_w: int
     share_w: Int64Array  # (feeders,)
     offset_w: int  # assumed of unreachable homes
-    polled_w: int  # expected from caps
+    polled_w: int  # expected from blocks
 
 
 class Market:
@@ -50,7 +49,6 @@ class Market:
         self.offers = OfferTable(topology.index, slice(None), topology.layout.cell_start)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
         self._health = HealthTable(len(self.offers.cell_counts), timing)
-        self.caps = CapPlanner(timing)
         # By shard, with the arrival time.
         self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
@@ -131,11 +129,9 @@ class Market:
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s
         target_w, _, share_w, offset_w, polled_w = self.clear_target(request, now_s)
-        fraction = self.caps.plan_fraction(target_w, sum_rows(self.offers.get_offers(now_s)))
         return Plan(
             *(sequence, request, target_w, share_w.astype(np.int32)),
             polled_w=polled_w,
-            cap_fraction=fraction,
             offset_w=offset_w,
         )
 
@@ -149,7 +145,6 @@ class Market:
             terms = PlanTerms(
                 is_absolute=plan.request.net_export_mw is not None,
                 correction=correction,
-                cap_fraction=plan.cap_fraction,
                 surroundings=self.offers.describe_surroundings(feeders, context.now_s),
             )
             present = np.ones_like(share_w[feeders], np.bool_)
@@ -162,7 +157,7 @@ class Market:
         totals = sum_rows(offers := self.offers.get_offers(now_s))
         available_w = limit_to_horizon(totals, horizon_s)
         forecast = self.offers.compute_forecast(now_s, np.array([now_s]))
-        health = self._health.get_health(self._context.now_s)
+        health, polled = self._health.get_health(now_s), self._context.timing.polled
         return Capacity(
             baseline_mw=convert_to_mega(estimate_baselines_w(offers, self.home_count).sum()),
             up_mw=convert_to_mega(available_w[UP].sum()),
@@ -186,7 +181,7 @@ class Market:
             polled_mw=convert_to_mega(forecast.polled_w.sum()),
             polled_up_mw=convert_to_mega(totals.polled_w[UP]),
             polled_down_mw=convert_to_mega(totals.polled_w[DOWN]),
-            polled_delay_s=self.caps.poll_interval_s,
+            polled_delay_s=polled.renewal_s if polled else 0.0,
         )
 
     def describe_feeders(self) -> FeederTable:

@@ -58,9 +58,6 @@ def build_report(
     if direct_w * target_w >= 0:  # only earlier setpoints can reverse the direction
         discount_w = discount_w.clip(max=abs(direct_w) + estimate.late_w)
     direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
-    if estimate.uncertain_polled_w * target_w < 0:  # such caps count only against the target
-        uncertain_w = round(float(estimate.uncertain_polled_w))
-        direct_w = _add_change_w(direct_w, uncertain_w, target_w, estimate)
     delivered_w = direct_w + polled_w
     deviation = compute_deviation(
         target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
@@ -122,7 +119,7 @@ def build_report(
         exhaustion_s=compute_exhaustion_s(sum_rows(offers), int(kind_w.sum())),
         recovery_mwh=convert_to_mega(offers.recovery_wh.sum()),
         polled_mw=convert_to_mega(polled_w),
-        capped_mw=convert_to_mega(offers.capped_w.sum()),
+        capped_mw=convert_to_mega(offers.committed_w.sum()),
     )
 
 
@@ -165,11 +162,8 @@ def _find_causes(
     """Attribute the shares that failed, then what could not be cleared; the rest is doubt."""
     plan, has_answered = execution.plan, execution.has_answered
     sign, side = (1, UP) if plan.target_w > 0 else (-1, DOWN)
-    # Caps that homes have yet to fetch will cover a part of the rest.
-    capped_w = min(abs(plan.cap_fraction), 1) * offers.polled_w[:, side].sum()
-    capped_w = max(capped_w, sign * plan.polled_w)
-    uncleared_w = sign * (plan.target_w - plan.offset_w - int(execution.share_w.sum()))
-    uncleared_w = max(uncleared_w - round(capped_w), 0)
+    cleared_w = plan.offset_w + plan.polled_w + int(execution.share_w.sum())
+    uncleared_w = max(sign * (plan.target_w - cleared_w), 0)
     # What unreachable homes, cells and shards would have offered.
     lost_w = offers.lost_w[:, side] - sign * execution.share_w * ~has_answered
     missing_w = {"no_quorum": 0, "stale": 0, "unreachable": int(lost_w @ has_answered)}

@@ -207,7 +207,8 @@ class OfferTable:
             fallback_w=fallback_w,
             lapse_change_w=lapse_change_w,
             unreachable_lapse_change_w=lapse_change_w,
-            capped_w=last.capped_w * (now_s < self._compute_cap_expiries_s()[is_unreachable]),
+            committed_w=last.committed_w
+            * (now_s < self._compute_block_expiries_s()[is_unreachable]),
             recovery_wh=last.recovery_wh,
             unknown_home_count=np.where(
                 is_known, last.unknown_home_count, self.home_counts[is_unreachable]
@@ -319,8 +320,8 @@ class OfferTable:
         self.latest_expiry_s[children] = offered_s + self._timing.grant_lease_s
         self.predicted_expiry_s[children] = np.inf
 
-    def _compute_cap_expiries_s(self) -> Float64Array:
-        """A home that cannot poll keeps its cap until its lease ends."""
+    def _compute_block_expiries_s(self) -> Float64Array:
+        """A home that cannot poll keeps its block until its lease ends."""
         timing = self._timing
         lease_s = timing.polled.lease_s if timing.polled else 0
         return np.asarray(self.offered_s + timing.target_validity_s + lease_s)
@@ -334,7 +335,7 @@ class OfferTable:
         cells, counts = is_listed.repeat(self.cell_counts), self.cell_counts[is_listed]
         children, weights = np.flatnonzero(is_listed).repeat(counts), self._cell_weights[cells]
         offered_s, zeros = self.offered_s[children], np.zeros(len(children))
-        lapse_w, polled_w, fallback_w, cap_w = weights * [
+        lapse_w, polled_w, fallback_w, block_w = weights * [
             offers.lapse_change_w[children],
             offers.polled_lapse_change_w[children],
             offers.fallback_w[children],
@@ -384,15 +385,15 @@ class OfferTable:
         )
         parts = [*self._split_cohorts(leased, children, self._extension_s[cells]), lapsed, pending]
         if terms := timing.polled:
-            # Each home fetches the last round, and drops its cap, at a poll of its own.
+            # Each home fetches the last round, and drops its block, at a poll of its own.
             expiry_s = self.earliest_expiry_s[children] - timing.envelope_lease_s + terms.lease_s
-            cap_expiry_s = offered_s + timing.target_validity_s
-            caps_w = np.stack([cap_w, weights * offers.capped_w[children], zeros])
-            polled = _replace_lapse(leased, polled_w, cap_w)._replace(
-                setpoint_expiry_s=cap_expiry_s + terms.renewal_s / 2,
-                low_w=caps_w.min(axis=0),
-                high_w=caps_w.max(axis=0),
-                range_expiry_s=self._compute_cap_expiries_s()[children],
+            block_expiry_s = offered_s + timing.target_validity_s
+            blocks_w = np.stack([block_w, weights * offers.committed_w[children], zeros])
+            polled = _replace_lapse(leased, polled_w, block_w)._replace(
+                setpoint_expiry_s=block_expiry_s + terms.renewal_s / 2,
+                low_w=blocks_w.min(axis=0),
+                high_w=blocks_w.max(axis=0),
+                range_expiry_s=self._compute_block_expiries_s()[children],
                 earliest_expiry_s=expiry_s - terms.renewal_s,
                 expected_expiry_s=expiry_s,
                 latest_expiry_s=leased.latest_expiry_s + terms.lease_s,
@@ -497,4 +498,4 @@ def _list_logged_fields(offers: Offers) -> list[Int64Array]:
     lapses_w = offers.lapse_change_w, offers.fallback_w, offers.polled_lapse_change_w
     ranges_w = *offers.lapse_range_w.T, *offers.sun_range_w.T
     offline = offers.unreachable_lapse_change_w, offers.leased_home_count
-    return [offers.baseline_w, *lapses_w, *ranges_w, offers.capped_w, *offline]
+    return [offers.baseline_w, *lapses_w, *ranges_w, offers.committed_w, *offline]

@@ -112,13 +112,6 @@ class ShardGateway:
             newest and newest.lease_id > frame.lease_id
         ):
             self.polled_envelopes = replace(frame, duration_s=frame.polled_duration_s)
-            if newest and frame.keeps_caps:
-                self.polled_envelopes = replace(
-                    self.polled_envelopes,
-                    generation_cap_w=newest.generation_cap_w,
-                    load_cap_w=newest.load_cap_w,
-                    cap_validity_s=newest.token.time_s + newest.cap_validity_s - frame.token.time_s,
-                )
 
         def deliver(is_delivered: BoolArray) -> None:
             self._homes.deliver_envelopes(frame, is_delivered & self._homes.polled.is_direct)

@@ -154,7 +154,6 @@ class SimulatedHomes:
         is_static = self.actuators.is_exact and not self.inverters.has_overrides
         if is_step or self.leases.has_new_commands or not is_static:
             self.leases.has_new_commands = False
-            self.polled.apply_caps(powers, self.leases.state)
             self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
         # Before the inverters override their commands, which no lease can prevent.
         if checks_leases:

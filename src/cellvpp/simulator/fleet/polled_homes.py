@@ -1,26 +1,19 @@
-"""Homes that contact their gateway only once in each poll interval, and follow only caps."""
+"""Homes that contact their gateway only once in each poll interval."""
 
 from typing import Final
 
 import numpy as np
 
-from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.numerics.arrays import (
-    EV_CHARGER,
-    EXPORT,
-    SOLAR,
     UNKNOWN,
     BoolArray,
     Int32Array,
     Int64Array,
 )
-from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.simulator.fleet.actuation import compute_baseline, sum_powers
 
 _MAX_FETCH_AGE_S: Final = 86_400
-_TERMS: Final = ("export_limit_w", "import_limit_w", "generation_cap_w", "load_cap_w")
-_CAPS: Final = slice(2, 4)
+_TERMS: Final = ("export_limit_w", "import_limit_w")
 
 
 class PolledHomes:
@@ -35,9 +28,7 @@ class PolledHomes:
         self._due_s = np.full(len(self.indices), -np.inf)
         self._was_ever_leased = np.zeros(len(self.indices), np.bool_)
         self._terms_w = np.full((len(_TERMS), len(self.indices)), UNKNOWN, np.int32)
-        self.fetched_s, self._expiry_s, self._cap_expiry_s = np.full(
-            (3, len(self.indices)), -np.inf
-        )
+        self.fetched_s, self._expiry_s = np.full((2, len(self.indices)), -np.inf)
         self._missed_poll_counts = np.zeros(len(self.indices), np.int32)
 
     def pop_due_homes(self, is_own: BoolArray, now_s: float) -> BoolArray:
@@ -61,7 +52,6 @@ class PolledHomes:
             self._terms_w[row, is_new] = UNKNOWN if values_w is None else values_w[homes]
         duration_s = frame.duration_s[home_start.searchsorted(homes, side="right") - 1]
         self._expiry_s[is_new] = frame.token.time_s + duration_s.astype(np.float64)
-        self._cap_expiry_s[is_new] = frame.token.time_s + frame.cap_validity_s
 
     def record_missed_polls(self, is_due: BoolArray, is_served: BoolArray) -> BoolArray:
         """Return the homes whose report ends. Like the CSIP-AUS gateway, tolerate one miss."""
@@ -78,7 +68,6 @@ class PolledHomes:
         """Call this after the served homes have been offered their lease."""
         has_fetched = is_served[self.indices] & self._was_ever_leased
         self.fetched_s[has_fetched] = now_s
-        self._terms_w[_CAPS, has_fetched & (self._cap_expiry_s <= now_s)] = UNKNOWN
 
     def find_lapsed_homes(self, now_s: float) -> Int64Array:
         """A gateway knows when each lease that it has served ends."""
@@ -93,26 +82,3 @@ class PolledHomes:
         values[1, homes] = 1000 * (self._expiry_s[known] - fetched_s).clip(0)
         values[2:, homes] = self._terms_w[:, known]
         return dict(zip(("fetch_age_ms", "fetched_duration_ms", *_TERMS), values, strict=True))
-
-    def apply_caps(self, powers: HomePowers, state: ControllerState) -> None:
-        _apply_caps(self.indices, self._terms_w[_CAPS], powers, state)
-
-
-@kernel
-def _apply_caps(
-    homes: Int64Array, caps_w: Int32Array, powers: HomePowers, state: ControllerState
-) -> None:
-    """Set the setpoints that bring the baselines of `homes` inside their caps, (2, homes)."""
-    for index, home in enumerate(homes):
-        solar_w = ev_charger_w = 0
-        generation_cap_w, load_cap_w = caps_w[0, index], caps_w[1, index]
-        if state.is_leased[home] and max(generation_cap_w, load_cap_w) >= 0:
-            baseline_w, _, maximum_w, _ = compute_baseline(powers, state.applied_w, home)
-            if load_cap_w >= 0:
-                capped_w = min(-load_cap_w, maximum_w[EV_CHARGER])
-                ev_charger_w = max(capped_w - baseline_w[EV_CHARGER], 0)
-            export_w = sum_powers(baseline_w) + ev_charger_w - powers.load_w[home]
-            solar_w = min(state.applied_w[EXPORT, home] - export_w, 0)
-            if generation_cap_w >= 0:
-                solar_w = min(generation_cap_w - baseline_w[SOLAR], solar_w)
-        state.setpoint_w[EV_CHARGER, home], state.setpoint_w[SOLAR, home] = ev_charger_w, solar_w

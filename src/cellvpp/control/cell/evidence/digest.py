@@ -40,7 +40,6 @@ def create_digest(
         recent_lapse_change_w=change_w,
         expiry_s=np.bincount(cohorts, expiry_s) / np.bincount(cohorts),
         recent_range_w=range_w.astype(np.int32),
-        capped_w=offers.capped_w.astype(np.int32) if offers.capped_w.any() else None,
     )
 
 
@@ -49,7 +48,6 @@ def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
         return True
     entries = digest, logged
     has_moved = _has_moved(*([each.default_export_w, each.lapse_change_w] for each in entries))
-    has_moved |= _has_moved(*(0 if each.capped_w is None else each.capped_w for each in entries))
     return bool(has_moved or (digest.expired_counts != logged.expired_counts).any())
 
 

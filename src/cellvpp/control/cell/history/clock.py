@@ -1,6 +1,5 @@
-"""Dates a shard's samples and held caps, so that one wrong wall clock cannot misplace them."""
+"""Dates a shard's samples, so that one wrong wall clock cannot misplace them."""
 
-from datetime import UTC, datetime
 from typing import Final
 
 from cellvpp.control.host.context import HeadContext
@@ -52,18 +51,6 @@ class SampleClock:
         if previous.gap_s[0] < times_s[0] < previous.gap_s[1] - PERIOD_S:
             return SampleTime(times_s[0])  # a majority of the clocks was ahead, and is corrected
         return None
-
-    def convert_time(self, time_s: float, past: datetime | None) -> datetime | None:
-        """Return the date of the monotonic `time_s`, or None without a majority of clocks.
-
-        Of two middle clocks, the later counts only if the earlier is behind the logged date `past`.
-        """
-        offsets_s = self._list_middle_offsets_s()
-        if not offsets_s:
-            return None
-        earlier_s, later_s = (time_s + offset_s for offset_s in offsets_s)
-        is_behind = past is not None and earlier_s < past.timestamp() - _TOLERANCE_S
-        return datetime.fromtimestamp(later_s if is_behind else earlier_s, UTC)
 
     def _list_middle_offsets_s(self) -> list[float]:
         """Return the lower and the upper median, or nothing without a majority of clocks."""

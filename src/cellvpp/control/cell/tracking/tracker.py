@@ -196,8 +196,6 @@ class Tracker:
         commanded_w = self.observer.commands.band_w.sum(axis=0)
         fractions = np.abs(ignored_w) / np.maximum(np.abs(commanded_w), 1)
         self.observer.exclude_commands(fractions)
-        if offering.caps:
-            offering.caps.set_direct_gains(self.observer.model.gains)
 
     def record_reading(self, gateway: Gateway, frame: MeterReading) -> bool:
         """Return whether `frame` ends a period: each gateway has sent one, or `gateway` two."""

@@ -10,16 +10,12 @@ def find_false_claims(
     report: Report,
     confirmed: Sequence[tuple[Hashable, int]],
     requested: Sequence[tuple[Hashable, int]] | None,
-    capped: Sequence[tuple[Hashable, int]] = (),
 ) -> Iterator[str]:
     """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints.
 
     `requested` is None in closed loop, where `delivered_mw` includes the effect of older setpoints.
-    `capped` has the signed rating of each device that has fetched a cap. It bounds `polled_mw`.
     """
     claims = [("confirmed_mw", report.confirmed_mw, "confirmed", confirmed)]
-    if report.polled_mw:
-        claims.append(("polled_mw", report.polled_mw, "fetched caps on", capped))
     if requested is not None:
         sent = [*confirmed, *requested]
         direct_mw = report.delivered_mw - (report.polled_mw or 0)

@@ -8,7 +8,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.errors import SafetyError
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CellEntry
-from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.node import VirtualNode
@@ -25,8 +25,6 @@ class LogChecker:
         self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
         self._checked_shares: dict[int, object] = {}  # by node
         self._durable_sequence = 0
-        self._cap_sequence = 0  # of the newest applied dispatch with a part for polled homes
-        cluster.network.add_observer(Envelopes, self._check_caps)
         cluster.environment.step_observers.append(self._check_history)
         cluster.network.add_observer(Setpoints, self._check_disks)
         cluster.network.add_observer(Setpoints, self._check_revision)
@@ -36,8 +34,6 @@ class LogChecker:
         if not isinstance(state, CellState) or state.shares is self._checked_shares.get(address):
             return
         self._checked_shares[address] = state.shares
-        if state.shares and state.shares.terms.cap_fraction:
-            self._cap_sequence = max(self._cap_sequence, state.last_sequence)
         for applied, accepted in zip(state.history, self._accepted, strict=False):
             if applied != accepted:
                 raise SafetyError(
@@ -50,30 +46,6 @@ class LogChecker:
     def _check_disks(self, packet: Packet) -> None:
         if packet.message.shard == self._shard_id:
             self._check_majority(packet.message.lease_id.sequence)
-
-    def _check_caps(self, packet: Packet) -> None:
-        frame: Envelopes = packet.message
-        has_caps = frame.generation_cap_w is not None or frame.load_cap_w is not None
-        if frame.shard == self._shard_id and has_caps:
-            self._check_history(packet.source, None)
-            self._cap_sequence = self._cap_sequence or self._find_applied_cap_sequence()
-            if not self._cap_sequence:
-                raise SafetyError(f"P3: group {self._group} sent caps that no dispatch has logged")
-            self._check_majority(self._cap_sequence)
-
-    def _find_applied_cap_sequence(self) -> int:
-        """`_check_history` sees the terms of only the last dispatch that one step applies."""
-        return max(
-            (
-                entry.sequence
-                for node in self._cluster.nodes
-                for entry in self._read_entries(node)
-                if isinstance(entry, AcceptedShares)
-                and entry.terms.cap_fraction
-                and (entry.sequence, int(entry.share_w.sum())) in self._accepted
-            ),
-            default=0,
-        )
 
     def _read_entries(self, node: VirtualNode) -> list[CellEntry]:
         stored = node.read_durable_state().groups.get(self._group)

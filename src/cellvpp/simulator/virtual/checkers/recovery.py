@@ -13,12 +13,10 @@ from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore, compute_feasible_w
 from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
-from cellvpp.numerics.arrays import UNKNOWN
-from cellvpp.protocol.gateway_frames import Envelopes, Telemetry
+from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
 from cellvpp.simulator.virtual.checkers.device_bounds import (
     measure_uncontrollable_w,
-    measure_unreported_w,
 )
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
@@ -47,11 +45,7 @@ class PendingLeaseMonitor:
         self.post_indices: set[int] = set()
         self.offline_cell_counts: dict[int, int] = {}  # by post
         # By post, the part of the audit's feasible decrease that no controller could have made.
-        self.uncappable_w: dict[int, int] = {}
-        # By post, the part of the true change that follows from load steps since the last poll.
-        self.unreported_w: dict[int, int] = {}
-        self._reported_load_w: dict[int, int] = {}  # by home id
-        cluster.network.add_observer(Telemetry, self._record_loads)
+        self.uncontrollable_w: dict[int, int] = {}
         cluster.network.add_observer(Envelopes, self._record_round)
 
     def record_post(self, post: DeskRecord) -> None:
@@ -84,23 +78,9 @@ class PendingLeaseMonitor:
 
     def _measure_devices(self, post_index: int) -> None:
         simulations = self._cluster.fleet.machine.simulations.values()
-        self.uncappable_w[post_index] = sum(
+        self.uncontrollable_w[post_index] = sum(
             measure_uncontrollable_w(shard.homes) for shard in simulations
         )
-        self.unreported_w[post_index] = 0
-        for shard in simulations:
-            if len(shard.homes.polled.indices):
-                load_w = [self._reported_load_w.get(home, UNKNOWN) for home in shard.shard.homes]
-                self.unreported_w[post_index] += measure_unreported_w(
-                    shard.homes, np.array(load_w, np.int32), self._cluster.loop.now_s
-                )
-
-    def _record_loads(self, packet: Packet) -> None:
-        frame, fleet = packet.message, self._cluster.fleet.machine
-        if frame.fetch_age_ms is not None and frame.model_version == fleet.index.version:
-            shard = fleet.simulations[frame.shard]
-            home_ids = np.asarray(shard.shard.homes)[shard.gateways.scopes[frame.gateway].homes]
-            self._reported_load_w.update(zip(home_ids.tolist(), frame.load_w.tolist(), strict=True))
 
     def _record_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
@@ -125,15 +105,13 @@ def find_recovery_failures(
     pending_lease_posts: Container[int] = (),
     is_ideal_field: bool = True,
     offline_cell_counts: Mapping[int, int] | None = None,
-    uncappable_w: Mapping[int, int] | None = None,
-    unreported_w: Mapping[int, int] | None = None,
+    uncontrollable_w: Mapping[int, int] | None = None,
 ) -> Iterator[str]:
     """Require full reports throughout the final period, and tracking in one of its intervals.
 
     On a grid of a few dozen homes, one appliance can move an interval off target. In the realistic
     field, some homes are always slow or offline, and so unconfirmed. `offline_cell_counts` has,
-    by post, the cells that no controller could reach. `PendingLeaseMonitor` has `uncappable_w`
-    and `unreported_w`.
+    by post, the cells that no controller could reach. `PendingLeaseMonitor` has `uncontrollable_w`.
     """
     interval_count = round(FINAL_PERIOD_S / records.interval_s)
     posts = sorted(records.desk, key=lambda post: post.index)[-interval_count:]
@@ -150,9 +128,7 @@ def find_recovery_failures(
                 f"{post.report.unavailable_cell_count}, "
                 f"unconfirmed_mw = {post.report.unconfirmed_mw}"
             )
-    indices = set(
-        _list_tracking_posts(records, is_ideal_field, uncappable_w or {}, unreported_w or {})
-    )
+    indices = set(_list_tracking_posts(records, is_ideal_field, uncontrollable_w or {}))
     tracking_posts = (post for post in posts if post.index in indices)
     if not any(_is_normal(records, post, scores[post.index]) for post in tracking_posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
@@ -167,17 +143,13 @@ def find_recovery_failures(
 def _list_tracking_posts(
     records: RunRecords,
     is_ideal_field: bool,
-    uncappable_w: Mapping[int, int],
-    unreported_w: Mapping[int, int],
+    uncontrollable_w: Mapping[int, int],
 ) -> Iterator[int]:
     for interval in list_true_intervals(records):
         index, tracking = interval.post.index, interval.tracking
-        step_w = unreported_w.get(index, 0)
         tracking = replace(
             tracking,
-            true_w=tracking.true_w - step_w,
-            reachable_w=tracking.reachable_w - step_w,
-            reachable_minimum_w=tracking.reachable_minimum_w + uncappable_w.get(index, 0) - step_w,
+            reachable_minimum_w=tracking.reachable_minimum_w + uncontrollable_w.get(index, 0),
         )
         feasible_w = compute_feasible_w(interval.target_w, tracking)
         tolerance_w = compute_tolerance_w(feasible_w, records.home_count)

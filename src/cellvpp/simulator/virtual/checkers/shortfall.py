@@ -1,4 +1,4 @@
-"""P4: no setpoint or cap outlives its target, and every answer to it is the same, true report."""
+"""P4: no setpoint outlives its target, and every answer to it is the same, true report."""
 
 import math
 from collections import defaultdict
@@ -6,7 +6,6 @@ from collections.abc import Hashable
 
 from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.errors import SafetyError
 from cellvpp.leases.terms import Token
@@ -14,10 +13,8 @@ from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
     Acknowledgement,
-    Envelopes,
     Poll,
     Setpoints,
-    Telemetry,
 )
 from cellvpp.protocol.requests import PostTarget, Request
 from cellvpp.protocol.views import Report
@@ -38,9 +35,6 @@ class ShortfallChecker:
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
         self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
         self._open_loop_s: dict[int, float] = {}  # by shard: when its last closed loop ended
-        self._capped_w: dict[tuple[int, int], int] = {}  # signed ratings, by home id and sign
-        cluster.network.add_observer(Telemetry, self._record_fetched_caps)
-        cluster.network.add_observer(Envelopes, self._check_cap_validity)
         cluster.network.add_observer(Poll, self._record_poll)
         cluster.environment.request_observers.append(self._record_request)
         cluster.environment.step_observers.append(self._record_plan)
@@ -59,7 +53,7 @@ class ShortfallChecker:
         is_closed_loop = any(planned_s < end_s + validity_s for end_s in self._open_loop_s.values())
         requested_w = None if is_closed_loop else self._requested_w[report.sequence]
         powers_w = self._confirmed_w[report.sequence], requested_w
-        if error := next(find_false_claims(report, *powers_w, [*self._capped_w.items()]), None):
+        if error := next(find_false_claims(report, *powers_w), None):
             raise SafetyError(f"P4: report {report.sequence} has {error}")
 
     def _record_poll(self, packet: Packet) -> None:
@@ -93,33 +87,9 @@ class ShortfallChecker:
         total_w = int(frame.change_w.sum())
         self._requested_w[frame.lease_id.sequence].append(((frame.shard, frame.gateway), total_w))
 
-    def _record_fetched_caps(self, packet: Packet) -> None:
-        frame, fleet = packet.message, self._cluster.fleet.machine
-        if frame.fetch_age_ms is None or frame.model_version != fleet.index.version:
-            return
-        grid = fleet.simulations[frame.shard].grid
-        for sign, cap_w, rating_w in (
-            (-1, frame.generation_cap_w, grid.homes.solar_w),
-            (1, frame.load_cap_w, grid.homes.ev_charger_w),
-        ):
-            homes = fleet.simulations[frame.shard].gateways.scopes[frame.gateway].home_indices
-            for home in homes[cap_w >= 0].tolist():
-                self._capped_w[grid.ids.homes[home], sign] = sign * int(rating_w[home])
-
     def _check_expiry(self, packet: Packet) -> None:
         frame: Setpoints = packet.message
         self._check_duration("setpoints", frame.lease_id.sequence, frame.token, frame.duration_s)
-
-    def _check_cap_validity(self, packet: Packet) -> None:
-        frame: Envelopes = packet.message
-        if frame.cap_validity_s:
-            group = self._cluster.topology.shards[frame.shard].cell_group
-            state = self._cluster.get_replicated_state(packet.source, group)
-            if isinstance(state, CellState):
-                # A round can leave after a dispatch has committed, but before the head acts on it.
-                sequences = {state.last_sequence, *dict(list(state.history)[-2:])}
-                sequence = max(sequences, key=self._get_post_time_s)
-                self._check_duration("caps", sequence, frame.token, frame.cap_validity_s)
 
     def _get_post_time_s(self, sequence: int) -> float:
         return self._posted_at_s[self._request_ids[sequence]]

@@ -98,8 +98,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
             pending_leases.post_indices,
             cluster.scenario.field.model == "ideal",
             pending_leases.offline_cell_counts,
-            pending_leases.uncappable_w,
-            pending_leases.unreported_w,
+            pending_leases.uncontrollable_w,
         ),
         *find_unfinished_changes(run),
     ]

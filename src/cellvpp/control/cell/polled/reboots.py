@@ -1,4 +1,4 @@
-"""A reboot ends a polled home's lease and caps, which no telemetry shows before its next poll."""
+"""A reboot ends a polled home's lease, which no telemetry shows before its next poll."""
 
 import numpy as np
 

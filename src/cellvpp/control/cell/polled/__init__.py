@@ -1,0 +1,1 @@
+"""A cell head's polled homes, whose readings and leases are minutes old."""
