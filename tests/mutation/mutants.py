@@ -336,7 +336,7 @@ MUTANTS = {
         "control.cell.evidence.estimator",
         "may_have_rebooted=status == OFFLINE",
         "may_have_rebooted=status != status",
-        "control/estimation/test_cases.py::test_case_gives_its_expected_values[mass-reboot]",
+        "acceptance/test_cases.py::test_case_gives_its_expected_values[mass-reboot:bounds]",
     ),
     "shortfall-credits-unobserved-lapses": Mutant(
         "market.shortfall",
