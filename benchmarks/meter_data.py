@@ -12,6 +12,7 @@ import numpy as np
 
 from cellvpp.grid.profiles import read_csv_profiles
 
+HOME_KEYS = {f"6001{meter:06}" for meter in range(550)}
 START = datetime(2026, 1, 1)
 STAMPS = [(START + timedelta(minutes=30 * row)).isoformat() + "+10:00" for row in range(48 * 365)]
 
@@ -21,7 +22,7 @@ def draw_readings(meter_count):
 
 
 def iterate_wide_lines(meter_count=550):
-    yield "time_s," + ",".join(f"6001{meter:06}" for meter in range(meter_count))
+    yield "time_s," + ",".join(f"6001{meter:06}_kw" for meter in range(meter_count))
     for row, values in enumerate(draw_readings(meter_count).T.tolist()):
         yield f"{1800 * row},{','.join(values)}"
 
@@ -50,7 +51,7 @@ def main():
                 "\n".join(iterate_lines())
             )
             start_s = time.process_time()
-            reading_count = read_csv_profiles(path).power_w.size
+            reading_count = read_csv_profiles(path, HOME_KEYS).power_w.size
             cpu_s = time.process_time() - start_s
             print(f"{name}: {byte_count / 1e6:.0f} MB, {reading_count:,} readings, {cpu_s:.1f} s")
 

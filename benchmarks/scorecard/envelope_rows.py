@@ -148,10 +148,11 @@ def measure_live_ruvela(runner: Runner):
 
 def create_feeder_table(name, field, **grid):
     """The ENWL files have no usable ratings."""
+    path = locate_data("load-profiles/one-minute.csv")
     return {
         "grid": {"network": locate_data(FEEDER_PATHS[name]), "solar_penetration": 0.8, **grid},
         "planning": {"thermal_limits": not name.startswith("enwl")},
-        "field": {"load_profiles": locate_data("load-profiles/one-minute.csv"), **field},
+        "field": {"load_profiles": {"path": path, "unit": "kW", "assign_in_turn": True}, **field},
     }
 
 

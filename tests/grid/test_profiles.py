@@ -5,7 +5,9 @@ from cellvpp.errors import InputError
 from cellvpp.grid.importers.opendss.profiles import read_profiles
 from cellvpp.grid.importers.opendss.script import create_engine
 from cellvpp.grid.profiles import read_csv_profiles
+from cellvpp.grid.series.options import TableOptions
 
+IN_KILOWATTS = TableOptions(unit="kW")
 NETWORK = """
 new circuit.street basekv=0.4 pu=1
 new loadshape.relative npts=4 interval=6 mult=[1 2 3 4] qmult=[4 3 2 1]
@@ -32,7 +34,7 @@ def write_file(directory, text, name="profiles.csv"):
     ],
 )
 def test_csv_row_holds_until_the_next_and_repeats_daily(tmp_path, text):
-    profiles = read_csv_profiles(write_file(tmp_path, text))
+    profiles = read_csv_profiles(write_file(tmp_path, text), {"a", "2"}, IN_KILOWATTS)
 
     rows = [profiles.find_row(time_s) for time_s in (0, 600, 7199, 7200, 87_000)]
     assert profiles.names == ["A", "2"]
@@ -45,11 +47,12 @@ def test_csv_row_holds_until_the_next_and_repeats_daily(tmp_path, text):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("hour,a\n0,1", "lacks a time column"),
+        ("a\n1", "lacks a time column"),
+        ("hour,a\n0,1", "--column hour=NAME"),
         ("time_s\n0", "one column of kW"),
         ("time_s,a", "at least one row"),
         ("time_s,a,A\n0,1,1", "column a appears more than once"),
-        ("time_s,a\n0,1\ntotal,1", "line 3: time_s = 'total' is not a finite number"),
+        ("time_s,a\n0,1\ntotal,1\n60,1", "line 3: time_s = 'total' is not a finite number"),
         ("time_s,a\n60,1\n60,1", "line 3: time_s = 60 must be"),
         ("time_s,a\n0,-1", "line 2: a = -1 must be from 0 to 1000 kW"),
         ("time_s,a\n0,4500", "line 2: a = 4500 must be from 0 to 1000 kW"),
@@ -57,7 +60,7 @@ def test_csv_row_holds_until_the_next_and_repeats_daily(tmp_path, text):
 )
 def test_invalid_csv_is_refused_with_its_cause(tmp_path, text, expected):
     with pytest.raises(InputError, match=expected):
-        read_csv_profiles(write_file(tmp_path, text))
+        read_csv_profiles(write_file(tmp_path, text), {"a", "2"}, IN_KILOWATTS)
 
 
 @pytest.mark.parametrize("hour", [1, 5, 10, 13, 17, 23])

@@ -70,3 +70,29 @@ def test_unreadable_file_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(tables, "MAX_TABLE_BYTES", 10)
     with pytest.raises(InputError, match="limit of 10 bytes"):
         read_text(tmp_path, "name,power_kw\na,1")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,power_kw\n,kW\na,1",
+        "name,power_kw,energy_kwh\n,[kW],(kWh)\na,1,",
+        "name,power_kw,energy_kwh\na,1,\nTotal,,3",
+    ],
+)
+def test_rows_of_units_and_totals_are_no_data(tmp_path, text):
+    assert read_text(tmp_path, text).rows == read_text(tmp_path, "name,power_kw\na,1").rows
+
+
+def test_row_of_units_that_contradicts_a_name_is_refused(tmp_path):
+    with pytest.raises(InputError, match="row of units gives W for power_kw"):
+        read_text(tmp_path, "name,power_kw\n,W\na,1000")
+
+
+@pytest.mark.parametrize("text", ["n/a", "NA"])
+def test_unavailable_value_is_not_read_as_zero(tmp_path, text):
+    (path := tmp_path / "homes.csv").write_text(f"name,solar_kw\na,{text}")
+    row_type = msgspec.defstruct("Home", [("name", str), ("solar_kw", float, 0.0)])
+
+    with pytest.raises(InputError, match="could mean none or unknown"):
+        read_table(path, row_type)

@@ -25,9 +25,18 @@ from cellvpp.envelopes.study import (
 )
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import list_network_files
+from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
 from cellvpp.spreadsheets import escape_formula
 
 MAX_SENSITIVITY_COUNT: Final = 20_000_000
+_TABLE_PANEL: Final = "Options for --loads"
+_REQUEST_HELP: Final = (
+    f"Default: {DEFAULT_REQUEST_KW:g}; with --loads, what the file's devices can use."
+)
+
+
+def _create_table_option(metavar: str, help_text: str) -> Any:
+    return typer.Option(metavar=metavar, help=help_text, rich_help_panel=_TABLE_PANEL)
 
 
 class _PlanningFile(msgspec.Struct):
@@ -43,15 +52,45 @@ def run_command(
     ],
     output: Annotated[Path, typer.Option(help="The CSV file to write.")] = Path("envelopes.csv"),
     export_kw: Annotated[
-        float, typer.Option(help="Export requested by each home.")
-    ] = DEFAULT_REQUEST_KW,
+        float | None, typer.Option(help=f"Export requested by each home. {_REQUEST_HELP}")
+    ] = None,
     import_kw: Annotated[
-        float, typer.Option(help="Import requested by each home.")
-    ] = DEFAULT_REQUEST_KW,
+        float | None, typer.Option(help=f"Import requested by each home. {_REQUEST_HELP}")
+    ] = None,
     loads: Annotated[
         Path | None,
-        typer.Option(help="A CSV forecast: time_s, then a column of kW per connection point."),
+        typer.Option(help="A forecast, as NEM12 or a table: timestamp, connection_point, load_kw."),
     ] = None,
+    column: Annotated[
+        list[str] | None,
+        _create_table_option("TITLE=NAME", "Read a column as NAME, such as load_kwh."),
+    ] = None,
+    ignore_column: Annotated[
+        list[str] | None, _create_table_option("TITLE", "Ignore a column; * is all unknown ones.")
+    ] = None,
+    channel: Annotated[
+        list[str] | None,
+        _create_table_option(
+            "VALUE=QUANTITY", "Read a channel as load, import, export or solar, or ignore it."
+        ),
+    ] = None,
+    unit: Annotated[
+        str | None, _create_table_option("UNIT", "Of the readings, if the table states none.")
+    ] = None,
+    interval_min: Annotated[
+        float | None, _create_table_option("MINUTES", "Of a reading, if the times do not show it.")
+    ] = None,
+    time_zone: Annotated[
+        str | None, _create_table_option("ZONE", "Count UTC times from midnight in this IANA zone.")
+    ] = None,
+    assign_in_turn: Annotated[
+        bool,
+        typer.Option(
+            "--assign-in-turn",
+            help="Share typical profiles among all homes.",
+            rich_help_panel=_TABLE_PANEL,
+        ),
+    ] = False,
     load_kw: Annotated[
         float | None,
         typer.Option(help="Uncontrolled load per home. Default: a bound with diversity."),
@@ -105,21 +144,49 @@ def run_command(
     _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning, loads])])
     if loads and sensitivities:
         raise InputError("--sensitivities does not depend on --loads; use only one of them")
+    table_options = _convert_table_options(
+        columns=_split_pairs("--column", column),
+        ignore_columns=ignore_column or (),
+        channels=_split_pairs("--channel", channel),
+        unit=unit,
+        interval_min=interval_min,
+        time_zone=time_zone,
+        assign_in_turn=assign_in_turn,
+    )
+    if not loads and table_options != NO_OPTIONS:
+        raise InputError("the options for columns, units and times need --loads")
+    requests_kw = {"export_kw": export_kw, "import_kw": import_kw}
     arguments: dict[str, Any] = {
-        "export_kw": export_kw,
-        "import_kw": import_kw,
+        **{name: value for name, value in requests_kw.items() if value is not None},
         "planning": _resolve_planning(planning, options),
         "skip_invalid_cells": skip_invalid_cells,
         "reduce_load_bound": not keep_load_bound,
     }
     with Console(stderr=True).status("Computing envelopes; the first run compiles kernels"):
         if loads:
-            lines = _write_forecast(forecast_network(network, loads, **arguments), output)
+            forecast = forecast_network(network, loads, table_options=table_options, **arguments)
+            lines = _write_forecast(forecast, output)
         else:
             lines = _write_study(study_network(network, **arguments), output, sensitivities)
     typer.echo("\n".join(lines))
     has_planning = planning is not None or any(value is not None for value in options.values())
     _print_next_step(network, outputs, skip_invalid_cells, has_planning)
+
+
+def _split_pairs(option: str, texts: list[str] | None) -> dict[str, str]:
+    pairs: dict[str, str] = {}
+    for text in texts or ():
+        key, _, value = text.rpartition("=")
+        if not (key and value) or pairs.setdefault(key, value) != value:
+            raise InputError(f"{option} needs one name after each title and =, but has {text!r}")
+    return pairs
+
+
+def _convert_table_options(**values: object) -> TableOptions:
+    try:
+        return msgspec.convert(values, TableOptions)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid option for --loads: {error}") from error
 
 
 def _write_study(study: Study, output: Path, sensitivities: Path | None) -> list[str]:

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Container
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -10,21 +11,18 @@ import numpy as np
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
-from cellvpp.grid.names import NO_NAMES, NameArray
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.cells import MAX_CELL_COUNT
-from cellvpp.grid.series.channels import (
-    find_channel_kind,
-    has_ambiguous_direction,
-    is_channel_title,
-    is_controlled_load,
-    is_gross_load,
-    is_limit_or_self_consumption,
-    is_production,
-)
 from cellvpp.grid.series.gaps import insert_gaps, mark_replaced_times
-from cellvpp.grid.series.readings import DAY_S, Series, SeriesFile, infer_interval_s
-from cellvpp.grid.tables import normalise_name
+from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
+from cellvpp.grid.series.readings import (
+    DAY_S,
+    METER_QUANTITIES,
+    QUANTITY_BY_NMI_PREFIX,
+    Series,
+    SeriesFile,
+    infer_interval_s,
+)
 from cellvpp.numerics.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int64Array
 
 MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
@@ -39,7 +37,7 @@ class Profiles(NamedTuple):
     period_s: float
     power_w: Float32Array  # (rows, columns) NaN in a gap
     reactive_var: Float32Array | None = None  # likewise
-    is_shared: bool = False  # no column names a home, so all homes take the columns in turn
+    is_shared: bool = False  # all homes take the columns in turn
     titles: tuple[str, ...] = ()  # `names` as a table spells them, with any unit
     # Their readings are lower bounds: net of solar power or of load, or without one channel.
     net_columns: tuple[int, ...] = ()
@@ -56,9 +54,11 @@ class Profiles(NamedTuple):
         return int(np.searchsorted(self.times_s, time_s % self.period_s, "right")) - 1
 
 
-def read_csv_profiles(path: Path, home_names: NameArray = NO_NAMES) -> Profiles:
+def read_csv_profiles(
+    path: Path, home_keys: Container[str] = (), options: TableOptions = NO_OPTIONS
+) -> Profiles:
     """Read the load of each meter in a table or a NEM12 file."""
-    return tabulate_profiles(path, read_series(path, home_names=home_names), is_solar=False)
+    return tabulate_profiles(path, read_series(path, home_keys, options), is_solar=False)
 
 
 def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
@@ -99,7 +99,7 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
     for name, channel in file.absent_channels:
         statement = f"warning: NMIConfiguration lists {channel.upper()}, which has no readings"
         file.findings.add(statement, name)
-        if not is_solar or find_channel_kind(channel) == "export":
+        if not is_solar or QUANTITY_BY_NMI_PREFIX[channel[0]] == "export":
             net_names.add(name)
     names, titles = zip(*(channels[0][:2] for channels in by_meter), strict=True)
     return Profiles(
@@ -118,48 +118,23 @@ def _expose_gaps(path: Path, series: Series) -> Series:
     return series if infer_interval_s(series.times_s) else insert_gaps(path, series)
 
 
-def _join_site_columns(file: SeriesFile) -> list[Series]:
-    """Columns such as `Import` and `Export` in a table with no meter are one site's channels."""
-    labels = [normalise_name(series.name) for series in file.series]
-    is_channel = [
-        not series.channel and is_channel_title(label)
-        for series, label in zip(file.series, labels, strict=True)
-    ]
-    if sum(is_channel) < 2:
-        return file.series
-    name = file.series[is_channel.index(True)].name
-    return [
-        series._replace(name=name, channel=label) if is_joined else series
-        for series, label, is_joined in zip(file.series, labels, is_channel, strict=True)
-    ]
-
-
 def _select_channels(
     path: Path, file: SeriesFile, is_solar: bool
 ) -> tuple[list[list[Series]], set[str]]:
-    """Return the series to sum for each meter, and the names of the meters that export."""
+    """Return the series to sum for each meter, and the meters whose readings are lower bounds."""
     by_meter: dict[str, dict[str, list[Series]]] = defaultdict(lambda: defaultdict(list))
-    for series in _join_site_columns(file):
-        by_meter[series.name.casefold()][find_channel_kind(series.channel)].append(series)
+    for series in file.series:
+        by_meter[series.name.casefold()][series.quantity].append(series)
     selected, net_names = [], set()
-    for by_kind in by_meter.values():
-        channels = [series for each in by_kind.values() for series in each]
-        labels = [series.channel for series in channels]
-        if labels[1:] and ("" in by_kind or len(set(labels)) < len(labels)):
-            titles = ", ".join(f"{each.title} {each.channel}".strip() for each in channels)
-            raise InputError(
-                f"{path}: one meter has the series {titles}; keep one, in one unit, or name each "
-                "channel load, import, solar or export"
-            )
-        chosen = (by_kind["solar"] or by_kind["export"]) if is_solar else by_kind["load"]
-        if chosen := chosen or by_kind[""]:
-            _check_summands(path, chosen, is_solar)
+    for by_quantity in by_meter.values():
+        channels = [series for parts in by_quantity.values() for series in parts]
+        _check_channels(path, channels)
+        loads, imports, exports, solar = (by_quantity[name] for name in METER_QUANTITIES)
+        if chosen := ((solar or exports) if is_solar else (loads or imports)) or by_quantity[""]:
             selected.append(chosen)
-            is_exporting = any(map(_may_have_output, by_kind["export"]))
-            is_self_supplied = any(map(_may_have_output, by_kind["solar"])) and any(
-                not is_gross_load(series.channel) for series in chosen
-            )
-            if (is_exporting or is_self_supplied) and not (is_solar and by_kind["solar"]):
+            is_exporting = any(map(_may_have_output, exports))
+            is_self_supplied = bool(imports) and any(map(_may_have_output, solar))
+            if (is_exporting or is_self_supplied) and not (is_solar and solar):
                 net_names.add(chosen[0].name)
         else:
             statement = f"warning: no channel of {'solar power' if is_solar else 'load'}"
@@ -172,30 +147,21 @@ def _may_have_output(series: Series) -> bool:
     return not ((series.power_w >= -MAX_STANDBY_W) & (series.power_w <= 0)).all()
 
 
-def _check_summands(path: Path, channels: list[Series], is_solar: bool) -> None:
-    """Only registers, such as E1 and E2, are certain to measure different circuits."""
-    labels = [series.channel for series in channels]
-    for label in filter(has_ambiguous_direction, labels):
+def _check_channels(path: Path, channels: list[Series]) -> None:
+    """Only registers, such as E1 and E2, and what the user has mapped are parts of a quantity."""
+    quantities = [series.quantity for series in channels]
+    keys = {(series.quantity, series.register.casefold()) for series in channels}
+    is_ambiguous = (
+        "" in quantities
+        or {"load", "import"} <= set(quantities)
+        or len(keys) < len(channels)
+        or any(not register and quantities.count(quantity) > 1 for quantity, register in keys)
+    )
+    if channels[1:] and is_ambiguous:
+        labels = (f"{series.title} ({series.register or series.quantity})" for series in channels)
         raise InputError(
-            f"{path}: the channel {label} of {channels[0].title} could be import or export; "
-            "name it one of those"
-        )
-    for label in filter(is_limit_or_self_consumption, labels):
-        raise InputError(
-            f"{path}: the channel {label} of {channels[0].title} is a limit or self-consumption; "
-            f"delete it, and give the whole {'solar power' if is_solar else 'load'}"
-        )
-    if not is_solar and is_production(labels[0]):
-        raise InputError(f"{path}: the channel {labels[0]} of {channels[0].title} is no load")
-    if not labels[1:] and is_controlled_load(labels[0]):
-        raise InputError(
-            f"{path}: the channel {labels[0]} of {channels[0].title} is only a circuit; give the "
-            "whole load, titled load"
-        )
-    if labels[1:] and max(map(len, labels)) > 2:
-        raise InputError(
-            f"{path}: {channels[0].title} has the channels {' and '.join(labels)}, which may "
-            "measure the same power; keep one, or their sum"
+            f"{path}: one meter has the series {', '.join(labels).replace(' ()', '')}, which may "
+            "measure the same power; ignore all but one, or map the parts of a sum to one quantity"
         )
 
 

@@ -29,6 +29,9 @@ MISSING_NUMBERS: Final = frozenset({"", "-", "na", "n/a", "#n/a", "null", "none"
 _MAX_USUAL_CAP_KW: Final = 100
 _MAX_CAP_PER_DEVICE_KW: Final = 20
 _LOOKUP_ERROR: Final = "#n/a"
+_NOT_AVAILABLE: Final = "na", "n/a"
+_TOTAL_LABELS: Final = frozenset({"total", "totals", "grand_total", "sum"})
+_UNIT: Final = re.compile("[km]?(wh?|var?|v|ohms?)|pu")
 _LIMIT_SUFFIXES: Final = ("limit_kw", "rating_kva")  # of columns in which a blank means no limit
 _NUMBER_BY_DECIMAL_MARK: Final = {
     mark: re.compile(
@@ -79,9 +82,11 @@ def read_table(
     for name in columns:
         if header.count(name) > 1:
             raise InputError(f"{path}: column {name} appears more than once")
+    zero_names = {field.name for field in fields if field.name in numeric and field.default == 0}
     texts = {}  # by line number
-    for record in records:
+    for record in _omit_summary_rows(path, records, header, columns, numeric, required):
         try:
+            _check_ambiguous_cells(path, record, columns, numeric, zero_names)
             texts[record.line_number] = _select_cells(
                 path, record, header, columns, numeric, required
             )
@@ -170,6 +175,65 @@ def check_row_length(path: Path, line_number: int, cells: list[str], column_coun
         )
 
 
+def _omit_summary_rows(
+    path: Path,
+    records: list[_Record],
+    header: list[str],
+    columns: dict[str, int],
+    numeric: set[str],
+    required: list[str],
+) -> list[_Record]:
+    """Omit a first row of units and a last row of totals, if they lack a required value."""
+
+    def is_incomplete(record: _Record) -> bool:
+        return not all("".join(record.cells[columns[name] :][:1]) for name in required)
+
+    if records and is_incomplete(records[0]) and is_unit_row(records[0].cells):
+        for name, text in zip(header, records[0].cells, strict=False):
+            unit = normalise_name(
+                text.replace("%", "percent").replace("\N{GREEK CAPITAL LETTER OMEGA}", "ohm")
+            )
+            if unit and name in numeric and not name.endswith(f"_{unit.replace('_', '')}"):
+                raise InputError(
+                    f"{path}, line {records[0].line_number}: the row of units gives {text} for "
+                    f"{name}; convert the values to the unit in that name"
+                )
+        records = records[1:]
+    if records and is_incomplete(records[-1]) and has_total_label(records[-1].cells):
+        return records[:-1]
+    return records
+
+
+def is_unit_row(cells: list[str]) -> bool:
+    """Return whether `cells` have an electrical unit, and no number."""
+    has_unit = any(_UNIT.fullmatch(normalise_name(text).replace("_", "")) for text in cells)
+    return has_unit and not any(map(str.isdigit, "".join(cells)))
+
+
+def has_total_label(cells: list[str]) -> bool:
+    return not _TOTAL_LABELS.isdisjoint(map(normalise_name, cells))
+
+
+def _check_ambiguous_cells(
+    path: Path, record: _Record, columns: dict[str, int], numeric: set[str], zero_names: set[str]
+) -> None:
+    """`zero_names` are the columns in which a blank means 0."""
+    for name, index in columns.items():
+        text = "".join(record.cells[index : index + 1])
+        if text == "-" and name.endswith(_LIMIT_SUFFIXES):
+            cause = "could mean 0 or no limit"
+        elif name in numeric and text.lower() == _LOOKUP_ERROR:
+            cause = "is a spreadsheet's error"
+        elif name in zero_names and text.lower() in _NOT_AVAILABLE:
+            cause = "could mean none or unknown"
+        else:
+            continue
+        raise InputError(
+            f"{path}, line {record.line_number}: {name} = {text!r} {cause}; "
+            "write a number, or leave it blank for none"
+        )
+
+
 def _select_cells(
     path: Path,
     record: _Record,
@@ -183,14 +247,6 @@ def _select_cells(
     cells = {
         name: record.cells[index] for name, index in columns.items() if index < len(record.cells)
     }
-    for name, text in cells.items():
-        is_dash = text == "-" and name.endswith(_LIMIT_SUFFIXES)
-        if is_dash or (name in numeric and text.lower() == _LOOKUP_ERROR):
-            cause = "could mean 0 or no limit" if is_dash else "is a spreadsheet's error"
-            raise InputError(
-                f"{path}, line {record.line_number}: {name} = {text!r} {cause}; "
-                "write a number, or leave it blank for none"
-            )
     cells = {
         name: text
         for name, text in cells.items()

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cellvpp.errors import InputError
+from cellvpp.grid.series.options import TableOptions
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Fraction
@@ -53,6 +54,22 @@ FIELD_MODELS: Final = {
 }
 
 
+class ProfileFile(TableOptions, frozen=True):
+    """A table of meter data with the options that it needs, or an OpenDSS file."""
+
+    path: str
+
+    @classmethod
+    def create(cls, file: "ProfileFile | str") -> "ProfileFile":
+        return cls(path=file) if isinstance(file, str) else file
+
+
+def _resolve_path(file: ProfileFile | str | None, directory: Path) -> ProfileFile | str | None:
+    if isinstance(file, ProfileFile):
+        return replace(file, path=str((directory / file.path).resolve()))
+    return None if file is None else str((directory / file).resolve())
+
+
 class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Only fleets read these. Every key but `model` overrides the model."""
 
@@ -68,19 +85,19 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     volt_var: bool = False
     volt_watt: bool = False
     fixed_volt_var_fraction: Fraction = 1.0  # of homes, whose gateway cannot disable `volt_var`
-    load_profiles: str | None = None  # the path of a CSV table or an OpenDSS file
-    solar_profiles: str | None = None
+    load_profiles: ProfileFile | str | None = None  # a string is a path
+    solar_profiles: ProfileFile | str | None = None
 
     @property
     def has_wrong_records(self) -> bool:
         return bool(self.impedance_error or self.phase_error_fraction)
 
     def resolve_paths(self, directory: Path) -> "FieldSettings":
-        load_path, solar_path = (
-            None if name is None else str((directory / name).resolve())
-            for name in (self.load_profiles, self.solar_profiles)
+        return replace(
+            self,
+            load_profiles=_resolve_path(self.load_profiles, directory),
+            solar_profiles=_resolve_path(self.solar_profiles, directory),
         )
-        return replace(self, load_profiles=load_path, solar_profiles=solar_path)
 
     def check_phase_count(self, phase_count: int) -> None:
         if self.phase_error_fraction and phase_count == 1:

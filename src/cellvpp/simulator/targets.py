@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import msgspec
 import numpy as np
@@ -14,11 +14,14 @@ from cellvpp.api.schemas import TargetMw
 from cellvpp.deployment.cluster_file import Table
 from cellvpp.errors import InputError
 from cellvpp.grid.series import read_series
+from cellvpp.grid.series.options import ALL_OTHERS, TableOptions
 from cellvpp.grid.series.readings import MIN_UNIX_TIME_S, SeriesFile
-from cellvpp.grid.tables import normalise_name
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Seconds
 from cellvpp.simulator.regulation_signal import generate_regulation_signal
+
+_QUANTITIES: Final = "export_change", "net_export"
+_OPTIONS: Final = TableOptions(ignore_columns=(ALL_OTHERS,))
 
 
 class Target(Table, frozen=True):
@@ -83,7 +86,7 @@ class DeskTable(Table, frozen=True):
         if self.targets_file is None:
             return self
         path = directory / self.targets_file
-        file = read_series(path, ("export_change", "net_export"), is_relative=True)
+        file = read_series(path, (), _OPTIONS, quantities=_QUANTITIES, is_relative=True)
         try:
             targets = msgspec.convert(_list_target_rows(file), tuple[Target, ...])
             return DeskTable(self.interval_s, targets, regulation_mw=self.regulation_mw)
@@ -101,7 +104,7 @@ def _list_target_rows(file: SeriesFile) -> list[dict[str, float]]:
         raise InputError("daylight saving repeats an hour; add UTC offsets to the timestamps")
     rows: dict[float, dict[str, float]] = defaultdict(dict)
     for series in file.series:
-        name = normalise_name(series.name)
+        name = series.quantity
         for time_s, power_w in zip(series.times_s.tolist(), series.power_w.tolist(), strict=True):
             if f"{name}_mw" in rows[time_s]:
                 raise InputError(f"column {name} appears more than once")

@@ -13,16 +13,18 @@ from cellvpp.simulator.fleet.true_network import FIXED_SHARES
 from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY
 
+REQUESTS = "--export-kw", "10", "--import-kw", "10"
+
 
 @pytest.fixture(scope="module")
 def grid():
     return study_network(EXAMPLE_DIRECTORY).source.grid
 
 
-def run_forecast(directory, text, output_name="limits.csv"):
+def run_forecast(directory, text, *options, output_name="limits.csv"):
     (directory / "loads.csv").write_text(text)
     paths = "--loads", directory / "loads.csv", "--output", directory / output_name
-    return run_cli("envelopes", EXAMPLE_DIRECTORY, "--no-thermal-limits", *paths)
+    return run_cli("envelopes", EXAMPLE_DIRECTORY, "--no-thermal-limits", *paths, *options)
 
 
 def test_each_row_is_safe_under_its_own_loads(tmp_path, grid):
@@ -33,7 +35,7 @@ def test_each_row_is_safe_under_its_own_loads(tmp_path, grid):
         *([1800 * index, *row[::-1]] for index, row in enumerate(load_kw)),
     ]
     text = "\n".join(";".join(map(str, row)) for row in rows).replace(".", ",")
-    assert run_forecast(tmp_path, f"Forecast for Monday\n\n{text}") == 0
+    assert run_forecast(tmp_path, f"Forecast for Monday\n\n{text}", "--unit", "kW", *REQUESTS) == 0
     tables = pl.read_csv(tmp_path / "limits.csv").partition_by("time_s")
     assert [table["time_s"][0] for table in tables] == [0, 1800, 3600]
     assert (np.diff([table["import_limit_kw"].sum() for table in tables]) < 0).all()
@@ -52,11 +54,13 @@ def test_each_row_is_safe_under_its_own_loads(tmp_path, grid):
 @pytest.mark.parametrize(
     ("text", "expected_status", "expected_text"),
     [
-        ("time_s,typical\n0,1", 0, "assigned in turn"),
-        ("time_s,{name}\n0,1", 0, "no forecast"),
-        ("time_s,{name},typo\n0,1,1", 0, "names no connection point: typo"),
-        ("time_s,{name}\n0,-1", 2, "line 2"),
-        ("time_s,6001000011\n0,1", 2, "none of them is a connection point"),
+        ("time_s,load_kw\n0,1", 0, "every home has the table's only profile"),
+        ("time_s,typical\n0,1", 2, "--column typical=NAME"),
+        ("time_s,{name}\n0,1", 2, "--unit UNIT"),
+        ("time_s,{name}_kw\n0,1", 0, "no forecast"),
+        ("time_s,home,kw\n0,{name},1\n0,typo,1", 0, "names no connection point: typo"),
+        ("time_s,{name}_kw\n0,-1", 2, "line 2"),
+        ("time_s,nmi,kw\n0,6001000011,1", 2, "none of them is a connection point"),
         ("{name}\n1", 2, "time_s"),
     ],
 )
@@ -83,23 +87,72 @@ def test_gap_of_one_channel_gives_no_more_import_than_the_other_channel_allows(t
         for time, second_kw in (("0:00", 0), ("0:30", ""))
         for channel, power_kw in (("E1", 5), ("E2", second_kw))
     )
-    assert run_forecast(tmp_path, "time,home,channel,kW\n" + "\n".join(rows)) == 0
+    assert run_forecast(tmp_path, "time,home,channel,kW\n" + "\n".join(rows), *REQUESTS) == 0
     complete, partial = pl.read_csv(tmp_path / "limits.csv").partition_by("time_s")
     assert partial["import_limit_kw"].sum() <= complete["import_limit_kw"].sum()
 
 
 def test_forecast_is_not_overwritten(tmp_path):
-    assert run_forecast(tmp_path, "time_s,typical\n0,1", "loads.csv") == 2
+    assert run_forecast(tmp_path, "time_s,load_kw\n0,1", output_name="loads.csv") == 2
 
 
 def test_forecast_above_the_load_bound_lowers_import_below_the_default(tmp_path, grid):
     rating_va = 3 * grid.lv.rating_va[0]
     load_kw = 0.85 * rating_va / 1000 / grid.lv.connection_start[1]
-    (tmp_path / "loads.csv").write_text(f"time_s,typical\n0,{load_kw}")
+    (tmp_path / "loads.csv").write_text(f"time_s,load_kw\n0,{load_kw}")
 
-    ((_, envelopes),) = forecast_network(EXAMPLE_DIRECTORY, tmp_path / "loads.csv").rows
+    ((_, envelopes),) = forecast_network(
+        EXAMPLE_DIRECTORY, tmp_path / "loads.csv", import_kw=10
+    ).rows
 
     import_w = 1000 * sum(each.import_limit_kw for each in envelopes if each.cell == 0)
     load_va = 0.85 * rating_va * complex(1, DEFAULT_PLANNING.reactive_ratio)
     assert abs(load_va + import_w) <= rating_va
     assert all(each.default_import_kw <= each.import_limit_kw for each in envelopes)
+
+
+def test_mapped_download_gives_the_limits_of_the_clean_table(tmp_path):
+    assert run_forecast(tmp_path, "time,load_kw\n17:30,2\n18:00,5", output_name="clean.csv") == 0
+    text = "Type,Amount Used,From,Cost\nUse,1,17:30,3\nUse,2.5,18:00,7"
+    options = "--column", "Amount Used=kwh", "--column", "From=interval_start", "--ignore-column"
+
+    assert run_forecast(tmp_path, text) == 2
+    assert run_forecast(tmp_path, text, *options, "Cost", "--column", "Type=channel") == 2
+    options += "Cost", "--column", "Type=channel", "--channel", "Use=load"
+    assert run_forecast(tmp_path, text, *options) == 0
+
+    assert (tmp_path / "limits.csv").read_text() == (tmp_path / "clean.csv").read_text()
+
+
+def write_network(directory, homes, source_pu=1.0):
+    """One weak cell, with 1 kW of load at each home."""
+    for name, text in {
+        "buses": f"name,voltage_kv,source_voltage_pu\ngrid,11,{source_pu}\ncell,0.42,",
+        "branches": "name,from_bus,to_bus,resistance_ohm,reactance_ohm\nt,grid,cell,0.3,0.1",
+        "homes": f"name,bus,solar_kw,ev_charger_kw\n{homes}",
+        "loads": "time_s,load_kw\n0,1",
+    }.items():
+        (directory / f"{name}.csv").write_text(text)
+    return directory, directory / "loads.csv"
+
+
+def test_home_without_a_device_takes_no_capacity_from_the_others(tmp_path):
+    homes = "roof,cell,10,\ncar,cell,,7\n" + "".join(f"h{index},cell,,\n" for index in range(8))
+    paths = write_network(tmp_path, homes)
+
+    ((_, by_device),) = forecast_network(*paths).rows
+    ((_, by_request),) = forecast_network(*paths, export_kw=10, import_kw=10).rows
+
+    assert [envelope.export_limit_kw > 0 for envelope in by_device] == [True, *[False] * 9]
+    assert [envelope.import_limit_kw > 0 for envelope in by_device] == [False, True, *[False] * 8]
+    assert by_device[0].export_limit_kw > 2 * by_request[0].export_limit_kw
+
+
+def test_home_that_may_not_generate_exports_minus_its_load(tmp_path, capsys):
+    network, loads = write_network(tmp_path, "a,cell,5,\nb,cell,5,", source_pu=1.08)
+    output = tmp_path / "limits.csv"
+
+    assert run_cli("envelopes", network, "--loads", loads, "--output", output) == 0
+
+    assert pl.read_csv(output)["export_limit_kw", "warning"].rows() == [(-1, "no generation")] * 2
+    assert "Export limits: -2.0 to -2.0 kW in total" in capsys.readouterr().out

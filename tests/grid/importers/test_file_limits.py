@@ -200,7 +200,7 @@ HIGH_SCHOOL += "new generator.roof bus1=school kv=0.433 kw=10 pf=1 vmaxpu=1.3\n"
 def test_transformer_area_without_homes_stays_below_the_upper_limit(tmp_path, is_measured):
     envelopes = study_script(tmp_path, HIGH_SCHOOL)
     if is_measured:
-        (tmp_path / "loads.csv").write_text("time_s,typical\n0,0")
+        (tmp_path / "loads.csv").write_text("time_s,load_kw\n0,0")
         paths = tmp_path / "master.dss", tmp_path / "loads.csv"
         ((_, envelopes),) = forecast_network(*paths, planning=LIGHT_LOAD).rows
 

@@ -8,13 +8,9 @@ import pytest
 from cellvpp.errors import InputError
 from cellvpp.grid.profiles import read_csv_profiles
 from cellvpp.simulator.fleet.metered_days import read_metered_days
+from tests.grid.series.support import write_file
 
 HOUR_S = 3600
-
-
-def write_file(directory, text):
-    (path := directory / "meters.csv").write_text(text)
-    return path
 
 
 def format_day(suffix, day, powers_kw):
@@ -27,7 +23,7 @@ def format_day(suffix, day, powers_kw):
 
 
 def format_log(times_s, compute_power_kw):
-    return "timestamp,x (kW)\n" + "".join(
+    return "timestamp,load (kW)\n" + "".join(
         f"{datetime(2026, 7, 1) + timedelta(seconds=time_s)},{compute_power_kw(time_s)}\n"
         for time_s in times_s
     )

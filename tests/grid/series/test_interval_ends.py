@@ -72,21 +72,10 @@ def test_meter_that_resumes_at_a_final_midnight_shifts_no_other(tmp_path, omitte
     assert [get_power_kw(file, "a", time_h) for time_h in (0, 17, 23)] == [1, 18, 0]
 
 
-@pytest.mark.parametrize(
-    "title", ["From", "timestamp (from)", "time (interval beginning)", "interval beginning"]
-)
-def test_synonym_of_start_decides_for_starts(tmp_path, title):
-    (path := tmp_path / "loads.csv").write_text(
-        f"{title},a\n2026-07-01 01:00,1\n2026-07-01 02:00,2"
-    )
-
-    assert get_power_kw(read_series(path), "a", 1) == 1
-
-
 def test_undated_steps_of_power_are_starts(tmp_path):
-    (path := tmp_path / "loads.csv").write_text("time,a\n08:00,1\n16:00,2")
+    (path := tmp_path / "loads.csv").write_text("time,kw\n08:00,1\n16:00,2")
 
-    assert get_power_kw(read_series(path), "a", 8) == 1
+    assert get_power_kw(read_series(path), "", 8) == 1
 
 
 def test_daily_table_without_a_midnight_is_refused(tmp_path):

@@ -4,42 +4,64 @@ import numpy as np
 import pytest
 
 from cellvpp.errors import InputError
-from cellvpp.grid.profiles import read_csv_profiles
-
-
-def read_text(directory, text):
-    (directory / "meters.csv").write_text(text, encoding="utf-8")
-    return read_csv_profiles(directory / "meters.csv")
+from tests.grid.series.support import read_text
 
 
 def build_wide_table(time_title, *times):
-    return f"{time_title},x\n" + "".join(f"{time},{row}\n" for row, time in enumerate(times, 1))
+    return f"{time_title},x_kw\n" + "".join(f"{time},{row}\n" for row, time in enumerate(times, 1))
 
 
 @pytest.mark.parametrize(
-    "text",
+    ("text", "options"),
     [
-        "timestamp,x,y\n2026-07-01T12:00:00+10:00,1,2\n2026-07-01T12:30:00+10:00,3,4",
-        "Time (Australia/Sydney),x,y\n2026-07-01T02:00:00.000Z,1,2\n2026-07-01T02:30:00Z,3,4",
-        "Date;Time;x_kw;y k W;Total\n01.07.2026;12:30;3;4,0;7\n01.07.2026;12:00;1;2;3",
-        "Interval End,x [W],y [W]\n7/13/26 12:30 PM,1000,2000\n7/13/26 1:00 PM,3000,4000",
-        "period,time_s,x (kWh),y (kWh),y (kvarh)\n25,43200,0.5,1,9\n26,45000,1.5,2,9",
-        "Date,1 July 2026\nConsumption in kWh per 30 minutes\ntime_h,x,y\n12,0.5,1\n12.5,1.5,2",
-        "time,kWh x,y (kWh/30 min),Remarks\n12:00,0.5,1,checked\n12:30,1.5,2,",
-        "time,x,y\n,Wh,kW\n12:00,500,2\n12:30,1500,4",
-        "time,x (Wh),y_kw\n,Wh,kW\n12:00,500,2\n12:30,1500,4",
-        "time,x \uff08Wh\uff09,y\n12:00,500,2\n12:30,1500,4",
-        "time,nmi,unit,value\n12:00,x,KWH,.5\n12:30,X,kWh,1.5\n12:00,y,kW,2\n12:30,y,\uff4bW,4",
-        "timestamp,time_s,x,y\n2026-07-01 12:00,43200,1,2\n2026-07-01 12:30,45000,3,4",
-        "time_min,x,Quality,y,Quality\n720,1,A,2,S14\n750,3,Actual,4,E",
-        "time_s,NMI,Meter ID,kW,Street\n43200,x,7,1,a\n43200,y,8,2,b\n45000,x,7,3,a\n45000,y,8,4,b",
-        "start,nmi,import_kwh,export_kwh\n12:00,x,.5,0\n12:30,x,1.5,0\n12:00,y,1,0\n12:30,y,2,0",
-        "nmi,suffix,uom,date,12:00,12:30\nx,E1,kWh,1-Jul-26,0.5,1\nx,E2,kWh,1-Jul-26,0,0.5\n"
-        "x,Q1,kVArh,1-Jul-26,9,9\ny,E1,Wh,1-Jul-26,1000,2000",
+        (
+            "timestamp,x,y\n2026-07-01T12:00:00+10:00,1,2\n2026-07-01T12:30:00+10:00,3,4",
+            {"unit": "kW"},
+        ),
+        (
+            "Time,x_kw,y_kw\n2026-07-01T02:00:00.000Z,1,2\n2026-07-01T02:30:00Z,3,4",
+            {"time_zone": "Australia/Sydney"},
+        ),
+        (
+            "Date;Time;x_kw;y kW;Total\n01.07.2026;12:30;3;4,0;7\n01.07.2026;12:00;1;2;3",
+            {"ignore_columns": ("Total",)},
+        ),
+        ("Interval End,x [W],y [W]\n7/13/26 12:30 PM,1000,2000\n7/13/26 1:00 PM,3000,4000", {}),
+        (
+            "period,time_s,x (kWh),y (kWh),y (kvarh)\n25,43200,0.5,1,9\n26,45000,1.5,2,9",
+            {"ignore_columns": ("*",)},
+        ),
+        (
+            "Date,1 July 2026\nConsumption\ntime_h,x,y\n12,0.5,1\n12.5,1.5,2",
+            {"unit": "kWh", "interval_min": 30},
+        ),
+        ("time,x,y\n,Wh,kW\n12:00,500,2\n12:30,1500,4", {}),
+        ("time,x (Wh),y_kw\n,Wh,kW\n12:00,500,2\n12:30,1500,4", {}),
+        ("time,x \uff08Wh\uff09,y_kw\n12:00,500,2\n12:30,1500,4\nTotal:,2000,6", {}),
+        (
+            "time,nmi,unit,value\n12:00,x,KWH,.5\n12:30,X,kWh,1.5\n12:00,y,kW,2\n12:30,y,\uff4bW,4",
+            {},
+        ),
+        (
+            "timestamp,time_s,x,y\n2026-07-01 12:00,43200,1,2\n2026-07-01 12:30,45000,3,4",
+            {"unit": "kW"},
+        ),
+        ("time_min,x,Quality,y,Quality\n720,1,A,2,S14\n750,3,Actual,4,E", {"unit": "kW"}),
+        ("time_s,NMI,kW\n43200,x,1\n43200,y,2\n45000,x,3\n45000,y,4\n,Grand Total,10", {}),
+        (
+            "interval_start,nmi,import_kwh,export_kwh\n12:00,x,.5,0\n12:30,x,1.5,0\n"
+            "12:00,y,1,0\n12:30,y,2,0",
+            {},
+        ),
+        (
+            "nmi,channel,unit,date,12:00,12:30\nx,E1,kWh,1-Jul-26,0.5,1\nx,E2,kWh,1-Jul-26,0,0.5\n"
+            "x,Q1,kVArh,1-Jul-26,9,9\ny,E1,Wh,1-Jul-26,1000,2000",
+            {},
+        ),
     ],
 )
-def test_form_gives_the_same_power(tmp_path, text):
-    profiles = read_text(tmp_path, text)
+def test_form_gives_the_same_power(tmp_path, text, options):
+    profiles = read_text(tmp_path, text, **options)
 
     assert (profiles.names, profiles.times_s.tolist()) == (["x", "y"], [43_200, 45_000])
     assert profiles.power_w.tolist() == [[1000, 2000], [3000, 4000]]
@@ -74,7 +96,7 @@ def test_daylight_saving(tmp_path, day, times, expected_h, expected_kw):
     ],
 )
 def test_only_a_day_that_ends_at_midnight_is_labelled_by_interval_ends(tmp_path, text):
-    profiles = read_text(tmp_path, text)
+    profiles = read_text(tmp_path, text, unit="kWh")
 
     assert profiles.times_s.tolist() == [0, 28_800, 57_600]
     assert profiles.power_w[:, 0].tolist() == [1000, 2000, 3000]
@@ -90,13 +112,29 @@ def test_only_a_day_that_ends_at_midnight_is_labelled_by_interval_ends(tmp_path,
     ],
 )
 def test_missing_reading_is_a_gap_of_its_own_meter(tmp_path, text):
-    np.testing.assert_equal(read_text(tmp_path, text).power_w, [[1000, 2000], [3000, np.nan]])
+    np.testing.assert_equal(
+        read_text(tmp_path, text, unit="kW").power_w, [[1000, 2000], [3000, np.nan]]
+    )
 
 
-def test_column_that_counts_the_rows_is_no_profile(tmp_path):
-    rows = (f"{1800 * row},{row + 1},3" for row in range(48))
+def test_midnight_after_the_last_interval_of_its_date_ends_that_day(tmp_path):
+    rows = (f"2026-07-0{day},{hour % 24}:00,{hour}" for day in (1, 2) for hour in (6, 12, 18, 24))
 
-    assert read_text(tmp_path, "\n".join(["time_s,slot,x", *rows])).names == ["x"]
+    profiles = read_text(tmp_path, "\n".join(["date,time,x (kWh)", *rows]))
+
+    assert profiles.times_s[0] == 0
+    assert profiles.power_w[:, 0].tolist() == [1000, 2000, 3000, 4000] * 2
+
+
+def test_stated_interval_converts_a_single_reading_and_must_fit_the_times(tmp_path):
+    assert read_text(tmp_path, "time_s,kwh\n0,2.5", interval_min=30).power_w.tolist() == [[5000]]
+    with pytest.raises(InputError, match="not multiples of the stated interval"):
+        read_text(tmp_path, "time_s,kwh\n0,1\n900,1", interval_min=30)
+
+
+def test_unknown_time_zone_is_refused(tmp_path):
+    with pytest.raises(InputError, match="no IANA time zone"):
+        read_text(tmp_path, build_wide_table("time", "0:00Z"), time_zone="Mars/Olympus")
 
 
 def test_meters_may_have_different_intervals(tmp_path):
@@ -114,18 +152,20 @@ def test_meters_may_have_different_intervals(tmp_path):
         ("time_s,x (kWh)\n0,1\n300,1\n700,1", "uneven steps"),
         ("time_s,x (kW)\n,kWh\n0,1\n1800,1", "has the unit kWh below its title"),
         ("time_s,nmi,unit,value\n0,x,kW,1\n60,x,kJ,1", "line 3: unit 'kJ' is unknown"),
-        ("kW and kWh\ntime_s,x\n0,1", "its title names kw and kwh"),
-        ("nmi,date,0:00,0:30\nx,2026-07-01,1,1", "unit of the readings is unknown"),
+        ("time_h,x (kWh)\n" + "".join(f"{h},{500 + h}\n" for h in range(24)), "cumulative"),
+        (build_wide_table("time", "26-07-01 0:00", "26-07-02 0:00"), "2001-07-26 or 2026-07-01"),
+        ("time,nmi,home,kw\n0:00,x,y,1", "nmi and home are each the meter"),
+        ("time,x (kW),load_kw\n0:00,1,1", "names a meter, but load_kw does not"),
+        ("nmi,date,0:00,0:30\nx,2026-07-01,1,1", "unit of value is unknown"),
         (
             build_wide_table("time", "01/02/2026 0:00", "02/02/2026 0:00"),
             "2026-02-01 or 2026-01-02",
         ),
         (build_wide_table("time", "0:00+10:00", "0:30"), "line 3: time has no UTC offset"),
         (build_wide_table("time", "0", "0.5"), "line 2: '0' is not a time.*time_h"),
-        (build_wide_table("time", "12:00", "Total"), "line 3: 'Total' is not a time"),
+        (build_wide_table("time", "12:00", "Total", "12:30"), "line 3: 'Total' is not a time"),
         (build_wide_table("time", "25:00"), "line 2: time = '25:00' is not a time"),
-        (build_wide_table("time (Mars/Olympus)", "0:00Z"), "no IANA time zone"),
-        ("date,period,x\n2026-07-01,1,1\n2026-07-01,2,1", "line 3: x already has a reading"),
+        ("date,x_kw\n2026-07-01,1\n2026-07-01,1", "line 3: x_kw already has a reading"),
         ("time_s,nmi,kw\n0,x,1\n0,x,2", "line 3: x already has a reading at this time, in line 2"),
         ("time_s,nmi,kw\n0,x,1\n60,,2", "line 3: no value for nmi"),
         ("time_s,x,quality\n0,1,0", "line 2: quality = '0' is not a known flag"),

@@ -7,7 +7,7 @@ from cellvpp.simulator.fleet.metered_days import read_metered_days
 
 def read_column(directory, times, values, time_title="time_s"):
     rows = (f"{time},{value}\n" for time, value in zip(times, values, strict=False))
-    (path := directory / "meters.csv").write_text(f"{time_title},x\n{''.join(rows)}")
+    (path := directory / "meters.csv").write_text(f"{time_title},kw\n{''.join(rows)}")
     return read_metered_days(path, is_solar=False)
 
 
@@ -33,11 +33,11 @@ def test_short_gap_is_interpolated_and_long_gap_takes_the_nearest_day(tmp_path):
     profiles = read_column(tmp_path, range(48), values, "time_h")
 
     assert (profiles.power_w[[3, 4, 30, 31, 32], 0] / 1000).tolist() == [3, 4, 6, 7, 8]
-    assert profiles.notes[-1].endswith("nearest day: x (5)")
+    assert profiles.notes[-1].endswith("nearest day: kw (5)")
 
 
 def test_gap_that_no_day_can_fill_is_refused(tmp_path):
-    with pytest.raises(InputError, match="x has no reading at 01:00 on day 1"):
+    with pytest.raises(InputError, match="kw has no reading at 01:00 on day 1"):
         read_column(tmp_path, range(5), [1, "", "", "", 1], "time_h")
 
 

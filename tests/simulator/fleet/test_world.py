@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.records import CellSummary, TraceStep, Violation
+from cellvpp.errors import InputError
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import BATTERY, EXPORT, IMPORT, SOLAR
 from cellvpp.simulator.field_events import CloudEdge, HeatWave, SourceVoltage
-from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.field_settings import FieldSettings, ProfileFile
 from cellvpp.simulator.fleet.true_network import build_true_grid
 from cellvpp.simulator.fleet.voltage_response import REDUCE_OUTPUT, VoltageResponse
 from tests.envelopes.model_support import build_single_cell
@@ -21,12 +22,14 @@ def run_world(duration_s, *events, start_time_s=12 * 3600, **field):
     return head
 
 
-def test_homes_take_columns_in_turn_if_none_names_a_home(tmp_path):
+def test_homes_take_columns_in_turn_on_request(tmp_path):
     path = tmp_path / "profiles.csv"
     path.write_text("time_s,a,b\n0,1,4\n43202,2,0.5\n")
     cloud = CloudEdge(at_s=3, solar_systems=960, ramp_s=0, irradiance=0.5)
 
-    head = run_world(4, cloud, load_profiles=str(path), solar_profiles=str(path))
+    file = ProfileFile(path=str(path), unit="kW", assign_in_turn=True)
+
+    head = run_world(4, cloud, load_profiles=file, solar_profiles=file)
 
     first, *_, last = head.list_records(TraceStep)
     rating_w = head.homes.equipment.grid.homes.solar_w
@@ -39,10 +42,13 @@ def test_homes_take_columns_in_turn_if_none_names_a_home(tmp_path):
 def test_only_the_named_home_plays_its_meter(tmp_path):
     path = tmp_path / "profiles.csv"
     path.write_text("time,period,spare (kWh),HOME-2 (kWh)\n12:00,25,9,1.5\n12:30,26,9,0\n")
+    with pytest.raises(InputError, match='"period" = "NAME", "spare'):
+        run_world(1, load_profiles=str(path))
+    file = ProfileFile(path=str(path), ignore_columns=("*",))
 
     load_w, expected_w = (
         run_world(1, **field).list_records(TraceStep)[0].load_w.tolist()
-        for field in ({"load_profiles": str(path)}, {})
+        for field in ({"load_profiles": file}, {})
     )
 
     expected_w[2] = 3000

@@ -24,12 +24,14 @@ from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ALL_PHASES, Findings, ImportOptions, list_phases
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import NO_CAP, Homes
+from cellvpp.grid.profile_matching import HomeKeys, match_profiles
 from cellvpp.grid.profiles import read_csv_profiles
+from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
 from cellvpp.model.build.network_import import ImportedGrid, import_network
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W, Int32Array
 
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0
@@ -117,17 +119,23 @@ def forecast_network(
     path: Path | str,
     loads_path: Path | str,
     *,
-    export_kw: float = DEFAULT_REQUEST_KW,
-    import_kw: float = DEFAULT_REQUEST_KW,
+    export_kw: float | None = None,
+    import_kw: float | None = None,
     planning: Planning = DEFAULT_PLANNING,
     skip_invalid_cells: bool = False,
     reduce_load_bound: bool = True,
+    table_options: TableOptions = NO_OPTIONS,
 ) -> Forecast:
-    """Like `study_network`, for each row of a table with `time_s` and a column of kW per home."""
+    """Like `study_network`, for each time in the meter data at `loads_path`.
+
+    By default each home requests what its devices can use, unless the network has no device.
+    """
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
     requests = _import_requests(path, export_kw, import_kw, planning, options)
     imported, grid = requests.imported, requests.tiers.grid
-    profiles = read_csv_profiles(Path(loads_path), grid.list_names("homes"))
+    homes = HomeKeys(grid.list_names("homes"))
+    profiles = read_csv_profiles(Path(loads_path), homes, table_options)
+    profiles = match_profiles(Path(loads_path), profiles, homes, table_options.assign_in_turn)
     if (row_count := len(profiles.times_s) * grid.home_count) > MAX_FORECAST_ROW_COUNT:
         raise InputError(
             f"{loads_path} would give {row_count:,} limits, for {grid.home_count:,} connection "
@@ -136,8 +144,24 @@ def forecast_network(
     forecast = LoadForecast(profiles, grid)
     defaults_w = requests.models[1].signed_defaults_w
     allocations = forecast.iterate_allocations(requests.tiers, defaults_w, requests.capped_w)
-    rows = ((time_s, _list_envelopes(requests, allocation)) for time_s, allocation in allocations)
+    rows = (
+        (time_s, _list_forecast_envelopes(requests, allocation, load_w))
+        for time_s, allocation, load_w in allocations
+    )
     return Forecast(rows, imported.notes + forecast.list_notes(imported.planning))
+
+
+def _list_forecast_envelopes(
+    requests: _Requests, allocation: Allocation, load_w: Int32Array
+) -> list[Envelope]:
+    """An export limit that forbids generation becomes the net export of the home's load alone."""
+    envelopes, lowest_w = _list_envelopes(requests, allocation), -load_w.clip(0)
+    for home in np.flatnonzero(allocation.limits_w[EXPORT] <= NO_GENERATION_W).tolist():
+        warning = "; ".join(filter(None, [envelopes[home].warning, "no generation"]))
+        envelopes[home] = envelopes[home]._replace(
+            export_limit_kw=int(lowest_w[home]) / 1000, warning=warning
+        )
+    return envelopes
 
 
 def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
@@ -149,10 +173,14 @@ def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
 
 
 def _import_requests(
-    path: Path | str, export_kw: float, import_kw: float, planning: Planning, options: ImportOptions
+    path: Path | str,
+    export_kw: float | None,
+    import_kw: float | None,
+    planning: Planning,
+    options: ImportOptions,
 ) -> _Requests:
     for name, value in (("export_kw", export_kw), ("import_kw", import_kw)):
-        if not 0 <= value <= MAX_REQUEST_KW:
+        if value is not None and not 0 <= value <= MAX_REQUEST_KW:
             raise InputError(f"{name} must be from 0 to {MAX_REQUEST_KW:g}, not {value}")
     network = read_network(Path(path))
     imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
@@ -166,16 +194,29 @@ def _import_requests(
             imported.planning, source_voltage_pu=band_pu, ambiguous_tap_factor=1.0
         )
         imported = imported._replace(planning=planning)
-    request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
-    imported.notes.insert(0, request)
-    grid, request_kw = imported.source.grid, (export_kw, import_kw)
-    request_w = np.rint(np.outer(request_kw, np.full(grid.home_count, 1000))).astype(np.int32)
+    grid = imported.source.grid
+    request_w, note = _compute_requests(grid.homes, export_kw, import_kw)
+    imported.notes.insert(0, note)
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     grid = grid._replace(homes=homes)
     tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning)
     cover_tap_changes(tiers, models[0].arrays.network)
     return _Requests(imported, planning, tiers, models, request_w)
+
+
+def _compute_requests(
+    homes: Homes, export_kw: float | None, import_kw: float | None
+) -> tuple[Int32Array, str]:
+    """Return the requests, of shape (2, homes), and the note that states them."""
+    request_w = np.array([homes.solar_w + homes.battery_w, homes.ev_charger_w + homes.battery_w])
+    default_kw, amounts = None if request_w.any() else DEFAULT_REQUEST_KW, []
+    for direction, stated_kw in (EXPORT, export_kw), (IMPORT, import_kw):
+        request_kw = default_kw if stated_kw is None else stated_kw
+        if request_kw is not None:
+            request_w[direction] = round(1000 * request_kw)
+        amounts.append("its devices' rated" if request_kw is None else f"{request_kw:g} kW")
+    return request_w, f"assumed: each home requests {amounts[0]} export and {amounts[1]} import"
 
 
 def _iterate_constraints(

@@ -1,8 +1,6 @@
 """The limits that a cluster would lease if its homes measured the loads of a forecast."""
 
-import re
 from collections.abc import Iterator
-from typing import Final
 
 import numpy as np
 
@@ -11,31 +9,21 @@ from cellvpp.envelopes.plans.offline import Allocation, converge_limits, estimat
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid
-from cellvpp.grid.profile_matching import match_profiles
 from cellvpp.grid.profiles import Profiles
 from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array
 
-_METER_NUMBER: Final = re.compile(r"\d{6}")
-
 
 class LoadForecast:
-    """A home has the column with its name. If no column names a home, all take columns in turn."""
+    """A home has the column with its name. Homes take shared profiles in turn."""
 
     def __init__(self, profiles: Profiles, grid: Grid) -> None:
-        profiles = match_profiles(profiles, grid.list_names("homes"), ())
         self._profiles, self._grid = profiles, grid
         self._names = np.strings.decode(grid.list_names("homes"))
         self._columns = profiles.find_columns(self._names.tolist())
         if profiles.is_shared:
-            for name in filter(_METER_NUMBER.search, profiles.names):
-                raise InputError(
-                    f"the forecast is for meters such as {name}, but none of them is a connection "
-                    f"point of the network, such as {self._names[0]}"
-                )
             self._columns = np.arange(grid.home_count) % len(profiles.names)
 
     def list_notes(self, planning: Planning) -> list[str]:
@@ -66,20 +54,25 @@ class LoadForecast:
         power_w[list(self._profiles.net_columns)] = np.nan
         return np.asarray(np.nan_to_num(np.rint(power_w[self._columns]), nan=UNKNOWN), np.int32)
 
+    def estimate_load_w(self, row: int, tiers: Tiers) -> Int32Array:
+        """Return `get_load_w`, with a meter's lower bound where that exceeds the home's share."""
+        load_w = self.get_load_w(row)
+        # A net meter's import, or that of some channels, is the least that the load can be.
+        metered_w = np.append(self._profiles.power_w[row], np.nan)
+        for column, partial_w in self._profiles.partial_sums_w:
+            metered_w[column] = partial_w[row]
+        metered_w = metered_w[self._columns]
+        is_above_share = metered_w > tiers.planned_load_w
+        load_w[is_above_share] = np.rint(metered_w[is_above_share])
+        return load_w
+
     def iterate_allocations(
         self, tiers: Tiers, defaults_w: Int32Array, request_w: Int32Array
-    ) -> Iterator[tuple[float, Allocation]]:
-        """Yield each row's time and limits, which depend on no other row."""
+    ) -> Iterator[tuple[float, Allocation, Int32Array]]:
+        """Yield each row's time, limits and load, which depend on no other row."""
         for row, time_s in enumerate(self._profiles.times_s.tolist()):
-            load_w, capacity_w = self.get_load_w(row), request_w.copy()
-            # A net meter's import, or that of some channels, is the least that the load can be.
-            metered_w = np.append(self._profiles.power_w[row], np.nan)
-            for column, partial_w in self._profiles.partial_sums_w:
-                metered_w[column] = partial_w[row]
-            metered_w = metered_w[self._columns]
-            is_above_share = metered_w > tiers.planned_load_w
-            load_w[is_above_share] = np.rint(metered_w[is_above_share])
+            load_w, capacity_w = self.estimate_load_w(row, tiers), request_w.copy()
             capacity_w[EXPORT] += load_w.clip(0)
             state = estimate_state(tiers, Readings.from_load(tiers, load_w))
             demand = Demand(np.zeros_like(request_w), request_w)
-            yield time_s, converge_limits(tiers, state, demand, defaults_w, capacity_w)
+            yield time_s, converge_limits(tiers, state, demand, defaults_w, capacity_w), load_w

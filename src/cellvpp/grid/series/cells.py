@@ -5,7 +5,7 @@ import io
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from itertools import count, islice
 from pathlib import Path
@@ -14,20 +14,27 @@ from typing import Final
 import numpy as np
 
 from cellvpp.errors import InputError
-from cellvpp.grid.series.columns import Column, Role, find_column, interpret_title, normalise_units
+from cellvpp.grid.series.columns import (
+    TIME_ROLES,
+    Column,
+    ColumnResolver,
+    Role,
+    build_key,
+    find_column,
+)
 from cellvpp.grid.series.readings import WATTS_BY_UNIT
 from cellvpp.grid.tables import (
     DELIMITERS,
     MISSING_NUMBERS,
     check_row_length,
     get_only_value,
+    has_total_label,
+    is_unit_row,
     iterate_rows,
-    normalise_name,
     parse_numbers,
 )
 from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array
 
-TIME_ROLES: Final = Role.ELAPSED, Role.START, Role.END, Role.DATE
 MAX_CELL_COUNT: Final = 50_000_000
 _MISSING_READINGS: Final = MISSING_NUMBERS | {"nan"}
 _MAX_HEADER_LINE: Final = 100
@@ -39,7 +46,6 @@ _MAX_TITLE_LENGTH: Final = 200
 class Cells:
     path: Path
     delimiter: str
-    preamble: str  # the lines above the header
     columns: list[Column]
     codes: Int32Array  # (rows, columns) into `texts`
     texts: list[str]
@@ -60,14 +66,6 @@ class Cells:
         first_codes = codes[np.unique(merged, return_index=True)[1]]
         return [self.texts[code] for code in first_codes], merged[indices]
 
-    def is_label_column(self, column: Column) -> bool:
-        """Return whether a column has remarks and no number, or counts the rows of a day."""
-        first_texts = [self.texts[code] for code in self.codes[:24, column.position]]
-        if any(map(str.isdigit, "".join(first_texts))):
-            return any(first_texts == list(map(str, range(start, start + 24))) for start in (0, 1))
-        texts = {text.lower() for text in self.factorise_column(column)[0]} - _MISSING_READINGS
-        return bool(texts) and not any(map(str.isdigit, "".join(texts)))
-
     def parse_columns(self, columns: list[Column]) -> Float64Array:
         """Return the numbers, of shape (columns, rows), with NaN for each missing one."""
         codes = self.codes.T[[column.position for column in columns]]
@@ -87,114 +85,96 @@ class Cells:
             numbers[code] = get_only_value(candidates[text], description)
         return np.asarray(numbers[codes])
 
-    def select_columns(self, names: Collection[str]) -> "Cells":
-        columns = [
-            column
-            for column in self.columns
-            if column.role in TIME_ROLES or (column.unit and normalise_name(column.name) in names)
-        ]
-        return replace(self, columns=columns)
-
-    def stack_columns(self, columns: list[Column], key_title: str) -> "Cells":
-        """Return a row for each cell of `columns`, with its column's name under `key_title`."""
+    def stack_columns(self, columns: list[Column], time_role: Role) -> "Cells":
+        """Return a row for each cell of the clock `columns`, with its column's time."""
         others = [column for column in self.columns if column not in columns]
+        repeated = self.codes[:, [column.position for column in others]]
         codes = np.column_stack(
             [
-                self.codes[:, [each.position for each in others]].repeat(len(columns), axis=0),
+                repeated.repeat(len(columns), axis=0),
                 np.tile(len(self.texts) + np.arange(len(columns), dtype=np.int32), len(self.codes)),
-                self.codes[:, [each.position for each in columns]].ravel(),
+                self.codes[:, [column.position for column in columns]].ravel(),
             ]
         )
+        stacked = [*others, Column(0, "time", time_role), Column(0, "value", Role.VALUE)]
         return replace(
             self,
-            columns=_interpret_titles([*(each.title for each in others), key_title, "value"]),
+            columns=[column._replace(position=index) for index, column in enumerate(stacked)],
             codes=codes,
             texts=self.texts + [column.name for column in columns],
             line_numbers=self.line_numbers.repeat(len(columns)),
         )
 
 
-def split_cells(path: Path, text: str) -> Cells:
+def split_cells(path: Path, text: str, resolver: ColumnResolver) -> Cells:
+    """Return the rows below the header, without a row of units and a last row of totals."""
     lines = io.StringIO(text, newline=None)
     try:
-        line_count, delimiter = _find_header(path, list(islice(lines, _MAX_HEADER_LINE)))
+        header_index, delimiter = _find_header(list(islice(lines, _MAX_HEADER_LINE)), resolver)
         lines.seek(0)
-        preamble = "".join(islice(lines, line_count))
-        titles = _split_line(next(lines), delimiter)
+        titles = _split_line(next(islice(lines, header_index, None), ""), delimiter)
+        columns = resolver.resolve_titles(titles)
         code_by_text: dict[str, int] = defaultdict(count().__next__)
         codes, line_numbers, blanks = array("i"), array("q"), [""] * len(titles)
-        for line_number, row in iterate_rows(lines, delimiter, line_count + 1):
+        for line_number, row in iterate_rows(lines, delimiter, header_index + 1):
             if len(row) != len(titles):
                 check_row_length(path, line_number, row, len(titles))
                 row = (row + blanks)[: len(titles)]
                 if len(codes) > MAX_CELL_COUNT:
                     raise InputError(f"{path} has more than the limit of {MAX_CELL_COUNT:,} cells")
-            if not codes and _is_unit_row(row):
-                titles = [_append_unit(path, *pair) for pair in zip(titles, row, strict=True)]
+            if not codes and is_unit_row(row):
+                columns = [_add_unit(path, *pair) for pair in zip(columns, row, strict=True)]
                 continue
             codes.extend(map(code_by_text.__getitem__, row))
             line_numbers.append(line_number)
     except csv.Error as error:
         raise InputError(f"{path} is not valid CSV: {error}") from error
-    return Cells(
-        path=path,
-        preamble=preamble,
-        columns=_interpret_titles(titles),
-        codes=np.array(codes, np.int32).reshape(-1, len(titles)),
-        texts=[" ".join(text.split()) for text in code_by_text],
-        line_numbers=np.array(line_numbers),
-        delimiter=delimiter,
-    )
+    texts = [" ".join(text.split()) for text in code_by_text]
+    table = np.array(codes, np.int32).reshape(len(line_numbers), len(titles))
+    if len(table) and _is_total_row([texts[code] for code in table[-1]], columns):
+        table = table[:-1]
+    is_blank = np.array([not text for text in texts], np.bool_)
+    columns = [
+        column
+        for column, title in zip(columns, titles, strict=True)
+        if title or not is_blank[table[:, column.position]].all()
+    ]
+    return Cells(path, delimiter, columns, table, texts, np.array(line_numbers[: len(table)]))
 
 
-def _find_header(path: Path, lines: list[str]) -> tuple[int, str]:
-    """Return the index and the delimiter of the first line that titles a column of times.
+def _find_header(lines: list[str], resolver: ColumnResolver) -> tuple[int, str]:
+    """Return the index and the delimiter of the header.
 
-    A title such as `Date,1 July` is no header, because no time follows below its first cell.
+    That is the first line that titles a column with a time below it, which `Date,1 July` does not.
+    Without one, it is the first of the lines with the most titles, so that a refusal lists them.
     """
     candidates = []
     for index, line in enumerate(lines):
         delimiter = max(DELIMITERS, key=line.count)
         titles = _split_line(line, delimiter)
-        if column := find_column(_interpret_titles(titles), *TIME_ROLES):
-            candidates.append((index, delimiter))
+        if column := find_column(resolver.resolve_titles(titles), *TIME_ROLES):
             rows = (row for _, row in iterate_rows(iter(lines[index + 1 :]), delimiter, 0))
-            row = next((row for row in rows if not _is_unit_row(row)), [])
+            row = next((row for row in rows if not is_unit_row(row)), [])
             if _TIME_START.match("".join(row[column.position : column.position + 1])):
-                break
-    if not candidates:
-        raise InputError(
-            f"{path}: the header row lacks a time column, such as timestamp or time_s; a number "
-            "of a period or an hour does not say when it starts"
-        )
-    return candidates[-1]
+                return index, delimiter
+        candidates.append((sum(map(bool, titles)), index, delimiter))
+    return max(candidates, key=lambda candidate: candidate[0], default=(0, 0, ","))[1:]
 
 
 def _split_line(line: str, delimiter: str) -> list[str]:
     cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-    return [" ".join(cell.split()) for cell in cells]
+    return [" ".join(cell.split())[:_MAX_TITLE_LENGTH] for cell in cells]
 
 
-def _interpret_titles(titles: list[str]) -> list[Column]:
-    return [
-        interpret_title(position, title[:_MAX_TITLE_LENGTH])
-        for position, title in enumerate(titles)
-        if title
-    ]
+def _is_total_row(row: list[str], columns: list[Column]) -> bool:
+    times = "".join(row[column.position] for column in columns if column.role in TIME_ROLES)
+    return has_total_label(row) and not any(map(str.isdigit, times))
 
 
-def _normalise_unit(text: str) -> str:
-    return normalise_name(normalise_units(text))
-
-
-def _is_unit_row(row: list[str]) -> bool:
-    has_unit = not WATTS_BY_UNIT.keys().isdisjoint(map(_normalise_unit, row))
-    return has_unit and not any(map(str.isdigit, "".join(row)))
-
-
-def _append_unit(path: Path, title: str, unit: str) -> str:
-    titled = f"{title} ({_normalise_unit(unit)})"
-    own, appended = interpret_title(0, title), interpret_title(0, titled)
-    if own.role == Role.VALUE and own.unit and appended.unit not in ("", own.unit):
-        raise InputError(f"{path}: column {title} has the unit {unit} below its title")
-    return titled if appended.unit and not own.unit else title
+def _add_unit(path: Path, column: Column, text: str) -> Column:
+    unit = build_key(text)
+    if not unit or column.role not in (Role.VALUE, Role.CLOCK):
+        return column
+    if unit not in WATTS_BY_UNIT or column.unit not in ("", unit):
+        raise InputError(f"{path}: column {column.title} has the unit {text} below its title")
+    return column._replace(unit=unit)

@@ -1,164 +1,150 @@
-"""What a column's title says: its role, its name and its unit."""
+"""The columns of a table of readings.
+
+No title is interpreted: it equals a documented name or a home's name, or the user maps it to one.
+Any other column is `UNKNOWN`, and the table is refused unless the user ignores that column.
+"""
 
 import re
-from collections.abc import Container
+import unicodedata
+from collections.abc import Collection, Container
 from enum import Enum, auto
 from typing import Final, NamedTuple
 
+from cellvpp.errors import InputError
+from cellvpp.grid.series.options import ALL_OTHERS, TableOptions
+from cellvpp.grid.series.readings import WATTS_BY_UNIT
 from cellvpp.grid.tables import normalise_name
 
 
 class Role(Enum):
     ELAPSED = auto()  # a number of seconds, minutes or hours
-    START = auto()  # a timestamp or a time of day
-    END = auto()  # likewise, of the end of an interval
+    START = auto()  # a timestamp or a time of day, of the start of an interval
+    END = auto()  # likewise, of its end
+    TIME = auto()  # likewise, of either
     DATE = auto()
     METER = auto()
     CHANNEL = auto()
     UNIT = auto()
     QUALITY = auto()
-    LABEL = auto()  # of a row, and no reading
     VALUE = auto()
+    CLOCK = auto()  # the readings of one time of day
+    IGNORED = auto()
+    UNKNOWN = auto()
 
 
+TIME_ROLES: Final = Role.ELAPSED, Role.START, Role.END, Role.TIME, Role.DATE
 SECONDS_BY_COLUMN: Final = {"time_s": 1, "at_s": 1, "time_min": 60, "time_h": 3600}
-# In order of precedence, without spaces or punctuation.
-_NAMES_BY_ROLE: Final = {
-    Role.START: "timestamp datetime intervalstart intervalstarttime startdatetime starttime "
-    "periodstart intervalbeginning start from localtime readingdatetime readingtime readtime time",
-    Role.END: "intervalend intervalending intervalendtime enddatetime endtime periodend end to",
-    Role.DATE: "date intervaldate startdate readdate readingdate",
-    Role.METER: "connectionpoint home homeid nmi mpan icp name site siteid customer customerid "
-    "meter meterid meternumber id",
-    Role.CHANNEL: "nmisuffix suffix channel register direction",
-    Role.UNIT: "unit units uom unitofmeasure unitofmeasurement valueunit readingunit "
-    "consumptionunit usageunit valueuom readinguom consumptionuom usageuom",
-    Role.LABEL: "period interval tradinginterval settlementperiod index row step year month day "
-    "weekday hour hours minute minutes total sum average mean temperature unnamed0",
+UTC_UNIT: Final = "utc"
+_CLOCK_ROLES: Final = {
+    "intervalstart": Role.START,
+    "intervalend": Role.END,
+    "timestamp": Role.TIME,
+    "time": Role.TIME,
 }
-_ROLE_BY_NAME: Final = {
-    name: (role, rank)
-    for role, names in _NAMES_BY_ROLE.items()
-    for rank, name in enumerate(names.split())
+_ROLE_BY_KEY: Final = {
+    **_CLOCK_ROLES,
+    **{key + UTC_UNIT: role for key, role in _CLOCK_ROLES.items()},
+    **dict.fromkeys(("connectionpoint", "home", "nmi", "mpan"), Role.METER),
+    "date": Role.DATE,
+    "channel": Role.CHANNEL,
+    "unit": Role.UNIT,
+    "quality": Role.QUALITY,
 }
-_QUALITY: Final = re.compile(
-    r"(.*?)_?(?:data_?)?(?:quality(?:_?code|_?indicator)?|status|(?<![a-z])flag)(?:_?flag|_?method)?"
-)
-_UNITS: Final = r"[km]?wh?|[km]?varh?|[km]vah?"
-KNOWN_UNIT: Final = re.compile(rf"{_UNITS}|k?v|k?a|hz|pu|pf|%")
-_TITLE: Final = re.compile(
-    rf"(.*?)(?:(?:^|[\s_,/]+)({_UNITS})|\s*[(\[]({KNOWN_UNIT.pattern})[)\]])", re.IGNORECASE
-)
-_INNER_UNIT: Final = re.compile(
-    r"[(\[_]?(?<![a-z\d])([km]?wh|[km]w|kvarh?)(?![a-z\d])(?:[^()\[\]]*[)\]]|_)?", re.IGNORECASE
-)
-_SPELLED_WATT: Final = re.compile(r"(?i)(?<![a-z])(?:(k)ilo|(m)ega)[ -]?watts?")
-_FINAL_WATT: Final = re.compile(r"(?i)\s*(?:[(\[]watts?[)\]]|\bin watts)$")  # not Watts Rd
-_SPACED_HOUR: Final = re.compile(  # as in kW h, kW-hr or watt hours
-    r"(?i)(?<![a-z\d])([km]?)w(?!h(?![a-z]))(?:atts?)?"
-    r"[ _.*\u00b7\u22c5\u2219\u2022\u00d7\u2010-\u2013-]{0,3}"
-    r"(?:h|hrs?|hours?)(?![a-z\d])"
-)
-_SPACED_PREFIX: Final = re.compile(r"(?i)(?<![a-z\d])([km])[ _](?=wh?\b)")  # as in k Wh
-_JOINED_UNIT: Final = re.compile(  # as in UsageKWh
-    r"^((?i:usage|consumption|import|export|energy|power|load|demand|generation|solar))"
-    r"([Kk][Ww][Hh]?|MWh?|Wh)$"
-)
-_LITERAL_TEXT: Final = re.compile(  # an hourly average of power, or initials as in W H Smith
-    r"((?i:(?<![a-z\d])[km]?w[ _](?:hr|hour)[ _](?:avg|average|mean))"
-    r"|(?<![^\W_])(?:[A-Z][ ._]+){2,}(?!(?i:hours?|hrs)(?![a-z]))[A-Z][A-Za-z']{2,})"
-)
-_ZONE_NAME: Final = re.compile(r"\b((?!Date/)[A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt)\b(?! ?[+\u2212-]))")
-_ZONE: Final = re.compile(rf"(.*?)[\s_]*[(\[]?{_ZONE_NAME.pattern}[)\]]?")
-# Quantities other than power that a site's download has beside its readings.
-_OTHER_QUANTITY: Final = re.compile(
-    r"((total|average|avg|min|max|grid|ac|battery|outside|ambient|import|export|usage|energy)_)*"
-    r"(voltage|volts|current|amps|frequency|power_factor|cost|price|tariff|rate|temp|temperature"
-    r"|humidity|irradiance|soc|state_of_charge)(_(\w{1,3}|cents|dollars|deg_?[cf]))*"
-)
-MULTIPLIER_TITLE: Final = re.compile(  # searched in the result of `split_words`
-    r"multiplier|scal(e|ing)_?factor|power_?of_?(ten|10)"
-    r"|(^|_)(mult|exponent|[cpv]t_?ratio|(meter|ct)_?(constant|factor))(_|$)"
-)
-_WORD_BOUNDARY: Final = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])")
-_POWER_UNIT: Final = re.compile(r"(?i)(?<![a-z/])(?<!per )[km]?wh?(?![a-z])")  # not c/kWh
-_ASCII_BRACKETS: Final = str.maketrans("\uff08\uff09\uff3b\uff3d", "()[]")  # from full width
+_TIME_OF_DAY: Final = r"\d\d?:[0-5]\d(?::[0-5]\d)? ?(?:[ap]m)?"
+_CLOCK_TITLE: Final = re.compile(rf"(?i)({_TIME_OF_DAY})(?: ?[-\u2013] ?{_TIME_OF_DAY})?")
 _SPREADSHEET_MIDNIGHT: Final = re.compile(r"(0?1/0?1/1900|1900-01-01) 0?0:00(:00)?")  # was 24:00
-_QUALIFIER: Final = re.compile(r"[(\[].*")
+_SUFFIXED_TITLE: Final = re.compile(r"(?i)(.+?)(?:[ _]| ?[(\[])([km]?wh?|quality)[)\]]?")
 
 
 class Column(NamedTuple):
     position: int
     title: str
     role: Role
-    name: str  # the title without its unit; of a quality column, the name that it refers to
-    unit: str = ""  # in lower case; of a time column, its time zone
-    rank: int = 0  # the lowest among the columns of a role is used
-    is_home: bool = False  # the title is a home's name, so its words name no quantity
+    name: str = ""  # of readings and quality flags, their meter; of a clock column, its time
+    quantity: str = ""  # empty if the title names none
+    unit: str = ""  # in lower case; `UTC_UNIT` for times in UTC
+    is_mapped: bool = False
 
 
-def split_words(title: str) -> str:
-    """Return `normalise_name(title)`, with camel case split too, as in MeterMultiplier."""
-    return normalise_name(_WORD_BOUNDARY.sub(" ", title))
-
-
-def normalise_units(text: str) -> str:
-    """Give each unit of power or energy in `text` its usual spelling, such as kWh."""
-    parts = _LITERAL_TEXT.split(text)
-    parts[::2] = map(_respell_units, parts[::2])
-    return "".join(parts)
-
-
-def _respell_units(text: str) -> str:
-    text = _SPACED_PREFIX.sub(r"\1", _SPELLED_WATT.sub(r"\1\2W", text))
-    return _SPACED_HOUR.sub(r"\1Wh", text)
-
-
-def _split_zone(title: str) -> tuple[str, str]:
-    """Return the key of a title in `_ROLE_BY_NAME`, if it has one, and any time zone in it."""
-    head = _QUALIFIER.sub("", title)
-    if (key := normalise_name(head).replace("_", "")) in _ROLE_BY_NAME:
-        zone = _ZONE_NAME.search(title, len(head))
-        return key, zone[1] if zone else ""
-    zoned = _ZONE.fullmatch(re.sub("(?i)_(?=utc$)", " ", head.strip()))
-    return (normalise_name(zoned[1]).replace("_", ""), zoned[2]) if zoned else ("", "")
-
-
-def interpret_title(position: int, title: str) -> Column:
-    title = "24:00" if _SPREADSHEET_MIDNIGHT.fullmatch(title) else title
-    title = normalise_units(title.translate(_ASCII_BRACKETS))
-    title = _FINAL_WATT.sub(" (W)", _JOINED_UNIT.sub(r"\1 \2", title))
-    if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
-        return Column(position, title, Role.ELAPSED, name)
-    key, zone = _split_zone(title)
-    if key in _ROLE_BY_NAME:
-        role, rank = _ROLE_BY_NAME[key]
-        if role != Role.METER or not _TITLE.fullmatch(title):
-            return Column(position, title, role, title, zone, rank)
-    is_other = _OTHER_QUANTITY.fullmatch(name) or MULTIPLIER_TITLE.search(split_words(title))
-    if is_other and not _POWER_UNIT.search(title):
-        return Column(position, title, Role.LABEL, title)
-    if quality := _QUALITY.fullmatch(name):
-        return Column(position, title, Role.QUALITY, quality[1])
-    if match := _TITLE.fullmatch(title):
-        role, _ = _ROLE_BY_NAME.get(normalise_name(match[1]), (Role.VALUE, 0))
-        role = role if role == Role.LABEL else Role.VALUE
-        return Column(position, title, role, match[1], (match[2] or match[3]).lower())
-    if match := _INNER_UNIT.search(title):
-        name = " ".join(title.replace(match[0], " ").split())
-        return Column(position, title, Role.VALUE, name, match[1].lower())
-    return Column(position, title, Role.VALUE, title)
-
-
-def mark_home_column(column: Column, home_keys: Container[str]) -> Column:
-    """Let a home's name, such as Price Rd, title its readings. `home_keys` are case-folded."""
-    is_quantity = column.role in (Role.VALUE, Role.LABEL, Role.QUALITY)
-    if is_quantity and column.title.casefold() in home_keys:
-        return Column(column.position, column.title, Role.VALUE, column.title, is_home=True)
-    return column
+def build_key(text: str) -> str:
+    """Return `text` without letter case, spacing and brackets: `Load (kW)` equals `load_kw`."""
+    return re.sub(r"[\s_()\[\]-]", "", unicodedata.normalize("NFKC", text).casefold())
 
 
 def find_column(columns: list[Column], *roles: Role) -> Column | None:
-    """Return the column of the first of `roles` that the table has."""
+    """Return the first column of the first of `roles` that the table has."""
     matches = (column for column in columns if column.role in roles)
-    return min(matches, key=lambda each: (roles.index(each.role), each.rank), default=None)
+    return min(matches, key=lambda column: roles.index(column.role), default=None)
+
+
+class ColumnResolver:
+    """Gives each title its column. `home_keys` has the homes' case-folded names.
+
+    An empty string in `quantities` admits `value`, `kw` and `kwh`, which name no quantity.
+    """
+
+    def __init__(
+        self, quantities: Collection[str], home_keys: Container[str], options: TableOptions
+    ) -> None:
+        self._home_keys, self._options = home_keys, options
+        self._name_by_key = {build_key(title): name for title, name in options.columns.items()}
+        self._ignored_keys = set(map(build_key, options.ignore_columns))
+        self._readings_by_key = {
+            build_key(quantity + unit) or "value": (quantity, unit)
+            for quantity in quantities
+            for unit in ("", *WATTS_BY_UNIT)
+        }
+
+    def resolve_titles(self, titles: list[str]) -> list[Column]:
+        """A blank title is named by its position, as `column 3`."""
+        titles = [title or f"column {position + 1}" for position, title in enumerate(titles)]
+        names = (self._name_by_key.get(build_key(title), title) for title in titles)
+        is_wide = Role.METER not in map(_ROLE_BY_KEY.get, map(build_key, names))
+        return [self._resolve_title(*pair, is_wide) for pair in enumerate(titles)]
+
+    def check_options(self, columns: list[Column]) -> None:
+        """Refuse an option that names no title, or maps one to no name."""
+        keys = {build_key(column.title) for column in columns} | {ALL_OTHERS}
+        for title in (*self._options.columns, *self._options.ignore_columns):
+            if build_key(title) not in keys:
+                raise InputError(f"the options name a column {title!r}, which the table lacks")
+        for column in columns:
+            if column.is_mapped and column.role == Role.UNKNOWN:
+                raise InputError(
+                    f"{column.title!r} is mapped to {self._name_by_key[build_key(column.title)]!r}"
+                    ", which is neither a column name, such as load_kwh, nor a home's name"
+                )
+
+    def _resolve_title(self, position: int, title: str, is_wide: bool) -> Column:
+        key = build_key(title)
+        if key in self._ignored_keys:
+            return Column(position, title, Role.IGNORED)
+        name = self._name_by_key.get(key, title)
+        column = self._resolve_name(Column(position, title, Role.UNKNOWN), name, is_wide)
+        if key in self._name_by_key:
+            return column._replace(is_mapped=True)
+        if column.role == Role.UNKNOWN and ALL_OTHERS in self._ignored_keys:
+            return column._replace(role=Role.IGNORED)
+        return column
+
+    def _resolve_name(self, column: Column, name: str, is_wide: bool) -> Column:
+        key = build_key(name)
+        if normalise_name(name) in SECONDS_BY_COLUMN:  # by words, because `Times` is no `time_s`
+            return column._replace(role=Role.ELAPSED, name=normalise_name(name))
+        if key in _ROLE_BY_KEY:
+            return column._replace(role=_ROLE_BY_KEY[key], unit=UTC_UNIT * key.endswith(UTC_UNIT))
+        if is_wide and name.casefold() in self._home_keys:
+            return column._replace(role=Role.VALUE, name=name)
+        match = _SUFFIXED_TITLE.fullmatch(unicodedata.normalize("NFKC", name))
+        meter, suffix = (match[1], match[2].lower()) if match else (name, "")
+        is_home = is_wide and meter.casefold() in self._home_keys
+        if key in self._readings_by_key and not is_home:
+            quantity, unit = self._readings_by_key[key]
+            return column._replace(role=Role.VALUE, quantity=quantity, unit=unit)
+        if clock := _CLOCK_TITLE.fullmatch(_SPREADSHEET_MIDNIGHT.sub("24:00", name)):
+            return column._replace(role=Role.CLOCK, name=clock[1])
+        if not (is_home or (is_wide and self._options.assign_in_turn)):
+            return column
+        if suffix == "quality":
+            return column._replace(role=Role.QUALITY, name=meter)
+        return column._replace(role=Role.VALUE, name=meter, unit=suffix)

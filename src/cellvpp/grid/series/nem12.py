@@ -14,7 +14,14 @@ import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
-from cellvpp.grid.series.readings import DAY_S, HOUR_S, WATTS_BY_UNIT, Series, SeriesFile
+from cellvpp.grid.series.readings import (
+    DAY_S,
+    HOUR_S,
+    QUANTITY_BY_NMI_PREFIX,
+    WATTS_BY_UNIT,
+    Series,
+    SeriesFile,
+)
 from cellvpp.grid.tables import iterate_rows
 
 # Retailers' downloads often omit record 100.
@@ -43,9 +50,9 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         # NMIConfiguration joins the suffixes of all channels that the site has on that day.
         for suffix in _ACTIVE_SUFFIX.findall(rows[0][2].lower()):
             configured_days[day.name, suffix].add(day.times_s[0])
-            if suffix != day.channel:
-                listing_channels[day.name, suffix].add(day.channel)
-        days = channels[day.name, day.channel]
+            if suffix != day.register:
+                listing_channels[day.name, suffix].add(day.register)
+        days = channels[day.name, day.register]
         previous_update, previous = days.setdefault(day.times_s[0], (updated, day))
         if updated > previous_update:
             days[day.times_s[0]] = updated, day
@@ -65,9 +72,12 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
         _add_uninstalled_days(channels[key], listed_days - configured_days[key])
     origin_s, series = min(map(min, channels.values())), []
     for (name, channel), days in channels.items():
-        parts = (days[start_s][1][3:] for start_s in sorted(days))
+        parts = (days[start_s][1][3:6] for start_s in sorted(days))
         times_s, power_w, line_numbers = map(np.concatenate, zip(*parts, strict=True))
-        series.append(Series(name, name, channel, times_s - origin_s, power_w, line_numbers))
+        quantity = QUANTITY_BY_NMI_PREFIX.get(channel[:1], "")
+        series.append(
+            Series(name, name, quantity, times_s - origin_s, power_w, line_numbers, channel)
+        )
     origin = datetime.fromordinal(int(origin_s // DAY_S))
     findings.add(f"assumed: time_s counts from {origin:%Y-%m-%d} 00:00+10:00")
     incomplete_meters = frozenset(
@@ -139,7 +149,7 @@ def _parse_day(rows: list[list[str]], line_number: int) -> tuple[datetime, Serie
     values *= WATTS_BY_UNIT[unit] * (HOUR_S / interval_s if unit.endswith("h") else 1)
     times_s = first["IntervalDate"].toordinal() * DAY_S + np.arange(0.0, DAY_S, interval_s)
     name, line_numbers = first["NMI"], np.full(len(values), line_number)
-    return updated, Series(name, name, first["Suffix"].lower(), times_s, values, line_numbers)
+    return updated, Series(name, name, "", times_s, values, line_numbers, first["Suffix"].lower())
 
 
 def _check_reading_count(rows: list[list[str]]) -> None:

@@ -13,6 +13,8 @@ HOUR_S: Final = 3600
 DAY_S: Final = 86_400
 MIN_UNIX_TIME_S: Final = 5e8  # in 1985; no series is as long
 WATTS_BY_UNIT: Final = {"w": 1.0, "kw": 1e3, "mw": 1e6, "wh": 1.0, "kwh": 1e3, "mwh": 1e6}
+METER_QUANTITIES: Final = ("load", "import", "export", "solar")
+QUANTITY_BY_NMI_PREFIX: Final = {"e": "import", "b": "export"}
 _REPEATED_HOUR: Final = "assumed: daylight saving repeats an hour, which takes its larger readings"
 _LATEST_CLOCK_CHANGE_S: Final = 4 * HOUR_S  # after midnight
 
@@ -20,13 +22,18 @@ _LATEST_CLOCK_CHANGE_S: Final = 4 * HOUR_S  # after midnight
 class Series(NamedTuple):
     name: str  # empty if the file names no meter
     title: str  # `name` as the file spells it, with any unit
-    channel: str  # such as `e1` or `export`; empty if the file names none
+    quantity: str  # such as `load` or `export`; empty if the file names none
     times_s: Float64Array  # at which each reading's interval starts
     power_w: Float64Array  # NaN where a reading is missing
     line_numbers: Int64Array
+    register: str = ""  # names one of several parts of `quantity`, such as `e1`
 
     def select_rows(self, rows: Int64Array) -> "Series":
-        return Series(*self[:3], self.times_s[rows], self.power_w[rows], self.line_numbers[rows])
+        return self._replace(
+            times_s=self.times_s[rows],
+            power_w=self.power_w[rows],
+            line_numbers=self.line_numbers[rows],
+        )
 
 
 class SeriesFile(NamedTuple):
@@ -38,7 +45,7 @@ class SeriesFile(NamedTuple):
     is_sampled: bool = True  # an absent row is a gap; otherwise each row holds until the next
     # The meters with a channel that lacks a day on which the file says that it was installed
     incomplete_meters: frozenset[str] = frozenset()
-    absent_channels: tuple[tuple[str, str], ...] = ()  # (meter, channel): installed, never read
+    absent_channels: tuple[tuple[str, str], ...] = ()  # (meter, register): installed, never read
 
     @property
     def has_repeated_hour(self) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.grid.series.cells import Cells
-from cellvpp.grid.series.columns import Column, Role, find_column
+from cellvpp.grid.series.columns import UTC_UNIT, Column, Role, find_column
 from cellvpp.grid.series.readings import DAY_S
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
@@ -41,10 +41,11 @@ class _Clock(NamedTuple):
     offset: tzinfo | None
 
 
-def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
+def parse_clock_times(cells: Cells, column: Column, time_zone: str | None) -> ClockTimes:
     """Read `column`, with the table's column of dates if it has one.
 
     Times with offsets give elapsed time, so daylight saving neither repeats nor omits an hour.
+    They count from a midnight in `time_zone`, if that is set.
     """
     time_texts, time_indices = cells.factorise_column(column)
     date_texts, date_indices = cells.factorise_column(find_column(cells.columns, Role.DATE))
@@ -62,8 +63,10 @@ def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
         days.append(day or date_texts[date_indices[row]])
         clocks.append(clock)
     dates = _parse_dates(cells, dict(zip(days[::-1], rows[::-1].tolist(), strict=True)))
+    default_offset = UTC if column.unit == UTC_UNIT else None
     stamps = [
-        datetime.combine(dates[day], datetime.min.time(), clock.offset) + clock.since_midnight
+        datetime.combine(dates[day], datetime.min.time(), clock.offset or default_offset)
+        + clock.since_midnight
         for day, clock in zip(days, clocks, strict=True)
     ]
     has_offsets = [stamp.tzinfo is not None for stamp in stamps]
@@ -75,12 +78,12 @@ def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
             f"{cells.path}: {column.title} seems to have ranges such as 18:00-18:30, which read as "
             "UTC offsets; give only the start of each interval"
         )
-    first, zone = min(stamps), _load_zone(cells, column)
+    first, zone = min(stamps), _load_zone(time_zone) if time_zone else None
     if zone and first.tzinfo:
         first = first.astimezone(timezone(first.astimezone(zone).utcoffset() or timedelta()))
     origin = first.replace(hour=0, minute=0, second=0, microsecond=0)
     times_s = np.array([(stamp - origin).total_seconds() for stamp in stamps])
-    is_utc = zone is UTC or (zone is None and all(stamp.tzinfo == UTC for stamp in stamps))
+    is_utc = zone is None and all(stamp.tzinfo == UTC for stamp in stamps)
     return ClockTimes(times_s[indices], origin, any(days), is_utc)
 
 
@@ -162,10 +165,8 @@ def _find_year_first_dates(dates: dict[str, date]) -> dict[str, date] | None:
     return others if other_span < span else None
 
 
-def _load_zone(cells: Cells, column: Column) -> tzinfo | None:
-    if "/" not in column.unit:
-        return UTC if column.unit else None
+def _load_zone(name: str) -> tzinfo:
     try:
-        return ZoneInfo(column.unit)
+        return ZoneInfo(name)
     except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise InputError(f"{cells.path}: {column.title} names no IANA time zone") from error
+        raise InputError(f"{name!r} is no IANA time zone, such as Australia/Sydney") from error

@@ -1,5 +1,6 @@
 """Meter data as profiles that a simulation can play: at local times of day, and with no gap."""
 
+from collections.abc import Container
 from pathlib import Path
 from typing import Final
 
@@ -8,9 +9,9 @@ import numpy as np
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
-from cellvpp.grid.names import NO_NAMES, NameArray
 from cellvpp.grid.profiles import Profiles, tabulate_profiles
 from cellvpp.grid.series import read_series
+from cellvpp.grid.series.options import NO_OPTIONS, MissingOptionsError, TableOptions
 from cellvpp.grid.series.readings import DAY_S, HOUR_S, MIN_UNIX_TIME_S, SeriesFile
 from cellvpp.numerics.arrays import Float32Array, Float64Array
 
@@ -21,8 +22,10 @@ _MAX_PERIOD_COUNT: Final = 288  # in a day
 _DAY_MINUTES: Final = 1440
 
 
-def read_metered_days(path: Path, is_solar: bool, home_names: NameArray = NO_NAMES) -> Profiles:
-    file = read_series(path, home_names=home_names)
+def read_metered_days(
+    path: Path, is_solar: bool, home_keys: Container[str] = (), options: TableOptions = NO_OPTIONS
+) -> Profiles:
+    file = read_series(path, home_keys, options)
     profiles, findings = tabulate_profiles(path, file, is_solar), Findings()
     _check_time_of_day(path, file, profiles.times_s)
     if file.is_sampled:
@@ -47,11 +50,16 @@ def read_metered_days(path: Path, is_solar: bool, home_names: NameArray = NO_NAM
 
 
 def _check_time_of_day(path: Path, file: SeriesFile, times_s: Float64Array) -> None:
-    if file.is_utc or times_s[0] >= MIN_UNIX_TIME_S:
+    if file.is_utc:
+        raise MissingOptionsError(
+            f"{path}: {file.time_title} is UTC, so the local time of day is unknown. ZONE is the "
+            "homes' time zone, such as Australia/Sydney.",
+            TableOptions(time_zone="ZONE"),
+        )
+    if times_s[0] >= MIN_UNIX_TIME_S:
         raise InputError(
-            f"{path}: {file.time_title} is {'UTC' if file.is_utc else 'Unix time'}, so the local "
-            "time of day is unknown; give timestamps with local offsets, or with Z under a title "
-            "such as 'timestamp (Australia/Sydney)'"
+            f"{path}: {file.time_title} is Unix time, so the local time of day is unknown; give "
+            "timestamps with local offsets"
         )
     if file.has_clock_times or len(times_s) < 2:
         return

@@ -4,21 +4,22 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
+from msgspec.structs import replace
 
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import import_reader, is_opendss_file
 from cellvpp.grid.model import Grid
-from cellvpp.grid.names import NO_NAMES, NameArray
-from cellvpp.grid.profile_matching import match_profiles, report_unused_profiles
+from cellvpp.grid.names import NO_NAMES
+from cellvpp.grid.profile_matching import HomeKeys, match_profiles, report_unused_profiles
 from cellvpp.grid.profiles import Profiles
+from cellvpp.grid.series.options import MissingOptionsError
 from cellvpp.grid.source import GridSource
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.directory import NameDirectory
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore, load_record
 from cellvpp.numerics.arrays import Float32Array, Int32Array, Int64Array
-from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.field_settings import FieldSettings, ProfileFile
 from cellvpp.simulator.fleet.metered_days import read_metered_days
 
 
@@ -70,17 +71,19 @@ def read_field_profiles(
     if not (field.load_profiles or field.solar_profiles):
         return FieldProfiles([], [])
     ids, names = load_record(store, index.directory_digest, NameDirectory).homes
-    return _read_files(field, names, np.setdiff1d(index.ids.homes, ids, assume_unique=True))
+    return _read_files(field, HomeKeys(names, np.setdiff1d(index.ids.homes, ids)))
 
 
 def check_field_profiles(field: FieldSettings, source: GridSource | ModelIndex) -> list[str]:
     """Return the assumptions and warnings about the files of `field`, or raise `InputError`."""
+    if not (field.load_profiles or field.solar_profiles):
+        return []
     if isinstance(source, StoredGrid):
-        profiles = _read_files(field, source.grid.list_names("homes"), ())
+        profiles = _read_files(field, HomeKeys(source.grid.list_names("homes")))
     elif isinstance(source, ModelIndex):  # its names are in its store, so the fleets match them
-        profiles = _read_files(field, None, ())
+        profiles = _read_files(field, None)
     else:
-        profiles = _read_files(field, NO_NAMES, range(source.layout.home_start[-1]))
+        profiles = _read_files(field, HomeKeys(NO_NAMES, np.arange(source.layout.home_start[-1])))
     return [
         note.replace(": ", f": {kind}_profiles: ", 1)
         for kind, tables in profiles._asdict().items()
@@ -89,25 +92,24 @@ def check_field_profiles(field: FieldSettings, source: GridSource | ModelIndex) 
     ]
 
 
-def _read_files(
-    field: FieldSettings, names: NameArray | None, unnamed_ids: ArrayLike
-) -> FieldProfiles:
-    def read_file(name: str | None, is_solar: bool) -> list[Profiles]:
-        if name is None:
-            return []
-        if is_opendss_file(path := Path(name)):
-            tables = import_reader("opendss.profiles", path).read_profiles(path, is_solar)
-            return [
-                table if names is None else report_unused_profiles(table, names, unnamed_ids)
-                for table in tables
-            ]
-        profiles = read_metered_days(path, is_solar, NO_NAMES if names is None else names)
-        try:
-            return [profiles if names is None else match_profiles(profiles, names, unnamed_ids)]
-        except InputError as error:
-            raise InputError(f"{path}: {error}") from error
-
+def _read_files(field: FieldSettings, homes: HomeKeys | None) -> FieldProfiles:
     return FieldProfiles(
-        read_file(field.load_profiles, is_solar=False),
-        read_file(field.solar_profiles, is_solar=True),
+        *(
+            _read_file(ProfileFile.create(file), is_solar, homes) if file else []
+            for file, is_solar in ((field.load_profiles, False), (field.solar_profiles, True))
+        )
     )
+
+
+def _read_file(file: ProfileFile, is_solar: bool, homes: HomeKeys | None) -> list[Profiles]:
+    """Without `homes`, any unknown title may be a home's name."""
+    if is_opendss_file(path := Path(file.path)):
+        tables = import_reader("opendss.profiles", path).read_profiles(path, is_solar)
+        return [report_unused_profiles(table, homes) if homes else table for table in tables]
+    try:
+        if homes is None:
+            return [read_metered_days(path, is_solar, (), replace(file, assign_in_turn=True))]
+        profiles = read_metered_days(path, is_solar, homes, file)
+        return [match_profiles(path, profiles, homes, file.assign_in_turn)]
+    except MissingOptionsError as error:
+        raise InputError(error.format_keys()) from error
