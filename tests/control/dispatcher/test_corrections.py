@@ -1,6 +1,5 @@
 """Corrections of an absolute target between dispatches."""
 
-import pytest
 from msgspec.structs import replace
 
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -41,7 +40,7 @@ def test_corrections_of_a_new_head_follow_those_of_the_previous_one():
     assert max(numbers[0]) < min(numbers[1])
 
 
-def test_infeasible_target_takes_new_capacity_only_with_its_next_report():
+def test_infeasible_target_takes_new_capacity_before_its_next_report():
     cluster = start_cluster()
     feeder_ids = range(len(cluster.topology.index.ids.feeders))
     for feeder_id in feeder_ids:
@@ -50,7 +49,7 @@ def test_infeasible_target_takes_new_capacity_only_with_its_next_report():
     report = cluster.post_target(-100)
     for feeder_id in feeder_ids:
         cluster.send_request(DerateFeeder(feeder_id, 1.0, 1), FeederView)
-    for _ in range(10):
-        cluster.run_for(1)
-        assert measure_change_mw(cluster) == pytest.approx(report.expected_mw, rel=0.02)
+    cluster.run_for(10)
+    true_mw = measure_change_mw(cluster)
+    assert true_mw < 1.1 * report.expected_mw
     assert cluster.post_target(-100).delivered_mw < 1.1 * report.delivered_mw

@@ -68,7 +68,6 @@ def test_plant_meets_its_feasible_target_beside_an_undervoltage(seed):
     assert run_seed(seed).failures == []
 
 
-@mark_known_issue("new capacity waits for an infeasible target's next report", is_strict=False)
 def test_infeasible_target_follows_capacity_that_grows_in_each_interval():
     assert run_seed(30000150).failures == []
 
@@ -87,6 +86,5 @@ def test_plant_meets_a_steady_target_with_additional_ev_charging():
     assert run_seed(17000548).failures == []
 
 
-@mark_known_issue("the realistic field needs longer than the recovery time", is_strict=False)
 def test_plant_meets_its_target_soon_after_faults_in_the_realistic_field():
     assert run_seed(17002093).failures == []

@@ -3,11 +3,7 @@
 That follows a moving baseline, capacity that comes and goes, and unreachable homes that lapse or
 return. A correction keeps its dispatch's sequence and expiry, and has a number of its own. Cells
 log it before they act on it. The dispatcher does not, because it follows from the logged target.
-
-A report is final. If it says that the target exceeds the capacity, new capacity waits for the next.
 """
-
-from typing import Final
 
 import numpy as np
 
@@ -16,16 +12,8 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.leases.terms import LeaseId
-from cellvpp.market.clearing import (
-    CORRECTION_PERIOD_S,
-    RELATIVE_TOLERANCE,
-    clip_to_offers,
-    is_material_change,
-)
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
 from cellvpp.protocol.gateway_frames import REVISION_COUNT
-
-# Of an infeasible target's reported power. The rest of the tolerance is for the report's own error.
-_MAX_GROWTH_FRACTION: Final = 0.75 * RELATIVE_TOLERANCE
 
 
 class Corrector:
@@ -35,7 +23,6 @@ class Corrector:
         self._context, self._market, self._plan = context, market, execution.plan
         self._share_w = execution.share_w * execution.has_answered
         self._expiry_s = execution.deadlines.expiry_s
-        self._share_range_w = self._compute_share_range_w(execution)
         # The epoch orders this head's corrections after those of a previous head of the plan.
         self._correction = LeaseId(context.epoch, 0).pack()
         self._unscheduled_s = -np.inf  # the time of the last correction between two periods
@@ -55,19 +42,6 @@ class Corrector:
         if self._context.now_s >= self._unscheduled_s + min_gap_s and self._correct_plan():
             self._unscheduled_s = self._context.now_s
 
-    def _compute_share_range_w(self, execution: Execution) -> tuple[float, float]:
-        """A report that lists an unavailable cell allows for its return, so it sets no bound."""
-        market = self._market
-        final = market.clear_target(self._plan.request, execution.end_s)
-        share_w = int(final.share_w.sum())
-        uncleared_w = final.target_w - final.polled_w - final.offset_w - share_w
-        offers = market.offers.get_offers(self._context.now_s)
-        missing_count = offers.unavailable_cell_count + execution.delivery.failed_cell_count
-        if not uncleared_w or missing_count.any() or not execution.has_answered.all():
-            return -np.inf, np.inf
-        bound_w = share_w * (1 + _MAX_GROWTH_FRACTION)
-        return (-np.inf, bound_w) if uncleared_w > 0 else (bound_w, np.inf)
-
     def _run_period(self) -> None:
         if self._context.now_s < self._expiry_s:
             self._context.call_later(CORRECTION_PERIOD_S, self._run_period)
@@ -80,7 +54,7 @@ class Corrector:
         if now_s >= self._expiry_s:
             return False
         time_s = market.compute_effect_time_s(self._period_start_s)
-        share_w = market.clear_target(self._plan.request, time_s, self._share_range_w).share_w
+        share_w = market.clear_target(self._plan.request, time_s).share_w
         available_w = market.offers.get_available_w(now_s)
         kept_w = sum(
             clip_to_offers(int(self._share_w[feeders].sum()), available_w[feeders])

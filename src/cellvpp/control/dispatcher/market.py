@@ -79,16 +79,12 @@ class Market:
         return set(np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist())
 
     def clear_target(
-        self,
-        request: PostTarget,
-        time_s: float | None = None,
-        share_range_w: tuple[float, float] = (-np.inf, np.inf),
-        is_prediction: bool = False,
+        self, request: PostTarget, time_s: float | None = None, is_prediction: bool = False
     ) -> Clearing:
         """Clear the target, less the offset for unreachable homes, against the valid offers.
 
         The offset is for `time_s`, by default that of `compute_effect_time_s` for the present.
-        The sum of the shares is within `share_range_w`. `is_prediction` is for reports only.
+        `is_prediction` is for reports only.
         """
         now_s, baselines = self._context.now_s, self._list_metered_baselines()
         offers = self.offers.get_offers(now_s)
@@ -108,7 +104,7 @@ class Market:
         else:
             target_w = round(1e6 * request.net_export_mw) - baseline_w
         offset_w = compute_offset_w(target_w - polled_w, fallback_w, low_w, high_w)
-        change_w = np.clip([target_w - polled_w - offset_w], *share_range_w).astype(np.int64)
+        change_w = np.array([target_w - polled_w - offset_w])
         share_w = clear_offers(change_w, offers.available_w, self._feeder_bounds)
         return Clearing(target_w, baseline_w, share_w, offset_w, polled_w)
 
