@@ -29,6 +29,7 @@ from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.frame_queue import FrameQueue
+from cellvpp.control.host.log_clock import LogClock
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.model_transfer import FileTransfers, JobRunner, run_job_now
 from cellvpp.control.host.outbox import Outbox
@@ -52,11 +53,11 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 from cellvpp.protocol.history import HistorySample
+from cellvpp.protocol.log_time import LogClockQuery, LogClockReply
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
     ClockQuery,
-    ClockReading,
     FileChunk,
     FileRequest,
     HeadMessage,
@@ -160,6 +161,7 @@ class ControlNode:
         )
         self._recovery = RecoveryGuard(self.replicas, self.role_replicas, self._evidence)
         self._router = Router(settings, self._scheduler, self._outbox)
+        self._clock = LogClock(settings, self._scheduler, self._outbox, self.role_replicas)
         self.frame_queue = FrameQueue(self._scheduler)
         self._reads = FrameQueue(self._scheduler)
         self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
@@ -188,10 +190,8 @@ class ControlNode:
             case Beacon():
                 self._router.handle_beacon(message)
                 self.replicas.high_water.merge_sequence(message.last_sequence)
-            case ClockQuery(version, group):
-                node_id, time = self.settings.node_id, self.settings.read_wall_clock()
-                reading = ClockReading(group, node_id, time, model_version=version)
-                self._outbox.send_to_node(sender, reading)
+            case ClockQuery() | LogClockQuery() | LogClockReply():
+                self._clock.handle_message(sender, message)
             case WitnessQuery() | WitnessNotice():
                 self._evidence.handle_message(sender, message)
             case HeadroomRecord() | HistorySample():
@@ -415,12 +415,14 @@ class ControlNode:
 
     def _handle_new_head(self, group: int) -> None:
         self._router.handle_new_head(group)
+        self._clock.query_heads([group])
         for child_group in self.settings.topology.list_child_groups(group):
             if head := self.get_head(child_group):
                 head.handle_new_parent()
 
     def _adopt_index(self, index: ModelIndex) -> None:
         self.settings = self._router.settings = _select_model(self.settings, index)
+        self._clock.raise_drift(self.settings)
         self._connectivity.set_topology(self.settings.topology)
         self.replicas.raise_lease_expiry(index.timing.lease_expiry_s)
         self.replicas.high_water.merge_model_version(index.version)
@@ -451,7 +453,14 @@ class ControlNode:
         self._step_takeover_s += self._estimate_takeover_s(group)
         settings = _select_model(self.settings, index)
         context = HeadContext(
-            settings, self._scheduler, self._outbox, self.replicas, self.catalog, group, epoch
+            settings,
+            self._scheduler,
+            self._outbox,
+            self.replicas,
+            self.catalog,
+            self._clock,
+            group,
+            epoch,
         )
         schedule_token_refresh(context)
         if old_lease_s := state.model.old_lease_s:

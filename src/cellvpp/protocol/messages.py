@@ -28,6 +28,7 @@ from cellvpp.protocol.forecast import Delivery, Estimate, Forecast
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.history import HistoryMessage, HistorySample
 from cellvpp.protocol.limits import LimitUsage, NextUsage
+from cellvpp.protocol.log_time import LogClockQuery, LogClockReply
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
@@ -315,6 +316,8 @@ NodeMessage = (
     | Reply
     | Beacon
     | ClockQuery
+    | LogClockQuery
+    | LogClockReply
     | WitnessQuery
     | WitnessNotice
     | HeadroomRecord
@@ -329,6 +332,8 @@ def is_bulk(message: NodeMessage | HistoryMessage) -> bool:
         message,
         HeadMessage
         | ClockQuery
+        | LogClockQuery
+        | LogClockReply
         | WitnessQuery
         | WitnessNotice
         | ModelMessage

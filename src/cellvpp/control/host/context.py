@@ -3,11 +3,13 @@
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.host.log_clock import LogClock
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Callback, Scheduler, Stage, Task
@@ -34,6 +36,7 @@ class HeadContext:
         outbox: Outbox,
         replicas: ReplicaHost,
         catalog: ModelCatalog,
+        clock: LogClock,
         group: int,
         epoch: int,
     ) -> None:
@@ -43,6 +46,9 @@ class HeadContext:
         self.group = group
         self.epoch = epoch
         self.boot_id = settings.boot_id ^ epoch  # each epoch is a new boot of the holder
+        clock.register_head(group, self.boot_id)
+        self.create_log_time = partial(clock.create_time, self.boot_id)
+        self.convert_log_time = partial(clock.convert_time, group)
         self.get_head = outbox.get_head
         self.send_to_head: Callable[[RoleMessage | HeadToken], None] = self._send_versioned
         self.catalog = catalog
