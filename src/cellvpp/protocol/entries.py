@@ -1,5 +1,6 @@
 """The log entries and snapshots of the three roles. These structs are stored formats."""
 
+import math
 from datetime import datetime
 from typing import Any, Final, NamedTuple
 
@@ -18,6 +19,7 @@ from cellvpp.numerics.arrays import (
     UInt8Array,
 )
 from cellvpp.protocol.limits import OperatorLimit
+from cellvpp.protocol.log_time import LogTime
 from cellvpp.protocol.model_change import (
     FIRST_MODEL,
     AssumedCharges,
@@ -73,6 +75,37 @@ class HomeDigest(Entry, frozen=True, tag=12):
     retired_time: datetime | None = None
 
 
+class HomeEvidence(Entry, frozen=True, tag=70):
+    """What a cell head knows of its homes. `evidence/memory.py` defines the packed columns."""
+
+    logged_at: LogTime  # the times in the columns count from it
+    sent_id: LeaseId | None  # of the newest round of envelopes that they include
+    group_keys: Int64Array  # (groups,) sorted; each names a cell, a gateway and a lease class
+    group_columns: bytes  # on the reachable homes of those groups
+    home_ids: Int32Array  # of the other homes, if their columns have changed
+    home_columns: bytes
+    returned_ids: Int32Array | None  # of the homes that leave the table; None for all others
+
+
+class ChildEvidence(Entry, frozen=True, tag=71):
+    """Replaces what a head knows of its feeders or cells. `OfferTable` defines the columns."""
+
+    logged_at: LogTime  # the times in the columns count from it
+    ids: Int32Array
+    columns: bytes
+
+
+class CommandTerms(NamedTuple):
+    """What a new cell head needs to resume a command."""
+
+    logged_at: LogTime
+    duration_s: float  # from then to the expiry of its setpoints
+    addressed: BoolArray  # (cells,)
+    share_w: int  # of the shard, as of the dispatcher's `correction`
+    stranded_w: int  # the setpoints of unreachable homes that the correction has counted
+    correction: int
+
+
 class AcceptedShares(Entry, frozen=True, tag=2):
     """The cells' shares of one dispatch. They are accepted when this commits."""
 
@@ -86,6 +119,7 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     added_homes: Int32Array | None = None  # positions of those that a later model brought in
     accepted_at: datetime | None = None  # by the head's wall clock; 0.4.0 stored none
     has_prompt_answers: bool = False  # homes have answered an earlier dispatch in time
+    command: CommandTerms | None = None  # 0.5.0 stored none
 
     def estimate_age_s(self, now: datetime) -> float:
         """Wall clocks may differ or step, so no bound may depend on the result."""
@@ -98,6 +132,7 @@ class AcceptedRevision(Entry, frozen=True, tag=14):
     sequence: int
     revision: int
     band_w: Int32Array  # (cells, kinds)
+    command: CommandTerms | None = None  # 0.5.0 stored none
 
 
 class TrackingState(Entry, frozen=True, tag=15):
@@ -110,6 +145,10 @@ class TrackingState(Entry, frozen=True, tag=15):
     command_age_s: Float64Array  # (commands,)
     commands_w: Float64Array  # (commands, kinds)
     recent_shares: list[tuple[float, float]]  # (age_s, share_w)
+    logged_at: LogTime | None = None  # 0.5.0 stored none of the fields from here on
+    posterior: bytes | None = None  # see `ResponseModel.encode_posterior`
+    samples: Float64Array | None = None  # see `PlantObserver.describe_samples`
+    probe_remaining_s: float = -math.inf
 
 
 class OpenLoop(Entry, frozen=True, tag=17):
@@ -143,6 +182,8 @@ class Plan(Entry, frozen=True, tag=4):
     retired_cap_fraction: float = 0.0  # stored by 0.5.0
     offset_w: int = 0  # the change that it assumes of unreachable homes
     resource: str = DEFAULT_RESOURCE
+    logged_at: LogTime | None = None  # 0.5.0 stored none
+    duration_s: float = 0.0  # from then to the expiry of the target
 
 
 class Schedule(Entry, frozen=True, tag=80):
@@ -325,8 +366,9 @@ CellEntry = (
     | AcceptedShares
     | TrackingEntry
     | HomeDigest
+    | HomeEvidence
 )
-FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
+FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells | ChildEvidence
 DispatcherEntry = (
     ModelEntry
     | ModelChange
@@ -336,6 +378,7 @@ DispatcherEntry = (
     | Metered
     | Barrier
     | EpochStart
+    | ChildEvidence
     | LoggedOperation
 )
 
@@ -360,6 +403,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     sample_time: SampleTime | None = None
     frozen_readings: FrozenReadings | None = None
     false_ids: FalseIds = FalseIds()
+    commands: list[tuple[CommandTerms, Int32Array]] | None = None  # None from 0.5.0 and earlier
+    homes: HomeEvidence | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):
@@ -373,6 +418,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     model: ModelState = ModelState()
     cell_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
     grant_row_count: int = GRANT_ROW_COUNT
+    cells: ChildEvidence | None = None
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
@@ -395,3 +441,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     change_ids: dict[str, int] = {}  # by the id of each request that started or joined a change
     previous_client_sequence: int = 0
     unmetered_sequences: list[int] | None = None  # None from 0.4.0 and earlier
+    feeders: ChildEvidence | None = None
