@@ -39,6 +39,16 @@ REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
 VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offline home
 ENERGISATION_CONTROL: Final = 8  # follows `Envelopes.is_energised`; also valid for an offline home
 BLOCK_CONTROL: Final = 16  # a polled home that follows `Envelopes.block_*`
+AVAILABILITY_READING: Final = 32  # its `preferred_w` is measured, even while a limit binds
+
+# The names of a polled home's terms for two blocks, of which the second starts no earlier than the
+# first ends. The times count from the frame's token, and can be negative. Terms also end with the
+# lease. The two limits are net, and apply where they are below the envelope. The battery's term is
+# its change from its baseline. An `UNKNOWN` end means no block, and an `UNKNOWN` power no term.
+BLOCK_TERMS: Final = ("start_ms", "end_ms", "export_limit_w", "import_limit_w", "battery_w")
+BLOCK_FIELDS: Final = tuple(
+    tuple(prefix + term for term in BLOCK_TERMS) for prefix in ("block_", "next_block_")
+)
 
 # Bits of `Telemetry.cap_flags`.
 PREFERRED_LOWER_BOUND: Final = 1  # without its cap, the device may reach its rating
@@ -57,7 +67,6 @@ PerCell = Annotated[Int32Array, "cells"]
 PerHome = Annotated[Int32Array, "homes"]
 PerDevice = Annotated[Int32Array, "devices"]
 OptionalPerCell = Annotated[Int32Array | None, "cells"]
-OptionalSecondsPerCell = Annotated[Float32Array | None, "cells"]
 OptionalFlagPerHome = Annotated[UInt8Array | None, "homes"]  # 0 or 1
 OptionalPerBand = Annotated[Int32Array | None, "bands"]
 OptionalPerHome = Annotated[Int32Array | None, "homes"]
@@ -159,6 +168,17 @@ class Telemetry(GatewayFrame, frozen=True):
     net_export_ws: OptionalPerHome = None
     change_ws: OptionalPerHome = None  # net export minus baseline
     counter_epoch: OptionalPerHome = None  # two readings are comparable only if this is equal
+    # The block terms of the lease that the home fetched last: see `BLOCK_FIELDS`.
+    block_start_ms: OptionalPerHome = None
+    block_end_ms: OptionalPerHome = None
+    block_export_limit_w: OptionalPerHome = None
+    block_import_limit_w: OptionalPerHome = None
+    block_battery_w: OptionalPerHome = None
+    next_block_start_ms: OptionalPerHome = None
+    next_block_end_ms: OptionalPerHome = None
+    next_block_export_limit_w: OptionalPerHome = None
+    next_block_import_limit_w: OptionalPerHome = None
+    next_block_battery_w: OptionalPerHome = None
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -191,14 +211,17 @@ class Envelopes(GatewayFrame, frozen=True):
     # Whether the home's inverters may be connected. Absent: all 1.
     is_energised: OptionalFlagPerHome = None
     default_is_energised: OptionalFlagPerHome = None  # sent and stored with the other defaults
-    # A polled home's part of a block. These terms lie inside the envelope, and end with the block
-    # or the lease. The times count from the token, and are per cell because resources differ.
-    block_start_s: OptionalSecondsPerCell = None
-    block_end_s: OptionalSecondsPerCell = None
-    block_ramp_s: OptionalSecondsPerCell = None
-    block_export_limit_w: OptionalPerHome = None  # replaces `export_limit_w`
-    block_import_limit_w: OptionalPerHome = None  # replaces `import_limit_w`
-    block_battery_w: OptionalPerHome = None  # the battery's change from its baseline
+    # A polled home's parts of two blocks: see `BLOCK_FIELDS`.
+    block_start_ms: OptionalPerHome = None
+    block_end_ms: OptionalPerHome = None
+    block_export_limit_w: OptionalPerHome = None
+    block_import_limit_w: OptionalPerHome = None
+    block_battery_w: OptionalPerHome = None
+    next_block_start_ms: OptionalPerHome = None
+    next_block_end_ms: OptionalPerHome = None
+    next_block_export_limit_w: OptionalPerHome = None
+    next_block_import_limit_w: OptionalPerHome = None
+    next_block_battery_w: OptionalPerHome = None
 
 
 class Setpoints(GatewayFrame, frozen=True):
@@ -255,6 +278,8 @@ ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
     for frame_type in get_args(HeadFrame | FieldFrame)
 }
 _POLLED_TELEMETRY: Final = (
+    *BLOCK_FIELDS[0],
+    *BLOCK_FIELDS[1],
     *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
     *("generation_cap_w", "load_cap_w", "preferred_age_ms", "cap_flags", "opposite_voltage_mpu"),
 )

@@ -32,6 +32,7 @@ from cellvpp.protocol.log_time import LogClockQuery, LogClockReply
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
+from cellvpp.protocol.schedule import BlockOffers, BlockPart
 
 # Columns of `Metering.power_w`.
 METERED_CHANGE: Final = 0  # from the baseline
@@ -188,6 +189,24 @@ class LimitProgress(HeadMessage, frozen=True):
     next_usages: dict[int, NextUsage] = {}  # likewise by version, while a change is open
 
 
+class BlockRequest(HeadMessage, frozen=True):
+    """From the head of cells with polled homes to the dispatcher, with each round."""
+
+    shard: int
+    token: Token
+    offers: BlockOffers | None  # None until the head has telemetry
+    parts: tuple[BlockPart, ...]  # as the cell group has logged them
+
+
+class BlockOrder(HeadMessage, frozen=True):
+    """Answers a `BlockRequest`. Its times count from that request's token."""
+
+    token: Token
+    validity_s: float  # afterwards no lease may be sent with these parts
+    parts: tuple[BlockPart, ...]  # at most two, in the order of their starts
+    periods_s: tuple[tuple[float, float], ...]  # the start and the end of each part
+
+
 class WitnessQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
     """From a re-formed dispatcher to every node, until it gets a `WitnessNotice`."""
 
@@ -305,7 +324,16 @@ ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
 DispatchMessage = Shares | Outcome | Metering | MeteredBaseline
-RoleMessage = ChangeMessage | LimitMessage | DispatchMessage | Summary | Grants | SampleReceipt
+RoleMessage = (
+    ChangeMessage
+    | LimitMessage
+    | DispatchMessage
+    | BlockRequest
+    | BlockOrder
+    | Summary
+    | Grants
+    | SampleReceipt
+)
 NodeMessage = (
     RoleMessage
     | ActivationMessage

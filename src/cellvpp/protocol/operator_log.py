@@ -18,6 +18,8 @@ OperationKind = Literal[
     "confirm_model_change",
     "abort_model_change",
     "restore",
+    "set_schedule",
+    "cancel_block",
 ]
 
 

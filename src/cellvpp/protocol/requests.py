@@ -10,6 +10,7 @@ from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import ChangeOptions
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.rankings import Criterion
+from cellvpp.protocol.schedule import Block
 
 
 class BaseRequest(msgspec.Struct, frozen=True, tag=True):
@@ -165,6 +166,29 @@ class DeleteLimit(BaseRequest, frozen=True):
     read_version: int
 
 
+class GetSchedule(BaseRequest, frozen=True):
+    """Answered by a `ScheduleView`, as are the next two requests."""
+
+    resource: str
+
+
+class SetSchedule(BaseRequest, frozen=True):
+    """Replaces a resource's blocks, unless its schedule has changed since `read_version`."""
+
+    resource: str
+    blocks: tuple[Block, ...]
+    read_version: int
+    request_id: str  # of all copies of this request
+
+
+class CancelBlock(BaseRequest, frozen=True):
+    """Removes the block that is running, if any. The other fields are those of `SetSchedule`."""
+
+    resource: str
+    read_version: int
+    request_id: str
+
+
 class LogOperation(BaseRequest, frozen=True):
     """Answered by its `Operation` once a majority has logged it."""
 
@@ -180,6 +204,7 @@ class ListOperations(BaseRequest, frozen=True):
 
 
 LimitRequest = ListLimits | SetLimit | DeleteLimit
+ScheduleRequest = GetSchedule | SetSchedule | CancelBlock
 ModelRequest = GetModel | ApplyModel | DecideChange
 # These may take effect without an answer.
 WriteRequest = (
@@ -191,6 +216,8 @@ WriteRequest = (
     | DecideChange
     | SetLimit
     | DeleteLimit
+    | SetSchedule
+    | CancelBlock
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome | RankElements
@@ -211,6 +238,7 @@ HeadRequest = (
     | RankElements
     | ModelRequest
     | LimitRequest
+    | ScheduleRequest
     | LogOperation
     | ListOperations
 )

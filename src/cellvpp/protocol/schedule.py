@@ -1,13 +1,17 @@
 """Blocks: power that a desk schedules ahead for a resource. These structs are stored formats."""
 
-from datetime import datetime
-from typing import Final
+from datetime import datetime, timedelta
+from typing import Final, NamedTuple
 
 import msgspec
+
+from cellvpp.numerics.arrays import Int64Array
 
 DEFAULT_RESOURCE: Final = "default"  # the feeders that belong to no other resource
 MIN_BLOCK_DURATION_S: Final = 300.0
 MAX_SCHEDULE_HORIZON_S: Final = 48 * 3600.0
+MAX_BLOCK_COUNT: Final = 577  # those of the shortest duration in the horizon, and a running one
+LIMIT_LEVEL_COUNT: Final = 17  # of `BlockOffers.limit_w`, evenly spaced from 0 to 1
 
 
 class Block(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -18,3 +22,22 @@ class Block(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     ramp_s: float = 0.0
     export_change_mw: float | None = None
     net_export_mw: float | None = None
+
+    @property
+    def ends_at(self) -> datetime:
+        return self.starts_at + timedelta(seconds=self.duration_s)
+
+
+class BlockPart(NamedTuple):
+    """What polled homes contribute to `block`. Both fractions are negative for less export."""
+
+    block: Block
+    battery_fraction: float  # of the power that each battery can sustain
+    limit_level: float  # the fraction that is removed from each home's export or import limit
+
+
+class BlockOffers(NamedTuple):
+    """What a shard's polled homes can contribute, as magnitudes up and down."""
+
+    battery_w: Int64Array  # (2, horizons) for each of `HORIZONS_S`
+    limit_w: Int64Array  # (2, `LIMIT_LEVEL_COUNT`)

@@ -4,7 +4,7 @@ from datetime import datetime
 
 import msgspec
 
-from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 
 
 class View(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,6 +68,10 @@ class Report(View, frozen=True):
     net_export_range_mw: tuple[float, float] | None = None  # for an absolute target
     final_mw: float | None = None  # the interval's mean change of all homes, from energy counters
     final_range_mw: tuple[float, float] | None = None
+    is_scheduled: bool = False  # the dispatcher issued it from the schedule, without a post
+    block_starts_at: datetime | None = None  # of the block that the target includes
+    posted_change_mw: float | None = None  # the posted change that was added to that block
+    committed_until: datetime | None = None  # polled homes may hold a block that this target omits
 
 
 class ReportPage(View, frozen=True):
@@ -75,6 +79,16 @@ class ReportPage(View, frozen=True):
 
     dispatches: list[Report]
     next_cursor: int | None
+
+
+class ScheduleView(View, frozen=True):
+    """A resource's blocks that have not ended, in the order of their starts."""
+
+    resource: str
+    version: int
+    blocks: list[Block]
+    is_confirmed: bool  # false after a restore or a recovery: no block runs until it is set again
+    committed_until: datetime | None  # polled homes may hold a removed block until then
 
 
 class BandCapacity(View, frozen=True):
@@ -100,7 +114,7 @@ class Capacity(View, frozen=True):
     unavailable_cell_count: int
     alarm_cell_count: int
     horizon_s: float = 0.0  # for which `up_mw`, `down_mw` and `bands` can be held
-    # Polled homes are in none of those. They change from `polled_mw` over `polled_delay_s`.
+    # Polled homes are in none of those. They serve blocks, which they fetch within `polled_delay_s`.
     polled_mw: float = 0.0
     polled_up_mw: float = 0.0
     polled_down_mw: float = 0.0
