@@ -114,7 +114,7 @@ class Capacity(View, frozen=True):
     unavailable_cell_count: int
     alarm_cell_count: int
     horizon_s: float = 0.0  # for which `up_mw`, `down_mw` and `bands` can be held
-    # Polled homes are in none of those. They serve blocks, which they fetch within `polled_delay_s`.
+    # Polled homes are in none of those. They serve blocks, fetched within `polled_delay_s`.
     polled_mw: float = 0.0
     polled_up_mw: float = 0.0
     polled_down_mw: float = 0.0
