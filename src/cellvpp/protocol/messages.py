@@ -32,7 +32,7 @@ from cellvpp.protocol.log_time import LogClockQuery, LogClockReply
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
-from cellvpp.protocol.schedule import BlockOffers, BlockPart
+from cellvpp.protocol.schedule import BlockOffers, BlockPart, BlockPeriod
 
 # Columns of `Metering.power_w`.
 METERED_CHANGE: Final = 0  # from the baseline
@@ -203,8 +203,8 @@ class BlockOrder(HeadMessage, frozen=True):
 
     token: Token
     validity_s: float  # afterwards no lease may be sent with these parts
-    parts: tuple[BlockPart, ...]  # at most two, in the order of their starts
-    periods_s: tuple[tuple[float, float], ...]  # the start and the end of each part
+    parts: tuple[BlockPart, ...]  # in the order of their starts
+    periods: tuple[BlockPeriod, ...]  # of each part
 
 
 class WitnessQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -323,16 +323,10 @@ class FileChunk(msgspec.Struct, frozen=True, tag=True, array_like=True):
 ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
+BlockMessage = BlockRequest | BlockOrder
 DispatchMessage = Shares | Outcome | Metering | MeteredBaseline
 RoleMessage = (
-    ChangeMessage
-    | LimitMessage
-    | DispatchMessage
-    | BlockRequest
-    | BlockOrder
-    | Summary
-    | Grants
-    | SampleReceipt
+    ChangeMessage | LimitMessage | DispatchMessage | BlockMessage | Summary | Grants | SampleReceipt
 )
 NodeMessage = (
     RoleMessage

@@ -36,6 +36,15 @@ class BlockPart(NamedTuple):
     limit_level: float  # the fraction that is removed from each home's export or import limit
 
 
+class BlockPeriod(NamedTuple):
+    """The times of a part. A ramp spreads the homes' starts or ends evenly over its duration."""
+
+    start_s: float
+    start_ramp_s: float
+    end_s: float
+    end_ramp_s: float  # that of the next block, if it starts at `end_s`
+
+
 class BlockOffers(NamedTuple):
     """What a shard's polled homes can contribute, as magnitudes up and down."""
 

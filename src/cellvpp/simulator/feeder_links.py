@@ -13,6 +13,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.node import Roles
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology
 from cellvpp.protocol.messages import (
+    BlockMessage,
     ChangeMessage,
     HeadToken,
     LimitMessage,
@@ -56,6 +57,7 @@ class FeederLinkFilter:
             or isinstance(
                 message, HeadToken | ChangeMessage | LimitMessage | MeteredBaseline | SampleReceipt
             )
+            or isinstance(message, BlockMessage)
             or message.group == DISPATCHER_GROUP
         ):
             return message
