@@ -55,9 +55,14 @@ class FeederLinkFilter:
         if (
             not self._cuts
             or isinstance(
-                message, HeadToken | ChangeMessage | LimitMessage | MeteredBaseline | SampleReceipt
+                message,
+                HeadToken
+                | ChangeMessage
+                | LimitMessage
+                | BlockMessage
+                | MeteredBaseline
+                | SampleReceipt,
             )
-            or isinstance(message, BlockMessage)
             or message.group == DISPATCHER_GROUP
         ):
             return message
