@@ -240,3 +240,18 @@ async def test_view_that_a_slow_clock_has_cut_short_is_not_complete(
     view = await cluster.read_view(1, 0, 300, is_clipped=is_clipped)
 
     assert view.is_complete == expected
+
+
+@pytest.mark.parametrize("offsets_s", [{"arrival_offset_s": 295}, {}])
+@run_async
+async def test_complete_row_ignores_a_later_part_from_another_shard(tmp_path, offsets_s):
+    cluster = HistoryCluster(tmp_path)
+    limits = {"export_limit_w": 1500, "import_limit_w": 7000, "export_cause": "none"}
+    write_rows(cluster.roots[0], 0, [1], shard=1, net_export_wh=300, voltage_min_mpu=1051, **limits)
+    before = await cluster.read_view(1, 0, 300)
+    assert before.rows[0].status == "complete"
+
+    part = {"observed_s": 5, "net_export_wh": 50, "voltage_min_mpu": 1047} | offsets_s
+    write_rows(cluster.roots[1], 0, [1], shard=0, **part)
+
+    assert (await cluster.read_view(1, 0, 300)).rows == before.rows

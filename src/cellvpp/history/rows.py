@@ -63,9 +63,12 @@ def deduplicate_rows(table: pl.DataFrame) -> pl.DataFrame:
 def add_rows(table: pl.DataFrame) -> pl.DataFrame:
     """Add the rows that cover different parts of one period, as around a model change.
 
-    Two shards' parts can overlap by one sample, so the total is scaled down by that time.
+    A row that covers the whole period is final, so no other part is added to it. Two shards'
+    parts can overlap by one sample, so the total is scaled down by that time.
     """
     observed_s = pl.col("observed_s")
+    is_whole = observed_s >= PERIOD_S
+    table = table.filter(is_whole == is_whole.any().over("id", "start"))
     total_s = observed_s.sum()
     arrivals_s, departures_s = pl.col("arrival_offset_s"), pl.col("departure_offset_s")
     is_moved = (pl.col("shard").n_unique() > 1) & (arrivals_s.count() == departures_s.count())
