@@ -1,9 +1,10 @@
 """`trace.csv`: the true state of every home at every physics step."""
 
 import csv
-from itertools import repeat
+from collections.abc import Iterator
+from itertools import groupby, repeat
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 
@@ -36,7 +37,7 @@ def check_trace_size(home_count: int, duration_s: float, physics_step_s: float) 
 
 
 def write_trace(path: Path, records: RunRecords) -> None:
-    """Write the rows in order of time, and then of home."""
+    """Write one row for each home and time, in order of time, and then of home."""
     names_by_shard: dict[int, list[str]] = {}
     steps = []
     for _, record in sorted(records.field, key=lambda item: (item[1].shard, item[0])):
@@ -47,22 +48,27 @@ def write_trace(path: Path, records: RunRecords) -> None:
     with path.open("w", newline="", encoding="utf-8") as file:
         writer = csv.writer(file)
         writer.writerow(COLUMNS)
-        for step, names in sorted(steps, key=lambda item: item[0].row_time_s):
-            powers = np.array(
-                [
-                    step.load_w,
-                    step.solar_available_w,
-                    step.net_export_w,
-                    step.net_export_var,
-                    step.export_limit_w,
-                ]
-            )
-            writer.writerows(
-                zip(
-                    repeat(str(step.row_time_s)),
-                    names,
-                    *(np.rint(powers).astype(np.int32) / 1000).tolist(),
-                    step.voltage_pu.astype(np.float64).round(5).tolist(),
-                    strict=False,
-                )
-            )
+        steps.sort(key=lambda item: item[0].row_time_s)
+        for _, simultaneous_steps in groupby(steps, lambda item: item[0].row_time_s):
+            # At a model change, both versions can step a home for the same time.
+            rows = {row[1]: row for item in simultaneous_steps for row in _format_rows(*item)}
+            writer.writerows(rows.values())
+
+
+def _format_rows(step: TraceStep, names: list[str]) -> Iterator[tuple[Any, ...]]:
+    powers = np.array(
+        [
+            step.load_w,
+            step.solar_available_w,
+            step.net_export_w,
+            step.net_export_var,
+            step.export_limit_w,
+        ]
+    )
+    return zip(
+        repeat(str(step.row_time_s)),
+        names,
+        *(np.rint(powers).astype(np.int32) / 1000).tolist(),
+        step.voltage_pu.astype(np.float64).round(5).tolist(),
+        strict=False,
+    )

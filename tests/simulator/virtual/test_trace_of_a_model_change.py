@@ -10,7 +10,6 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.trace import write_trace
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 
 
 @pytest.fixture(scope="module")
@@ -34,7 +33,10 @@ def test_each_traced_step_has_the_names_of_its_own_model(records):
     assert sum(name_counts.values()) == 63
 
 
-@mark_known_issue("the new model's first step can repeat the time of another")
 def test_trace_has_one_row_per_home_and_time(records, tmp_path):
     write_trace(tmp_path / "trace.csv", records)
-    assert not pl.read_csv(tmp_path / "trace.csv")[:, :2].is_duplicated().any()
+    trace = pl.read_csv(tmp_path / "trace.csv")
+    assert not trace[:, :2].is_duplicated().any()
+    row_counts = trace.group_by("time_s", maintain_order=True).len()
+    assert row_counts["time_s"].to_list() == list(range(1, 61))
+    assert row_counts["len"].is_sorted() and row_counts["len"][[0, -1]].to_list() == [60, 63]
