@@ -91,7 +91,8 @@ def test_reading_with_a_blank_unit_among_others_is_refused(tmp_path):
 
 
 def test_refusal_lists_every_unknown_column_although_no_title_is_known(tmp_path):
-    text = "Account,17\n\nKind,Amount Used,Read at\nUse,1,01/07/2026 12:00\nFeed,2,01/07/2026 12:30"
+    text = "Account,17,Tariff,A\n\n"
+    text += "Kind,Amount Used,Read at\nUse,1,01/07/2026 12:00\nFeed,2,01/07/2026 12:30"
 
     with pytest.raises(MissingOptionsError) as refusal:
         read_text(tmp_path, text)

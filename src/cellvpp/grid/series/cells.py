@@ -39,6 +39,7 @@ MAX_CELL_COUNT: Final = 50_000_000
 _MISSING_READINGS: Final = MISSING_NUMBERS | {"nan"}
 _MAX_HEADER_LINE: Final = 100
 _TIME_START: Final = re.compile(r"\W*(\w{3,9} \d+,? )?\d")  # a digit, or a date like July 1, 2026
+_DATE_OR_TIME: Final = re.compile(r"\d[-/:]\d")
 _MAX_TITLE_LENGTH: Final = 200
 
 
@@ -146,19 +147,20 @@ def _find_header(lines: list[str], resolver: ColumnResolver) -> tuple[int, str]:
     """Return the index and the delimiter of the header.
 
     That is the first line that titles a column with a time below it, which `Date,1 July` does not.
-    Without one, it is the first of the lines with the most titles, so that a refusal lists them.
+    Without one, it is the widest line above a row with a date or a time, which a refusal lists.
     """
     candidates = []
     for index, line in enumerate(lines):
         delimiter = max(DELIMITERS, key=line.count)
         titles = _split_line(line, delimiter)
-        if column := find_column(resolver.resolve_titles(titles), *TIME_ROLES):
-            rows = (row for _, row in iterate_rows(iter(lines[index + 1 :]), delimiter, 0))
-            row = next((row for row in rows if not is_unit_row(row)), [])
-            if _TIME_START.match("".join(row[column.position : column.position + 1])):
-                return index, delimiter
-        candidates.append((sum(map(bool, titles)), index, delimiter))
-    return max(candidates, key=lambda candidate: candidate[0], default=(0, 0, ","))[1:]
+        rows = (row for _, row in iterate_rows(iter(lines[index + 1 :]), delimiter, 0))
+        row = next((row for row in rows if not is_unit_row(row)), [])
+        column = find_column(resolver.resolve_titles(titles), *TIME_ROLES)
+        if column and _TIME_START.match("".join(row[column.position : column.position + 1])):
+            return index, delimiter
+        has_time = any(map(_DATE_OR_TIME.search, row))
+        candidates.append((has_time, sum(map(bool, titles)), index, delimiter))
+    return max(candidates, key=lambda candidate: candidate[:2], default=(False, 0, 0, ","))[2:]
 
 
 def _split_line(line: str, delimiter: str) -> list[str]:
