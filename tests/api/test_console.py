@@ -124,7 +124,7 @@ def check_chart_keeps_its_zoom_and_scale(page):
 def check_rankings_and_sorting(page):
     open_view(page, "Network")
     page.get_by_label("Rank", exact=True).select_option("Homes")
-    page.get_by_label("Rank by").select_option("Most curtailed")
+    page.get_by_label("Rank by").select_option("Most curtailed by any cause")
     get_card(page, "Ranking").get_by_role("link", name=re.compile("^home-")).first.click()
     expect(get_card(page, "Net export")).to_contain_text(re.compile(r"[1-9]\d*\skW of solar"))
     page.go_back()

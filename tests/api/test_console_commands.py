@@ -87,6 +87,60 @@ def test_target_that_expired_in_an_outage_is_not_posted_again(page, is_posted_of
     assert posts == []
 
 
+def test_notice_of_an_expired_target_ends_with_the_next_target(page):
+    hold_target(page, -0.2)
+    page.context.set_offline(True)
+    advance_clock(page, 17)
+    expect(page.locator("#notice")).to_contain_text("stopped renewing")
+    page.route("**/v1/**", lambda route: route.abort())
+    post_target(page, -0.3)
+    expect(page.locator(".outcome").first).to_contain_text("Outcome unknown")
+    page.unroute("**/v1/**")
+
+    assert "stopped renewing" not in page.locator("#notice").text_content()
+    with expect_post(page, -0.3):
+        page.context.set_offline(False)
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+def test_stop_is_retried_through_an_outage(page):
+    hold_target(page, -0.2)
+    page.context.set_offline(True)
+    click_button(page, "Stop")
+    expect(page.locator("#notice")).to_contain_text("The Stop failed, and is being retried")
+
+    with expect_post(page, 0):
+        page.context.set_offline(False)
+
+    expect(page.locator("#stop-progress")).to_contain_text("Stop")
+    expect(page.locator("#notice")).to_be_hidden()
+
+
+def test_other_desks_see_the_person_who_posted(page):
+    edit_responses(page, "/v1/overview", "(overview) => (overview.operator = 'trader-1')")
+    expect(page.locator("#operator")).to_contain_text("trader-1")
+
+    with expect_post(page, -0.2) as response:
+        post_target(page, -0.2)
+
+    assert response.value.json()["client_id"].startswith("trader-1 (console-")
+
+
+def test_limit_form_shows_progress_and_the_list_shows_who_set_a_long_name(page, data_directory):
+    name = "W" * 64
+    call_client(data_directory, lambda client: client.set_limit(name, cells=[0], export_limit_mw=9))
+    open_view(page, "Limits")
+    expect(page.locator("td[data-label='Set by']")).to_have_text("a shared token")
+    expect(page.get_by_role("button", name=f"Lift {name}")).to_be_in_viewport(ratio=1)
+    call_client(data_directory, lambda client: client.delete_limit(name))
+
+    page.route("**/v1/search*", lambda route: None)  # never answered
+    page.get_by_label("Name of the limit").fill("storm")
+    page.get_by_label("Ids or names, one per line").fill("0")
+    type_text(page.get_by_label("Total export limit (MW)"), "1")
+    expect(page.get_by_text("Looking up the names")).to_be_visible()
+
+
 def test_target_expires_and_data_is_stale_after_a_backward_clock_step(page):
     hold_target(page, -0.2)
     page.context.set_offline(True)

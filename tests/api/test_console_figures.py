@@ -195,3 +195,63 @@ def test_shortfall_chart_includes_a_target_beyond_the_capacity(page):
     page.wait_for_function("() => plots.length === 3 && plots[2].scales.y.max !== null")
     change_mw, _, shortfall_mw = page.evaluate("plots.map((plot) => plot.scales.y.max)")
     assert change_mw < 30 and shortfall_mw >= 480
+
+
+def test_axes_follow_the_zoom(page):
+    page.evaluate(f"""async () => {{
+        const {{ createReportCharts }} = await import("/console/desk/report_charts.js");
+        const rows = [["desk", 500, 20, 20], ...Array(9).fill(["desk", 24, 20, 20])];
+        const store = ({CREATE_STORE})(rows);
+        Object.assign(store.capacity, {{ up_mw: 400, down_mw: 400 }});
+        for (const report of store.reports) {{
+            report.shortfall_mw = report.target_mw - report.expected_mw;
+            report.shortfall_by_cause_mw = {{ capacity: report.shortfall_mw }};
+        }}
+        store.reports[5].metered_home_fraction = 0.6;
+        window.plots = [];
+        const construct = (Plot, options) => plots[plots.push(new Plot(...options)) - 1];
+        window.uPlot = new Proxy(uPlot, {{ construct }});
+        window.renderCharts = ((charts) => {{
+            document.querySelector("main").replaceChildren(...charts.elements);
+            return () => charts.render(store);
+        }})(createReportCharts());
+        renderCharts();
+    }}""")
+    page.wait_for_function("() => plots.length === 3 && plots[2].scales.y.max >= 480")
+
+    page.evaluate("plots.forEach((plot) => plot.setScale('x', { min: 12, max: 36 }))")
+    page.evaluate("renderCharts()")
+
+    page.wait_for_function("() => plots[0].scales.y.max < 30 && plots[2].scales.y.max < 6")
+    assert page.evaluate("plots[2].scales.y.max") >= 4
+    counts = page.evaluate("plots[0].data.slice(3).map((row) => row.filter(Boolean).length)")
+    assert counts == [9, 1]  # metered, and partly metered
+
+
+def describe_metered_target(page, **fields):
+    script = f"""async (fields) => {{
+        const {{ describeTracking }} = await import("/console/desk/headlines.js");
+        const store = ({CREATE_STORE})([["desk", -20, -20, -20]]);
+        store.capacity.lapsed_home_count = 0;
+        Object.assign(store.reports[0], {{ fallback_mw: 0, metered_net_export_mw: 30 }}, fields);
+        return describeTracking(store)[0];
+    }}"""
+    return page.evaluate(script, fields)
+
+
+def test_net_export_is_judged_by_its_meters_while_the_baseline_moves(page):
+    under_cloud = {"target_net_export_mw": 30, "metered_mw": -14}
+
+    assert describe_metered_target(page, **under_cloud, metered_net_export_mw=30.18) == "On target"
+    assert describe_metered_target(page, target_net_export_mw=30, metered_net_export_mw=24) == (
+        "Meters disagree"
+    )
+
+
+@pytest.mark.parametrize("target_net_export_mw", [None, 30])
+def test_too_few_meters_confirm_no_target(page, target_net_export_mw):
+    few_meters = {"metered_home_fraction": 0.6, "metered_net_export_mw": None, "metered_mw": -12}
+
+    state = describe_metered_target(page, target_net_export_mw=target_net_export_mw, **few_meters)
+
+    assert state == "Not metered"

@@ -50,6 +50,8 @@ def test_ignored_limit_is_exceeded_on_every_page_that_it_concerns(page, data_dir
         search_text(page, text)
         expect(page.locator("h1")).to_have_text(re.compile(f"{text}$"))
         expect_condition(page, 'Operator limit "storm" on Cell 0.*exceeded')
+        if text == "Feeder 0":
+            expect(get_card(page, "Export headroom")).to_contain_text('limit "storm" also applies')
     page.locator(".condition").get_by_role("link", name="home-").first.click()
     expect_condition(page, "Its newest reading.*is above its export limit")
     expect_condition(page, 'Operator limit "storm"')

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from itertools import chain
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,8 @@ from cellvpp.api.endpoint import Call
 from cellvpp.api.errors import ApiError
 from cellvpp.api.routes import limits, names, unresponsive
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.ids import AXES
+from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model import directory
 from cellvpp.model.compiler import compile_in_memory
@@ -60,6 +63,24 @@ def test_search_finds_ids_names_and_parts_of_names(named_services, text, limit, 
         names.search_elements, named_services, names.SearchParameters(text, limit)
     )
     assert [[match["name"] for match in matches] for matches in result.values()] == [exact, partial]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("OME-14", ["home-14", *(f"home-14{digit}" for digit in range(4))]),
+        ("eeder", ["feeder-0", "feeder-1"]),
+        ("-01", []),
+        ("14", []),
+    ],
+)
+def test_search_finds_parts_of_generated_names(text, expected):
+    source = open_grid(GridSpec(homes=144, cells=4, feeders=2))
+    index, store = compile_in_memory(source, Planning(), Timing())
+
+    blocks = (directory.NameSearch(store).scan_names(index, axis, text) for axis in AXES)
+
+    assert [name for block in chain(*blocks) for name in block.values()] == expected
 
 
 def test_search_beyond_the_concurrency_limit_is_refused(named_services):

@@ -1,6 +1,7 @@
 """Finds feeders, cells and homes by name on any node, whichever bundles it holds."""
 
 import re
+import string
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from functools import lru_cache, partial
@@ -72,7 +73,7 @@ class NameSearch:
         return found
 
     def scan_names(self, index: ModelIndex, axis: Axis, text: str) -> Iterator[dict[int, str]]:
-        """Yield, for each block of stored names, those that contain `text`, ignoring case."""
+        """Yield, for each block of names, those that contain `text`, ignoring case."""
         table, key = self._load_table(index, axis), text.casefold()
         for start in range(0, len(table.ids), _SCAN_BLOCK_LENGTH):
             ids, names = (column[start : start + _SCAN_BLOCK_LENGTH] for column in table)
@@ -81,6 +82,9 @@ class NameSearch:
             yield {
                 element_id: name.decode() for element_id, name in rows if key in _fold_name(name)
             }
+        yield from _scan_default_names(
+            getattr(index.ids, axis), table, get_default_prefix(axis), key
+        )
 
     def _load_table(self, index: ModelIndex, axis: Axis) -> NameTable:
         if axis == "feeders":
@@ -88,6 +92,20 @@ class NameSearch:
             return merge_name_tables([create_name_table(index.ids.feeders, names)])
         table: NameTable = getattr(self._load_directory(index.directory_digest), axis)
         return table
+
+
+def _scan_default_names(
+    ids: IdList, table: NameTable, prefix: str, key: str
+) -> Iterator[dict[int, str]]:
+    """`key` must have a part of `prefix`, because a number alone means an id."""
+    letters, digits = key.rstrip(string.digits), key[len(key.rstrip(string.digits)) :]
+    if not letters or not (prefix.endswith(letters) if digits else letters in prefix):
+        return
+    unnamed_ids = np.setdiff1d(ids, table.ids, assume_unique=True)
+    for start in range(0, len(unnamed_ids), _SCAN_BLOCK_LENGTH):
+        block = unnamed_ids[start : start + _SCAN_BLOCK_LENGTH]
+        matches = block[np.strings.startswith(block.astype(np.bytes_), digits.encode())]
+        yield {element_id: f"{prefix}{element_id}" for element_id in matches.tolist()}
 
 
 def _fold_name(name: bytes) -> str:

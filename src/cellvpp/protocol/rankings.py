@@ -9,13 +9,16 @@ from cellvpp.protocol.views import View
 
 MAX_RANKING_LENGTH: Final = 1000
 
-Criterion = Literal["high_voltage", "low_voltage", "curtailment", "unreachable"]
+Criterion = Literal[
+    "high_voltage", "low_voltage", "curtailment", "constraint_curtailment", "unreachable"
+]
 
 # The field of `RankedElement`, and the sign that makes the worst value the smallest.
 SORT_KEYS: Final[dict[Criterion, tuple[str, int]]] = {
     "high_voltage": ("voltage_max_pu", -1),
     "low_voltage": ("voltage_min_pu", 1),
     "curtailment": ("curtailed_w", -1),
+    "constraint_curtailment": ("curtailed_constraint_w", -1),
     "unreachable": ("unreachable_fraction", -1),
 }
 
@@ -34,6 +37,7 @@ class RankedElement(View, frozen=True, kw_only=True):
     curtailed_network_w: int  # includes operator limits
     curtailed_dispatch_w: int
     curtailed_lapse_w: int
+    curtailed_constraint_w: int  # `curtailed_network_w` without operator limits
 
 
 class Ranking(View, frozen=True, kw_only=True):

@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.limits import LimitView, OperatorLimit
 from cellvpp.protocol.rankings import SORT_KEYS, Ranking
-from cellvpp.protocol.requests import GetCell, GetHome, RankElements
+from cellvpp.protocol.requests import GetCell, GetHome, RankElements, SetLimit
 from cellvpp.protocol.views import CellView, HomeView
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.scenario import Scenario
@@ -81,3 +82,24 @@ def test_cut_cell_is_ranked_and_its_homes_show_their_lease_until_it_expires():
     home = cluster.send_request(GetHome(home.id), HomeView)
     assert home.binding_constraint == "unreachable: the default applies"
     assert (home.lease, home.envelope) == (None, home.default)
+
+
+def test_ranking_by_the_network_omits_what_an_operator_limit_curtails():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=600, cells=4, feeders=2)))
+    cluster.wait_until_ready()
+    limit = OperatorLimit(name="storm", cells=(0,), export_limit_mw=0.0)
+    cluster.send_request(SetLimit(limit, 0), LimitView)
+    cluster.run_for(20)
+
+    by_any_cause, by_network = (
+        cluster.send_request(RankElements(0, "cells", criterion, 4), Ranking).elements
+        for criterion in ("curtailment", "constraint_curtailment")
+    )
+
+    limited = by_any_cause[0]
+    assert limited.id == 0
+    assert limited.curtailed_constraint_w < limited.curtailed_network_w / 2
+    powers_w = [element.curtailed_constraint_w for element in by_any_cause]
+    assert [element.curtailed_constraint_w for element in by_network] == sorted(
+        filter(None, powers_w), reverse=True
+    )

@@ -36,13 +36,15 @@ export function createOutcome() {
     element.style.minHeight = element.querySelector("p") ? `${element.offsetHeight}px` : "";
     const [note, time] = [createNote(), formatTime(Date.now())];
     showContent(note);
+    note.append("Sending…");
     try {
       const text = await performAction();
-      if (text) note.append(`${time} ${text}`);
+      note.replaceChildren(text ? `${time} ${text}` : "");
     } catch (error) {
       const effect = error.isOutcomeUnknown ? "may have been applied" : "was not applied";
       const recoveryText = `${time} This request ${effect}. The cluster now answers again.`;
-      note.append(createFailureText(error, `${time} ${describeFailure(error)}`, recoveryText));
+      const failure = `${time} ${describeFailure(error)}`;
+      note.replaceChildren(createFailureText(error, failure, recoveryText));
     }
   }
 
@@ -64,13 +66,15 @@ export function createOutcome() {
     // A form calls this on every edit, so that only the values on the screen can be confirmed.
     cancelConfirmation() {
       editCount += 1;
-      element.querySelector(".confirmation")?.remove();
+      element.querySelector(".confirmation, .progress")?.remove();
     },
     /** Return a function that returns whether the form is on the screen, with no edit since now. */
     watchEdits() {
       const watchedCount = editCount;
       return () => editCount === watchedCount && element.isConnected;
     },
+    /** Show `text` until the next outcome or edit. */
+    showProgress: (text) => showContent(createElement("p", { className: "note progress" }, text)),
     showError: (text) => showContent(createElement("p", { className: "bad" }, text)),
   };
 }

@@ -100,8 +100,9 @@ export function createChart({
     return isIdAxis ? [Math.ceil(minimum) - 0.5, Math.floor(maximum) + 0.5] : [minimum, maximum];
   }
 
-  function getYRange(_, minimum, maximum) {
-    const values = [minimum, maximum, ...content.visibleValues, ...content.limits];
+  function getYRange({ series: [{ idxs: [firstRow, lastRow] = [] }] }, minimum, maximum) {
+    const visibleValues = content.visibleValues.slice(firstRow, lastRow + 1).flat();
+    const values = [minimum, maximum, ...visibleValues, ...content.limits];
     const known = [...values, includesZero ? 0 : null].filter(Number.isFinite);
     if (known.length === 0) return [null, null];
     return uPlot.rangeNum(Math.min(...known), Math.max(...known), 0.1, true);
@@ -137,7 +138,10 @@ export function createChart({
   }).observe(element.appendChild(document.createElement("div")));
   element.style.minHeight = `${height + LEGEND_HEIGHT_PX}px`;
 
-  /** Plot `columns`, x values first, and keep the zoom. `limits` are horizontal lines. */
+  /**
+   * Plot `columns`, x values first, and keep the zoom. `limits` are horizontal lines. The y axis
+   * includes each row's `visibleValues` while that row is in view.
+   */
   function setData(columns, { visibleValues = [], limits = [] } = {}) {
     content = { columns, visibleValues, limits };
     if (!plot) return;

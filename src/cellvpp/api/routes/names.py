@@ -38,7 +38,7 @@ class Match(NamedElement, frozen=True):
 
 
 class SearchResult(msgspec.Struct, frozen=True):
-    """`exact` matched an id or a whole name, and `partial` a part of a stored name."""
+    """`exact` matched an id or a whole name, and `partial` a part of a name."""
 
     exact: list[Match]
     partial: list[Match]

@@ -111,4 +111,5 @@ def _aggregate_homes(sample: Int32Array, home_start: Int32Array) -> dict[str, np
         "curtailed_network_w": network_w + operator_w,
         "curtailed_dispatch_w": dispatch_w,
         "curtailed_lapse_w": lapse_w,
+        "curtailed_constraint_w": network_w,
     }

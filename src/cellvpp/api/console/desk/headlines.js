@@ -3,7 +3,6 @@
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
-  MIN_METERED_FRACTION,
   computeMeterToleranceMw,
   computeToleranceMw,
   estimatePlantChangeMw,
@@ -13,6 +12,7 @@ import {
   getMeteredMw,
   isAbsolute,
   isBaseline,
+  isFullyMetered,
 } from "./reports.js";
 import { SHORTFALL_CAUSES, listCauses } from "./shortfall.js";
 
@@ -78,6 +78,14 @@ function describePowers(report, metered, capacity) {
   return `${expected}; last metered ${reading}.`;
 }
 
+/** Compare in the target's own terms, because the baseline of a net export can move at any time. */
+function computeMeterErrorMw(report, capacity) {
+  const { expected_mw, baseline_mw, metered_net_export_mw, metered_home_fraction } = report;
+  if (isAbsolute(report)) return Math.abs(metered_net_export_mw - baseline_mw - expected_mw);
+  const unmeteredMw = (1 - metered_home_fraction) * Math.abs(expected_mw);
+  return Math.abs(estimatePlantChangeMw(report, capacity) - expected_mw) - unmeteredMw;
+}
+
 export function describeTracking(store) {
   const report = store.getActiveReport();
   if (!report) return ["No target", `The baseline is ${formatMw(store.capacity.baseline_mw)}.`];
@@ -95,16 +103,15 @@ export function describeTracking(store) {
   if (doubtMw > toleranceMw) return [`${formatMw(doubtMw)} in doubt`, detail, "warning"];
   if (!metered) return ["Not metered", detail, ""];
   if (getMeteredMw(metered) === null) return ["Not metered", detail, "warning"];
-  const meteredMw = estimatePlantChangeMw(metered, store.capacity);
   const isCurrent = isReadingCurrent(store, metered, report);
   if (isBaseline(report)) {
-    const isZero = Math.abs(meteredMw) <= toleranceMw;
-    const hasEnoughMeters = metered.metered_home_fraction >= MIN_METERED_FRACTION;
-    return [isCurrent && isZero && hasEnoughMeters ? "At baseline" : "Not yet at baseline", detail];
+    const isZero = Math.abs(estimatePlantChangeMw(metered, store.capacity)) <= toleranceMw;
+    const isSettled = isCurrent && isZero && isFullyMetered(metered);
+    return [isSettled ? "At baseline" : "Not yet at baseline", detail];
   }
+  if (!isFullyMetered(metered)) return ["Not metered", detail, "warning"];
   const meterToleranceMw = computeMeterToleranceMw(isCurrent ? report : metered, store.capacity);
-  const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);
-  if (Math.abs(meteredMw - metered.expected_mw) > meterToleranceMw + unmeteredMw) {
+  if (computeMeterErrorMw(metered, store.capacity) > meterToleranceMw) {
     return ["Meters disagree", detail, "warning"];
   }
   return isCurrent ? ["On target", detail, "good"] : ["Not yet metered", detail];

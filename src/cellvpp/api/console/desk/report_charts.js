@@ -3,7 +3,7 @@
 import { createChart } from "../charts.js";
 import { createElement, createHeading } from "../elements.js";
 import { formatIdentifier } from "../format.js";
-import { RELATIVE_TOLERANCE, getMeteredMw } from "./reports.js";
+import { RELATIVE_TOLERANCE, getMeteredMw, isFullyMetered } from "./reports.js";
 import { SHORTFALL_CAUSES } from "./shortfall.js";
 
 const MIN_SPAN_S = 60;
@@ -13,7 +13,13 @@ const METERED_STYLE = { label: "Metered", color: "teal", style: "points" };
 const CHANGE_SERIES = [
   { label: "Expected", color: "blue", style: "area", getValue: (report) => report.expected_mw },
   { ...TARGET_STYLE, getValue: (report) => report.target_mw },
-  { ...METERED_STYLE, getValue: getMeteredMw },
+  { ...METERED_STYLE, getValue: (report) => (isFullyMetered(report) ? report.metered_mw : null) },
+  {
+    ...METERED_STYLE,
+    label: "Partly metered",
+    color: "amber",
+    getValue: (report) => (isFullyMetered(report) ? null : getMeteredMw(report)),
+  },
 ];
 const NET_EXPORT_SERIES = [
   { label: "Baseline", color: "grey", style: "steps", getValue: (report) => report.baseline_mw },
@@ -59,9 +65,11 @@ function createReportChart(series, options, getVisibleValues) {
     samples.map(([, report]) => report && getValue(report));
   return {
     element: chart.element,
-    setSamples(samples, scalingReports) {
+    setSamples(samples, isScaling) {
       const columns = series.map((definition) => createColumn(samples, definition));
-      const visibleValues = scalingReports.flatMap(getVisibleValues);
+      const visibleValues = samples.map(([, report]) =>
+        report && isScaling(report) ? getVisibleValues(report) : [],
+      );
       chart.setData([samples.map(([timeS]) => timeS), ...columns], { visibleValues });
     },
   };
@@ -98,12 +106,11 @@ export function createReportCharts() {
     ],
     render(store) {
       const samples = sampleReports(store);
-      const reports = samples.map(([, report]) => report).filter(Boolean);
       // A target beyond the plant's whole range would flatten the power that is delivered.
       const rangeMw = store.capacity.up_mw + store.capacity.down_mw;
-      const scalingReports = reports.filter((report) => Math.abs(report.target_mw) <= rangeMw);
-      for (const chart of [change, netExport]) chart.setSamples(samples, scalingReports);
-      shortfall.setSamples(samples, reports);
+      const isInRange = (report) => Math.abs(report.target_mw) <= rangeMw;
+      for (const chart of [change, netExport]) chart.setSamples(samples, isInRange);
+      shortfall.setSamples(samples, () => true);
     },
   };
 }

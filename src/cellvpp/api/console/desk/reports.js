@@ -15,6 +15,11 @@ export const isBaseline = (report) => !report || (report.target_mw === 0 && !isA
 export const getMeteredMw = (report) =>
   report.metered_home_fraction === 0 ? null : report.metered_mw;
 
+/** Return whether enough meters answered for the reading to confirm or contradict the report. */
+export const isFullyMetered = (report) =>
+  (report.metered_home_fraction ?? 1) >= MIN_METERED_FRACTION &&
+  (!isAbsolute(report) || report.metered_net_export_mw !== null);
+
 export function computeToleranceMw(report, { home_count }) {
   return Math.max(
     RELATIVE_TOLERANCE * Math.abs(report.target_mw),

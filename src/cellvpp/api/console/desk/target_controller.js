@@ -15,6 +15,7 @@ import { StopProgress } from "./stop.js";
 const RENEWAL_INTERVAL_MS = 4000;
 const READ_TIMEOUT_MS = 2500;
 const MAX_SUSPENSION_MS = 12_000;
+const STOP_RETRY_DELAY_MS = 500;
 const POST_ATTEMPT_COUNT = 3;
 const REMEMBERED_REQUEST_COUNT = 32;
 const RENEWAL_SETTING_KEY = "isRenewalEnabled";
@@ -22,7 +23,7 @@ const ZERO_CHANGE = { export_change_mw: 0 };
 
 export class TargetController {
   // Each load has its own id, because a duplicated tab gets a copy of the session storage.
-  clientId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+  #loadId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
   isRenewalEnabled = sessionStorage.getItem(RENEWAL_SETTING_KEY) !== "false";
   stopProgress = null;
   #interrupted = transferState(() => this.#getReloadState()); // until it resumes or is replaced
@@ -35,7 +36,7 @@ export class TargetController {
   #expiresAtMs = 0; // of `#target`, by the monotonic clock; only a successful post extends it
   #attemptedAtMs = 0;
   #pendingPost = null; // `{ target, sequence, expiresAtMs }` of a post that has no answer yet
-  #hasRenewalFailed = false;
+  #isRetryShown = false;
   // Created now, because the node that serves its script may fail before the first post.
   #timer = new Worker("/console/desk/timer_worker.js");
 
@@ -48,6 +49,11 @@ export class TargetController {
     }
     this.#timer.onmessage = () => this.#renewTarget();
     addEventListener("beforeunload", (event) => this.renewedTarget && event.preventDefault());
+  }
+
+  /** Other desks show this, so it names the person of a personal token. */
+  get clientId() {
+    return this.store.operator ? `${this.store.operator} (${this.#loadId})` : this.#loadId;
   }
 
   get renewedTarget() {
@@ -79,8 +85,7 @@ export class TargetController {
         try {
           const sent = await this.#sendTarget({ ...target, seen_sequence: post.sequence });
           if (!isCurrent()) return;
-          this.#setTarget(target, sent.report.sequence, sent.expiresAtMs);
-          return this.showNotice("");
+          return this.#setTarget(target, sent.report.sequence, sent.expiresAtMs);
         } catch (error) {
           if (error.isOutcomeUnknown && isCurrent()) {
             this.#setTarget(target, post.sequence, post.expiresAtMs);
@@ -104,11 +109,11 @@ export class TargetController {
     // Its client may post again, also if a later report, such as an earlier Stop, has replaced it.
     const replacedReport = this.store.reports.findLast((report) => this.getForeignReport(report));
     this.#setTarget(null);
-    const { report, expiresAtMs } = await this.#sendTarget(ZERO_CHANGE);
+    const sent = await this.#sendStop(() => commandNumber === this.#commandCount);
     if (commandNumber !== this.#commandCount) return;
+    const { report, expiresAtMs } = sent;
     this.stopProgress = new StopProgress(this.store, report, replacedReport);
     this.#setTarget(ZERO_CHANGE, report.sequence, expiresAtMs);
-    this.showNotice("");
   }
 
   /** Send nothing more for the commands so far. The notice names `cause`. */
@@ -134,6 +139,23 @@ export class TargetController {
     const { target, sequence, expiresAtMs } = this.#interrupted;
     this.#setTarget(target, sequence, expiresAtMs);
     this.#renewTarget();
+  }
+
+  /** Retry through an outage, until every target from before the Stop has expired. */
+  async #sendStop(isCurrent) {
+    const deadlineMs = getMonotonicTimeMs() + MAX_SUSPENSION_MS;
+    while (isCurrent()) {
+      try {
+        return await this.#sendTarget(ZERO_CHANGE);
+      } catch (error) {
+        if (!isCurrent() || (error.status < 500 && error.status !== 429)) throw error;
+        this.#showRetry("Stop", error);
+        await sleep(STOP_RETRY_DELAY_MS);
+        if (getMonotonicTimeMs() < deadlineMs) continue;
+        if (isCurrent()) this.#clearRetry();
+        throw error;
+      }
+    }
   }
 
   #startCommand() {
@@ -166,12 +188,18 @@ export class TargetController {
     this.#expiresAtMs = expiresAtMs;
     this.#attemptedAtMs = getMonotonicTimeMs();
     this.#timer.postMessage(RENEWAL_INTERVAL_MS);
-    this.#clearRenewalFailure();
+    this.#clearRetry();
+    if (target) this.showNotice(""); // every notice is about an earlier target
   }
 
-  #clearRenewalFailure() {
-    if (this.#hasRenewalFailed) this.showNotice("");
-    this.#hasRenewalFailed = false;
+  #showRetry(subject, error) {
+    this.#isRetryShown = true;
+    this.showNotice(`The ${subject} failed, and is being retried. ${describeFailure(error)}`);
+  }
+
+  #clearRetry() {
+    if (this.#isRetryShown) this.showNotice("");
+    this.#isRetryShown = false;
   }
 
   #endRenewal(cause) {
@@ -183,7 +211,7 @@ export class TargetController {
     this.#clientSequence += 1;
     const body = {
       ...target,
-      request_id: `${this.clientId}-${this.#clientSequence}`,
+      request_id: `${this.#loadId}-${this.#clientSequence}`,
       client_id: this.clientId,
       client_sequence: this.#clientSequence,
     };
@@ -206,7 +234,7 @@ export class TargetController {
 
   async #renewTarget() {
     const target = this.#getDueTarget();
-    if (!target) return this.#clearRenewalFailure();
+    if (!target) return this.#target && this.#clearRetry(); // a Stop may be retrying
     if (getMonotonicTimeMs() - this.#attemptedAtMs > MAX_SUSPENSION_MS) {
       return this.#endRenewal("the tab was suspended");
     }
@@ -225,11 +253,10 @@ export class TargetController {
       const seenSequence = Math.max(newest?.sequence ?? 0, this.#supersededSequence);
       const { expiresAtMs } = await this.#sendTarget({ ...target, seen_sequence: seenSequence });
       if (target === this.#target) this.#expiresAtMs = Math.max(this.#expiresAtMs, expiresAtMs);
-      this.#clearRenewalFailure();
+      this.#clearRetry();
     } catch (error) {
       if (target !== this.#getDueTarget()) return;
-      this.#hasRenewalFailed = true;
-      this.showNotice(`The renewal failed, and is being retried. ${describeFailure(error)}`);
+      this.#showRetry("renewal", error);
     }
   }
 }

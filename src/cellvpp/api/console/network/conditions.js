@@ -21,7 +21,7 @@ export function createConditionQuery(subject, load, listConditions, intervalMs) 
   return new Query({ subject, load, render, intervalMs }, list.element);
 }
 
-export function createLimitQuery({ api, names }, filter) {
+export function createLimitQuery({ api, names }, filter, onLimits) {
   function describeLimit(limit) {
     const [severity, state] = describeState(limit);
     return [
@@ -33,7 +33,10 @@ export function createLimitQuery({ api, names }, filter) {
     ];
   }
   const load = () => api.get(`/v1/limits?${new URLSearchParams(filter)}`);
-  return createConditionQuery("Operator limits", load, ({ limits }) => limits.map(describeLimit));
+  return createConditionQuery("Operator limits", load, ({ limits }) => {
+    onLimits(limits);
+    return limits.map(describeLimit);
+  });
 }
 
 /** Return why a list of anomalies is incomplete, or an empty string. */

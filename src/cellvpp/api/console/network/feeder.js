@@ -21,6 +21,8 @@ function describeHeadroom(feeder, direction) {
   if (pendingMw !== null) {
     return [headroom, `A reduction to ${formatMw(pendingMw)} is pending.`, "warning"];
   }
+  const limit = feeder.operatorLimits.find((terms) => terms[`${direction}_limit_mw`] !== null);
+  if (limit) return [headroom, `The operator limit "${limit.name}" also applies.`, "warning"];
   return [headroom, `${formatMw(feeder[`default_${direction}_mw`])} is reserved for defaults.`];
 }
 

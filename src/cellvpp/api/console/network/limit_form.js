@@ -80,6 +80,7 @@ export function createLimitForm({ store, parameters }, onChange) {
     const [name, collection] = [fields.name.value.trim(), fields.collection.value];
     if (/^\.*$|\//.test(name)) throw new RangeError("a name needs more than dots, and no slash.");
     const [limits, durationMs] = [parseLimits(fields), 1000 * fields.duration.value];
+    outcome.showProgress("Looking up the names and the limits in force…");
     const members = await resolveMembers(store.api, collection, fields.members.value);
     const list = await store.api.getFresh("/v1/limits");
     if (!isFormUnchanged()) return;

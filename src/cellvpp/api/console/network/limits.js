@@ -22,6 +22,18 @@ import {
   summarizeLimit,
 } from "./limit_status.js";
 
+const NEWEST_OPERATIONS_PATH = "/v1/operations?descending=true&limit=250";
+
+/** Name the person of the newest operation that set `limit`, if `operations` have it. */
+function describeSetter({ name }, operations) {
+  const operation = operations.find(
+    ({ kind, outcome, arguments: values }) =>
+      kind === "set_limit" && outcome !== "refused" && values.name === name,
+  );
+  if (operation?.outcome !== "done") return createElement("a", { href: "#/operations" }, "see the log");
+  return operation.operator ?? "a shared token";
+}
+
 function describeBound(limit, direction) {
   const limitMw = limit[`${direction}_limit_mw`];
   if (limitMw === null) return "none";
@@ -59,7 +71,7 @@ export function createLimitsView(context) {
   }
 
   const columns = {
-    Name: (limit) => limit.name,
+    Name: (limit) => createText("limit-name", limit.name),
     "": (limit) => (mayOperate() ? createLiftButton(limit) : ""),
     State: (limit) => createText(...describeState(limit)),
     "Applies to": (limit) => createMemberList(limit, store.names),
@@ -68,9 +80,13 @@ export function createLimitsView(context) {
     Metered: describeReading,
     "Unacknowledged homes": createUnacknowledgedList,
     Expires: (limit) => (limit.expires_at ? formatDateTime(limit.expires_at) : "never"),
+    "Set by": (limit) => describeSetter(limit, shownList.operations),
   };
   const table = createTable(columns, "No limit is in force.");
-  const load = () => store.api.getFresh("/v1/limits");
+  async function load() {
+    const page = store.api.get(NEWEST_OPERATIONS_PATH).catch(() => ({ operations: [] }));
+    return { ...(await store.api.getFresh("/v1/limits")), operations: (await page).operations };
+  }
   function renderList(list) {
     shownList = list;
     table.setItems(list.limits);

@@ -18,7 +18,8 @@ const COLLECTIONS = { cells: "Cells", feeders: "Feeders", homes: "Homes" };
 const CRITERIA = {
   high_voltage: "Highest voltage",
   low_voltage: "Lowest voltage",
-  curtailment: "Most curtailed",
+  constraint_curtailment: "Most curtailed by the network",
+  curtailment: "Most curtailed by any cause",
 };
 
 /** Say how much of a list is shown, and whether shards are missing from it. */
@@ -59,7 +60,9 @@ export function createRankingCard(api) {
     "Lowest voltage": (element) => formatVoltage(element.voltage_min_pu),
     "Highest voltage": (element) => formatVoltage(element.voltage_max_pu),
     "Solar curtailed": (element) => formatWatts(element.curtailed_w),
-    "By limits": (element) => formatWatts(element.curtailed_network_w),
+    "By the network": (element) => formatWatts(element.curtailed_constraint_w),
+    "By operator limits": (element) =>
+      formatWatts(element.curtailed_network_w - element.curtailed_constraint_w),
     "By dispatch": (element) => formatWatts(element.curtailed_dispatch_w),
     "By lapses": (element) => formatWatts(element.curtailed_lapse_w),
     "Net export": (element) => formatWatts(element.net_export_w),

@@ -59,7 +59,9 @@ export function createResourceView(context, options) {
   const title = createElement("h1", {});
   const limitLink = createElement("a", { href: `#/limits?${collection}=${id}` }, "Set a limit");
   const conditions = createConditionList();
-  const queries = [createLimitQuery(store, createFilter(context)), ...conditionQueries];
+  let operatorLimits = [];
+  const setLimits = (limits) => (operatorLimits = limits);
+  const queries = [createLimitQuery(store, createFilter(context), setLimits), ...conditionQueries];
   const conditionElements = [conditions, ...queries].map((part) => part.element);
   const headlines = createTiles(tiles);
   const queriedCards = [...problems, createHistory(context)];
@@ -81,7 +83,7 @@ export function createResourceView(context, options) {
       );
       limitLink.hidden = !store.permissions.includes("operate");
       conditions.setConditions(listConditions(resource));
-      headlines.render(resource);
+      headlines.render({ ...resource, operatorLimits });
       renderCards(resource, store.feeders?.voltage_limits_pu);
     },
   };
