@@ -1,7 +1,6 @@
 """Reports compared with the true power of every interval, where they are known to be wrong."""
 
 import numpy as np
-import pytest
 
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
@@ -37,20 +36,6 @@ def test_expected_power_is_accurate_in_deep_curtailment_under_a_cloud():
     errors = abs(true_mw / [report.expected_mw for report in reports] - 1)
     assert np.median(errors[4:]) <= 0.1
     assert (np.array([report.delivered_mw for report in reports]) / true_mw).min() >= 0.45
-
-
-@mark_known_issue("a cut cell's weather is taken from the other cells")
-def test_baseline_is_accurate_when_a_cloud_arrives_during_a_cut():
-    cloud = CloudEdge(at_s=9, solar_systems=700, ramp_s=8)
-    scores, reports = play_target(0, 48, CutCells(at_s=8, cells=4), cloud, model="ideal")
-    true_mw = compute_true_baselines_mw(scores)
-    assert reports[-1].baseline_mw == pytest.approx(true_mw[-1], abs=0.1 * true_mw.max())
-
-
-@mark_known_issue("a cut cell's whole range of weather counts as shortfall")
-def test_shortfall_is_accurate_while_cells_are_cut_off():
-    scores, reports = play_target(-1, 80, CutCells(at_s=8, cells=3))
-    assert reports[-1].shortfall_mw == pytest.approx(scores[-1].true_shortfall_mw, abs=0.1)
 
 
 def test_zero_target_meters_no_change():

@@ -24,7 +24,6 @@ from tests.control.support import (
     restart_every_node,
     start_cluster,
 )
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S, record_messages
 
 
@@ -195,18 +194,7 @@ def test_range_covers_unacknowledged_setpoints_after_an_immediate_cut(lost_type,
 
 
 @pytest.mark.parametrize("previous_mw", [0, -0.5])
-@pytest.mark.parametrize(
-    "has_setpoints_id",
-    [
-        True,
-        pytest.param(False, marks=mark_known_issue("no frame shows that the setpoints arrived")),
-    ],
-)
-def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(
-    has_setpoints_id, previous_mw, monkeypatch
-):
-    if not has_setpoints_id:
-        monkeypatch.setattr(TelemetryCollector, "observe_setpoints", lambda *_: None)
+def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(previous_mw):
     cluster = post_unacknowledged_target(Acknowledgement, previous_mw, connected_s=0)
     for _ in range(4):
         report = cluster.post_target(0)

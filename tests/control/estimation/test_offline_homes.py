@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.estimation.offline_homes import MAX_COHORT_COUNT, Cohort, OfflineHomes
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.messages import Summary
@@ -95,10 +94,3 @@ def test_new_dispatcher_head_offsets_pending_lapses_when_they_are_due():
 def test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses():
     true_mw, _ = run_partition(FieldLink(at_s=2, offline=0.5), 12, failover_s=8)
     assert true_mw.min() > -1.0 - 2 * LOAD_NOISE_MW
-
-
-@mark_known_issue("without its gateway, a partitioned shard looks like a dead one")
-def test_no_lapse_is_offset_while_a_shard_and_its_gateway_are_partitioned(monkeypatch):
-    monkeypatch.setattr(LeaseProbe, "handle_telemetry", lambda *_: None)
-    true_mw, _ = run_partition(FieldLink(at_s=0, offline=0.0), 12)
-    assert true_mw[1:] == pytest.approx(-1.0, abs=2 * LOAD_NOISE_MW)

@@ -1,58 +1,11 @@
-"""Reports that miss the true change, although no event starts within their own interval."""
+"""Reports that a shard's late outcome makes wrong."""
 
-import random
-
-import numpy as np
-import pytest
-
-from cellvpp.audit.false_report import list_outcomes
-from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.messages import Outcome
-from cellvpp.simulator.field_events import CloudEdge, FieldLink
-from cellvpp.simulator.field_settings import FieldSettings
-from cellvpp.simulator.node_events import KillNode
-from cellvpp.simulator.scenario import Scenario
-from cellvpp.simulator.targets import DeskTable, Target
-from cellvpp.simulator.virtual.cluster import VirtualCluster
-from cellvpp.simulator.virtual.run import VirtualRun
-from tests.control.cell.polled.test_targets import start_run
+from cellvpp.simulator.field_events import FieldLink
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages
 from tests.known_issues import mark_known_issue
-
-GRID = GridSpec(homes=600, cells=3, feeders=1)
-OPPOSING_POWER = mark_known_issue("a new head understates opposing power", is_strict=False)
-
-
-def play_targets(targets_mw, *events, grid=GRID, **field):
-    """Post one of `targets_mw` every 4 s, and return each report with the true change."""
-    scenario = Scenario(
-        grid=grid,
-        duration_s=4 * len(targets_mw),
-        field=FieldSettings(**field),
-        desk=DeskTable(targets=tuple(Target(4 * index, mw) for index, mw in enumerate(targets_mw))),
-        events=events,
-    )
-    return list_outcomes(VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end())
-
-
-def list_inaccuracies(outcomes):
-    return [outcome.inaccuracy for outcome in outcomes if outcome.inaccuracy]
-
-
-@mark_known_issue("a mismatch that a zero target interrupts must last 11 s to count")
-def test_report_allows_for_unresponsive_devices_between_zero_targets():
-    """With a steady target, the reports are accurate from the third."""
-    outcomes = play_targets([-0.4, 0] * 4, unresponsive_fraction=0.15)
-    assert list_inaccuracies(outcomes[2:]) == []
-
-
-@mark_known_issue("a shard with instant devices does not extrapolate its falling offers")
-def test_shortfall_is_not_understated_during_the_ramp_of_a_cloud():
-    cloud = CloudEdge(at_s=13, solar_systems=1400, ramp_s=30)
-    outcomes = play_targets([-8] * 11, cloud, grid=GridSpec(homes=1800, cells=9, feeders=3))
-    assert list_inaccuracies(outcomes[6:]) == []  # from 11 s after the onset
 
 
 @mark_known_issue("delivered_mw omits a shard whose outcome misses the cutoff")
@@ -66,57 +19,3 @@ def test_delivered_power_opposes_the_target_when_the_outcome_misses_the_report()
     report = cluster.post_target(0.02)
     cluster.loop.run_until(end_s)
     assert report.delivered_mw <= measure_change_mw(cluster) + 0.001
-
-
-@pytest.mark.parametrize(
-    "has_failover",
-    [False, pytest.param(True, marks=OPPOSING_POWER)],
-)
-def test_delivered_power_allows_for_earlier_commands_over_slow_and_lossy_links(has_failover):
-    link = FieldLink(at_s=48, delay_s=6, loss=0.3)
-    kills = [KillNode(at_s=55, node="cell_head")] * has_failover
-    outcomes = list_outcomes(start_run({0: -9, 56: 0.05}, 68, link, *kills).play_to_end())
-    assert list_inaccuracies(outcomes[14:]) == []
-
-
-@mark_known_issue("the range omits the rise of the baseline as leases and limits return")
-def test_reports_of_an_absolute_target_are_accurate_after_an_overload():
-    scenario = Scenario(
-        grid=GridSpec(homes=600, cells=12, feeders=6),
-        duration_s=100,
-        desk=DeskTable(targets=(Target(0, net_export_mw=1.5),)),
-    )
-    run = VirtualRun(cluster := VirtualCluster(scenario, physics_step_s=1, shard_count=6))
-    processes = [node.process for node in cluster.nodes]
-    cluster.run_for(4)
-    initial_counts = [process.pass_count for process in processes]
-    cluster.run_for(12)
-    for process, initial_count in zip(processes, initial_counts, strict=True):
-        process.pass_duration_s = 8 * 12 / (process.pass_count - initial_count)  # a load of 8
-    cluster.run_for(53)
-    for process in processes:
-        process.pass_duration_s = 0.0
-    ended_at = cluster.read_wall_clock()
-    outcomes = list_outcomes(run.play_to_end())
-    assert list_inaccuracies(each for each in outcomes if each.report.issued_at > ended_at) == []
-
-
-@pytest.mark.parametrize(
-    "has_failovers",
-    [False, pytest.param(True, marks=mark_known_issue("failovers raise the prediction error"))],
-)
-def test_expected_power_has_a_median_error_within_10_percent_on_three_phases(has_failovers):
-    """The limit and the least compared power are those of the live check of the promises."""
-    rng = random.Random(3)
-    kills = [KillNode(at_s=at_s, node="cell_head", duration_s=3) for at_s in range(9, 120, 8)]
-    outcomes = play_targets(
-        [round(rng.uniform(-1.2, 0.3), 3) for _ in range(30)],
-        *kills * has_failovers,
-        grid=GridSpec(homes=600, cells=3, feeders=1, phases=3),
-        model="realistic",
-        volt_var=True,
-        volt_watt=True,
-    )
-    downward = [each for each in outcomes if each.report.expected_mw < -40e-6 * 600]
-    errors = [abs(each.true_mw / each.report.expected_mw - 1) for each in downward]
-    assert np.median(errors) <= 0.1

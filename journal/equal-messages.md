@@ -1,0 +1,33 @@
+# Histories with equal messages
+
+**Problem.** Seven known issues asked a report for one value, where we argued that no message determines it. An argument alone excuses
+too much: it had never been checked that the messages are equal, nor that the range is no wider than the doubt.
+
+**Method.** `tests/acceptance/histories.py` plays each family of histories in virtual time, on 1,800 ideal homes. A test asserts that every
+gateway frame that reaches the observing nodes is equal, in time and in each field, and that the reports are equal too. Only the values of offline
+homes are left out: the simulator fills them in, and the protocol ignores them. The truths must be over two tolerances apart. The range must
+hold them all, and be at most 1.5 times as wide as the distance of the farthest pair, plus its width before the fault.
+
+| family | the histories | largest distance | range of 0.5.0 |
+| --- | --- | --- | --- |
+| cut cells | clear or dark; rebooted or not | 0.71 MW, for a target of -1 | holds all; too wide in 3 of 12 intervals, while leases end |
+| lost acknowledgement | the links fail before a step's setpoints, or after them; or the homes reboot | 2.47 MW | holds all; too wide in 2 of 5 intervals: 3.80 MW for an allowed 3.70 |
+| partitioned shard | its gateway is dead, or renews beyond the partition | 0.91 MW | holds both; too wide in 3 of 12 intervals: up to 1.74 MW for an allowed 1.47 |
+| offline loads | a quarter of the homes have lapsed; those at their limit add 500 W of load, or do not | 0.06 MW | holds both, but is 0.74 MW wide. The shortfall is understated: 0.033 MW for 0.063 |
+| missing site meters | a third of the homes have only device readings; their loads fall or rise by half | 0.47 MW of net export | misses both by 0.21 MW, with no shortfall and no overshoot |
+
+So each argument holds, but 0.5.0 met the rule in no family.
+
+**What the first attempts missed.**
+
+- *Voltage is a message.* On a shared feeder, a cloud over cut cells moves the voltages that reachable homes report. So each feeder here has
+  one cell. That is enough to show that no design is always right, but elsewhere a controller could learn something from voltages. It could
+  learn only the net export, which a change of load explains equally well.
+- *Scattered offline homes share their cell with reachable ones,* so their net export must be equal in both histories. It is, if a home at its export
+  limit covers its new load with curtailed solar power, at a power factor of 1. Its baseline moves, and nothing that a neighbour measures does.
+- *One pair cannot bound a width.* The range of cut cells must allow for a cloud and for a reboot at once, and the two move the power in opposite
+  directions. So the width is compared with the farthest pair of the family, in each interval.
+- *A family can excuse any width,* if it includes implausible histories, such as no load at any unreachable home. None is included.
+
+**What no pair excuses.** After a reboot of unreachable homes the plant passes its target until their leases would have ended, with `overshoot_mw` 0:
+by up to 0.58 MW for 20 s here. A plan that always allowed for a reboot would fall as far short in every ordinary cut. The range holds it.
