@@ -57,6 +57,8 @@ PREFERRED_OUTDATED: Final = 4  # the limit at which that lower bound was read ha
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
+COUNTER_FIELDS: Final = ("net_export_ws", "change_ws", "curtailed_dispatch_ws")  # of `Telemetry`
+COUNTER_MODULUS: Final = 1 << 31  # a counter is never negative, and so never `UNKNOWN`
 REVISION_COUNT: Final = 16
 ANY_VERSION: Final = 0  # in `Poll.model_version`: the one in which the gateway last sent telemetry
 
@@ -164,10 +166,13 @@ class Telemetry(GatewayFrame, frozen=True):
     lease_checksum: int = 0
     setpoints_checksum: int = 0
     default_is_energised: OptionalFlagPerHome = None  # as the home has stored it; absent: all 1
-    # Energy counters in watt-seconds, at the time of the home's readings. They wrap modulo 2^32.
+    # Energy counters in watt-seconds modulo `COUNTER_MODULUS`, at the time of the home's readings.
     net_export_ws: OptionalPerHome = None
     change_ws: OptionalPerHome = None  # net export minus baseline
+    curtailed_dispatch_ws: OptionalPerHome = None  # solar energy that setpoints or blocks withheld
     counter_epoch: OptionalPerHome = None  # two readings are comparable only if this is equal
+    is_solar_hidden: OptionalFlagPerHome = None  # its solar `preferred_w` is only an assumption
+    faults: Annotated[UInt8Array | None, "homes"] = None  # bits of `home_faults`
     # The block terms of the lease that the home fetched last: see `BLOCK_FIELDS`.
     block_start_ms: OptionalPerHome = None
     block_end_ms: OptionalPerHome = None

@@ -18,7 +18,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Telemetry
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, COUNTER_FIELDS, OFFLINE, Telemetry
 
 _ABSENT_VALUES: Final = {
     "reading_age_ms": UNKNOWN,
@@ -30,6 +30,8 @@ _ABSENT_VALUES: Final = {
     "import_limit_includes_load": 0,
     "estimated_load_w": UNKNOWN,
     "opposite_voltage_mpu": UNKNOWN,
+    **dict.fromkeys((*COUNTER_FIELDS, "counter_epoch"), UNKNOWN),
+    "is_solar_hidden": 0,
 }
 
 
@@ -71,6 +73,10 @@ class TelemetryStore:
         )
         self.measured_w, self.battery_energy_wh = np.full((2, device_count), UNKNOWN, np.int32)
         self.capabilities = np.zeros(home_count, np.uint8)
+        self.counters = np.full((len(COUNTER_FIELDS) + 1, home_count), UNKNOWN, np.int32)
+        self.net_export_ws, self.change_ws, self.curtailed_dispatch_ws = self.counters[:-1]
+        self.counter_epoch = self.counters[-1]
+        self.is_solar_hidden = np.zeros(home_count, np.bool_)
         self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
 
     # The lease that each polled home fetched last. A shard of direct homes allocates none of these.

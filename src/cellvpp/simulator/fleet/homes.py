@@ -16,6 +16,7 @@ from cellvpp.simulator.fleet.actuation import (
 )
 from cellvpp.simulator.fleet.actuators import Actuators
 from cellvpp.simulator.fleet.churn import OfflineChurn
+from cellvpp.simulator.fleet.counters import EnergyCounters
 from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.inverters import Inverters
@@ -48,6 +49,8 @@ class SimulatedHomes:
         self.polled = polled
         self.inverters = inverters
         self._scheduler = scheduler
+        has_lag = bool(actuators.decay_s) or sensors.powers is not equipment.powers
+        self.counters = EnergyCounters(len(leases.state.is_leased), has_lag, scheduler.now_s)
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
         self._deferred: list[Callable[[], None]] = []
@@ -81,6 +84,7 @@ class SimulatedHomes:
         self.expire_leases()
         self.leases.reboot_homes(homes, self._scheduler.now_s)
         self.actuators.reset_homes(homes)
+        self.counters.reset_homes(homes)
         self.audit.leases.observe_reboot(homes)
         self._observe_envelope_change()
 
@@ -161,6 +165,7 @@ class SimulatedHomes:
         self.inverters.override_powers(powers, self.leases.state)
         if is_step:
             self.sensors.measure_powers(self.actuators.availability_error_w, now_s)
+        self.counters.integrate_powers(self.sensors.powers, self.leases.state, now_s, is_step)
 
     def _run_deferred(self) -> None:
         for action in self._deferred:
