@@ -25,7 +25,8 @@ START_TIME = datetime(2030, 1, 1, tzinfo=UTC)
 
 
 def create_report(sequence, **overrides):
-    fields = {name: 0.0 for name in views.Report.__struct_fields__ if name.endswith("_mw")} | {
+    names = (name for name in views.Report.__struct_fields__ if "_range_" not in name)
+    fields = {name: 0.0 for name in names if name.endswith("_mw")} | {
         "sequence": sequence,
         "request_id": f"request-{sequence}",
         "issued_at": START_TIME + timedelta(seconds=4 * sequence),
