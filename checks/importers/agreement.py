@@ -35,11 +35,22 @@ class Agreement(NamedTuple):
     engine_taps: list[int]
 
 
-def import_grid(path):
+def import_grid(path, nominal_voltage_v=NOMINAL_VOLTAGE_V):
     network = read_network(path)
-    radial, _ = validate_network(network, NOMINAL_VOLTAGE_V, skip_invalid_cells=False)
+    radial, _ = validate_network(network, nominal_voltage_v, skip_invalid_cells=False)
     connections = Connections(network, radial, (), complex, ImportOptions())
-    return assemble_grid(network, radial, connections, NOMINAL_VOLTAGE_V).grid
+    return assemble_grid(network, radial, connections, nominal_voltage_v).grid
+
+
+def list_regulator_units(grid):
+    branches = grid.names.mv_branches[np.flatnonzero(grid.regulators.tap_step)]
+    return [branch.decode().split(" + ") for branch in branches]
+
+
+def list_engine_taps(grid, taps_by_unit):
+    """Return the result of `Circuit.settle_taps` in the shape (3, regulators)."""
+    taps = [np.resize([taps_by_unit[u] for u in units], 3) for units in list_regulator_units(grid)]
+    return np.reshape(taps, (-1, 3)).T.copy()
 
 
 def solve_with_shunts(grid, injections):
@@ -69,12 +80,12 @@ def compare_case(path, grid, case):
     active_w, reactive_var = np.float32([1000 * export_kva.real, 1000 * export_kva.imag])
     injections = Injections(active_w, reactive_var, source_pu, SHUNT_SHARES)
     TapChangers(flow).advance_to(0, injections)
-    taps, own_taps = flow.tapped.taps.copy(), []
-    branches = grid.names.mv_branches[np.flatnonzero(grid.regulators.tap_step)]
-    for index, units in enumerate(branch.decode().split(" + ") for branch in branches):
-        own_taps += map(round, taps[: len(units), index])
-        taps[:, index] = [engine_taps[unit] for unit in units]
-    flow = solve_with_shunts(grid, injections._replace(taps=taps))
+    own_taps = [
+        round(tap)
+        for units, taps in zip(list_regulator_units(grid), flow.tapped.taps.T, strict=True)
+        for tap in taps[: len(units)]
+    ]
+    flow = solve_with_shunts(grid, injections._replace(taps=list_engine_taps(grid, engine_taps)))
     cells = np.arange(grid.cell_count).repeat(np.diff(grid.lv.connection_start))
     nominal_v = [grid.supplies.get_nominal_voltage_v(cell, NOMINAL_VOLTAGE_V) for cell in cells]
     engine_pu = circuit.solve_power_flow().home_voltage_v / nominal_v

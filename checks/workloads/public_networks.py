@@ -18,6 +18,19 @@ FEEDER_PATHS = {
     },
     "melbourne": OPENDSS_PATHS["melbourne"],
 }
+_DISTRIBUTION_DIRECTORY = DATA_DIRECTORY / "us-feeders/electricdss-tst/Version8/Distrib"
+_SMART_DS_DIRECTORY = DATA_DIRECTORY / "us-feeders/disco/tests/data/upgrade-models"
+MV_FEEDER_PATHS = {
+    "m1": _DISTRIBUTION_DIRECTORY / "EPRITestCircuits/epri_dpv/M1/Master_NoPV.dss",
+    "ckt5": _DISTRIBUTION_DIRECTORY / "EPRITestCircuits/ckt5/Master_ckt5.dss",
+    "ieee-8500": _DISTRIBUTION_DIRECTORY / "IEEETestCases/8500-Node/Master.dss",
+    "p1rdt12732": _SMART_DS_DIRECTORY / "sb10_p1rhs25_1247_trans_301/p1rdt12732/OpenDSS/Master.dss",
+    "p7udt173": _SMART_DS_DIRECTORY / "sb10_p7uhs7_1247_trans_301/p7udt173/OpenDSS/Master.dss",
+    "smr8": DATA_DIRECTORY / "australian-mv-lv/smr8.dss",
+    "hpk11": DATA_DIRECTORY / "australian-mv-lv/hpk11.dss",
+    "cre21": DATA_DIRECTORY / "australian-mv-lv/cre21/Master.txt",
+}
+NOMINAL_VOLTAGES_V = {"ckt5": 240.0}  # where it is not the default
 PANDAPOWER_FUNCTIONS = {
     "ieee-european-lv": "ieee_european_lv_asymmetric",
     "cigre-lv": "create_cigre_network_lv",

@@ -1,12 +1,12 @@
 """The voltage that each regulator's line drop compensator adds to the voltage at its own bus.
 
-The MV sweeps divide a cell's power equally among three phases. A compensator carries one true
-phase's current, so the cells' negative and zero sequences are added here.
+A compensator carries one true phase's current. A grounded bus has those currents. At any other,
+the negative sequence is turned to the sensed phase, and the cells' zero sequence is added here.
 """
 
 import numpy as np
 
-from cellvpp.audit.imbalance import NegativeSequence
+from cellvpp.audit.imbalance import Imbalance
 from cellvpp.audit.sweeps import Flow
 from cellvpp.grid.model import Grid
 from cellvpp.numerics.arrays import PHASORS, BoolArray, ComplexArray, Int64Array
@@ -18,13 +18,15 @@ class Compensators:
     def __init__(
         self,
         grid: Grid,
-        negative: NegativeSequence,
+        imbalance: Imbalance,
         buses: Int64Array,
         sensed_phasors: ComplexArray,
         cell_buses: Int64Array,
         is_below: BoolArray,  # (regulators, cells)
     ) -> None:
-        self._grid, self._negative, self._buses = grid, negative, buses
+        self._grid, self._negative, self._buses = grid, imbalance.negative, buses
+        self._is_polyphase = imbalance.is_polyphase
+        self._is_grounded = grid.grounding.mark_grounded(len(grid.mv.parent))
         self._sensed_squares, self._cell_buses = sensed_phasors**2, cell_buses
         self._cells = [np.flatnonzero(row) for row in is_below]
         self._impedance_pu = grid.compensation.get_impedance_pu(len(grid.mv.parent))[:, buses]
@@ -38,9 +40,11 @@ class Compensators:
             current_pu = mv.current_pu.reshape(bus_count, -1)[bus]
             if len(current_pu) == 1:
                 current_pu = current_pu / 3
-            elif negative.is_polyphase[bus]:
+            elif self._is_polyphase[bus] and self._is_grounded[bus]:
+                current_pu = current_pu / PHASORS
+            elif self._is_polyphase[bus]:
                 negative_pu = negative.current_pu[bus]
-                current_pu = (current_pu - negative_pu * PHASORS.conj()) / PHASORS
+                current_pu = (current_pu - negative_pu * negative.bus_phasors[bus]) / PHASORS
                 current_pu += negative_pu / self._sensed_squares[:, index]
                 current_pu += self._sum_zero_sequence_pu(index, mv, lv)
             else:

@@ -1,93 +1,166 @@
-"""The negative-sequence network of a three-phase feeder, by which its cells unbalance each other.
+"""The negative- and zero-sequence networks of a three-phase feeder, which couple its phases.
 
-J2[bus]  = I2[its cells and line charging] + sum(J2[children])
-V2[bus]  = V2[parent] + Z2[bus] J2[bus] + T2[bus]
-E2[cell] = V2[its bus] - sum(Z2 on its path) I2[cell]
+The MV sweeps carry the positive sequence. Each of the other two has these equations:
 
-E2 leaves out the cell's own current, because its first branch already includes that path. T2 comes
-from a regulator's unequal taps. A phase with the shift s in `Supplies` sees E2 turned by -2 s.
+J[bus]  = I[its cells, line charging and fixed power] + sum(J[joined children])
+V[bus]  = V[parent, if joined] + Z[bus] J[bus] + T[bus]
+E[cell] = V[its bus] - sum(Z on its path) I[cell]
+
+E leaves out the cell's own current, because its first branch already includes that path. T comes
+from a regulator's unequal taps. A delta winding does not join the zero sequence.
+
+Relative to its own no-load voltage, a conductor with the true unit phasor u changes by V conj(u^2)
+in the negative sequence and by V u^2 in the zero sequence. The latter is conj(u) times a factor
+that is common to one grounded network, and is equal for both halves of a centre-tapped winding.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.audit.sweeps import ComplexArray, Flow, Phasors, square_magnitude
 from cellvpp.grid.model import Forest, Grid
-from cellvpp.numerics.arrays import BoolArray
+from cellvpp.numerics.arrays import BoolArray, Float32Array
 from cellvpp.numerics.compiler import inline_kernel
 
 NO_IMBALANCE: Final = (np.complex64(0),) * 3
 
 
-class NegativeSequence(NamedTuple):
-    impedance_pu: ComplexArray  # (MV buses,) as are the next four
+class SequenceNetwork(NamedTuple):
+    impedance_pu: ComplexArray  # (MV buses,) as are the next six
     path_impedance_pu: ComplexArray
     current_pu: ComplexArray
     voltage_pu: ComplexArray
-    tap_source_pu: ComplexArray  # T2
-    charging_current_pu: ComplexArray  # (MV buses,)
-    is_polyphase: BoolArray  # (MV buses,) false for the equivalent of a single-phase branch
-    cell_phasors: ComplexArray  # (cells, P) each phase's voltage per unit of E2
+    tap_source_pu: ComplexArray  # T
+    charging_current_pu: ComplexArray
+    is_joined: BoolArray  # to the parent bus
+    fixed_current_pu: ComplexArray  # (2, MV buses) of all fixed load and generation, at 1 pu
+    bus_phasors: ComplexArray  # (MV buses, P) each phase's voltage per unit of V
+    cell_phasors: ComplexArray  # (cells, P) each phase's voltage per unit of E
     cell_current_pu: ComplexArray  # (cells,) referred to the MV side
-    cell_source_pu: ComplexArray  # (cells,) E2
+    cell_source_pu: ComplexArray  # (cells,) E
 
 
-def create_negative_sequence(grid: Grid, phasors: Phasors) -> NegativeSequence:
-    mv, unit = grid.mv, np.array(phasors)
-    impedance_pu = unit @ (mv.resistance_pu + 1j * mv.reactance_pu) @ unit.conj() / len(unit)
-    cell_phasors = np.tile(unit.conj(), (grid.cell_count, 1))
-    for phase, shift_deg in enumerate(grid.supplies.get_shifts_deg()[: len(unit)]):
-        if shift_deg.size:
-            cell_phasors[:, phase] *= np.exp(-2j * np.radians(shift_deg))
-    by_bus = np.zeros((4, len(mv.parent)), np.complex64)
-    self_pu = np.hypot(mv.resistance_pu[:, 0, 0], mv.reactance_pu[:, 0, 0])
-    charging_var = grid.charging.get_unbalanced_var(len(mv.parent))
-    return NegativeSequence(
-        impedance_pu=impedance_pu.astype(np.complex64),
-        path_impedance_pu=by_bus[0],
-        current_pu=by_bus[1],
-        voltage_pu=by_bus[2],
-        tap_source_pu=by_bus[3],
-        charging_current_pu=(-1j / 3 * charging_var).astype(np.complex64),
-        is_polyphase=abs(impedance_pu) >= 1e-3 * self_pu,
-        cell_phasors=cell_phasors,
-        cell_current_pu=np.zeros(grid.cell_count, np.complex64),
-        cell_source_pu=np.zeros(grid.cell_count, np.complex64),
+class Imbalance(NamedTuple):
+    negative: SequenceNetwork
+    zero: SequenceNetwork
+    is_polyphase: BoolArray  # (MV buses,) false for the equivalent of a single-phase branch
+    has_zero_sequence: bool  # if false, the voltages and currents of `zero` stay zero
+
+    def sum_bus_voltages_pu(self, buses: slice) -> ComplexArray:
+        """Return what the MV sweeps omit from each phase's voltage, of shape (buses, P)."""
+        negative_pu, zero_pu = (
+            network.voltage_pu[buses, None] * network.bus_phasors[buses]
+            for network in (self.negative, self.zero)
+        )
+        return np.asarray(negative_pu + zero_pu)
+
+
+def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
+    """Also return `grid.mv` without the imbalance of fixed power that these networks carry."""
+    mv, grounding, unit = grid.mv, grid.grounding, np.array(phasors)
+    bus_count = len(mv.parent)
+    bus_squares = _square_phasors(unit, grounding.get_shifts_deg(), bus_count)
+    cell_squares = _square_phasors(unit, grid.supplies.get_shifts_deg(), grid.cell_count)
+    is_grounded = grounding.mark_grounded(bus_count)
+    fixed_va = np.zeros((2, bus_count, len(unit)), np.complex64)
+    if is_grounded.any() and mv.fixed_power.size:
+        load_w, load_var, generation_w, generation_var = mv.fixed_power
+        fixed_va[:] = -load_w - 1j * load_var, generation_w + 1j * generation_var
+        mean_power = mv.fixed_power.mean(axis=2, keepdims=True)
+        mv = mv._replace(fixed_power=mean_power.repeat(len(unit), axis=2))
+
+    def create_network(
+        impedance_pu: ComplexArray,
+        charging_var: ComplexArray,
+        is_joined: BoolArray,
+        bus_responses: ComplexArray,
+        cell_responses: ComplexArray,
+    ) -> SequenceNetwork:
+        by_bus = np.zeros((4, bus_count), np.complex64)
+        return SequenceNetwork(
+            impedance_pu=impedance_pu.astype(np.complex64),
+            path_impedance_pu=by_bus[0],
+            current_pu=by_bus[1],
+            voltage_pu=by_bus[2],
+            tap_source_pu=by_bus[3],
+            charging_current_pu=(-1j / 3 * charging_var).astype(np.complex64),
+            is_joined=is_joined,
+            fixed_current_pu=(fixed_va * bus_responses).conj().mean(axis=2).astype(np.complex64),
+            bus_phasors=(unit * bus_responses).astype(np.complex64),
+            cell_phasors=(unit * cell_responses).astype(np.complex64),
+            cell_current_pu=np.zeros(grid.cell_count, np.complex64),
+            cell_source_pu=np.zeros(grid.cell_count, np.complex64),
+        )
+
+    negative_pu = unit @ (mv.resistance_pu + 1j * mv.reactance_pu) @ unit.conj() / len(unit)
+    charging_var = grid.charging.get_unbalanced_var(bus_count)
+    negative = create_network(
+        negative_pu, charging_var, mv.parent >= 0, bus_squares.conj(), cell_squares.conj()
     )
+    zero = create_network(
+        grounding.get_impedance_pu(bus_count),
+        charging_var.conj() * is_grounded,
+        grounding.mark_joined(bus_count) & (mv.parent >= 0),
+        bus_squares * is_grounded[:, None],
+        cell_squares * grid.primaries.mark_grounded(grid.cell_count)[:, None],
+    )
+    self_pu = np.hypot(mv.resistance_pu[:, 0, 0], mv.reactance_pu[:, 0, 0])
+    is_polyphase = abs(negative_pu) >= 1e-3 * self_pu
+    return Imbalance(negative, zero, is_polyphase, bool(is_grounded.any())), mv
+
+
+def _square_phasors(
+    unit: ComplexArray, shifts_deg: Sequence[Float32Array], element_count: int
+) -> ComplexArray:
+    """Return the square of each conductor's true unit phasor, of shape (elements, P)."""
+    squares = np.tile(unit**2, (element_count, 1))
+    for phase, shift_deg in enumerate(shifts_deg[: len(unit)]):
+        if shift_deg.size:
+            squares[:, phase] *= np.exp(2j * np.radians(shift_deg))
+    return squares
 
 
 @inline_kernel
-def solve_negative_sequence(
-    mv: Forest,
-    lv: Forest,
-    phasors: Phasors,
-    feeder: int,
-    flows: tuple[Flow, Flow],
-    state: NegativeSequence,
+def solve_imbalance(
+    mv: Forest, lv: Forest, feeder: int, flows: tuple[Flow, Flow], imbalance: Imbalance
 ) -> None:
-    """Update the feeder's part of `state` from the currents in its cells' first branches."""
+    """Update the feeder's part of `imbalance` from the currents in its cells' first branches."""
+    for index in range(1 + imbalance.has_zero_sequence):
+        _solve_sequence(mv, lv, feeder, flows, imbalance.zero if index else imbalance.negative)
+
+
+@inline_kernel
+def _solve_sequence(
+    mv: Forest, lv: Forest, feeder: int, flows: tuple[Flow, Flow], state: SequenceNetwork
+) -> None:
     mv_flow, lv_flow = flows
     start, stop = mv.bus_start[feeder], mv.bus_start[feeder + 1]
     cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
+    load_share, generation_share = mv_flow.fixed_shares
     for bus in range(start, stop):
-        state.current_pu[bus] = state.charging_current_pu[bus]
+        fixed_pu = load_share * state.fixed_current_pu[0, bus]
+        fixed_pu += generation_share * state.fixed_current_pu[1, bus]
+        voltage_pu = mv_flow.voltage_pu[3 * bus]
+        fixed_pu *= voltage_pu * (1 / (square_magnitude(voltage_pu) + 1e-12))
+        state.current_pu[bus] = state.charging_current_pu[bus] + fixed_pu
     for cell in cells:
         current = 0j
-        for phase in range(len(phasors)):
+        for phase in range(3):
             rotation = state.cell_phasors[cell, phase].conjugate()
             current += rotation * lv_flow.current_pu[3 * lv.bus_start[cell] + phase]
         current *= _get_direction(mv_flow, start + mv.connection_bus[cell])
         state.cell_current_pu[cell] = current * (lv.voltage_ratio[cell] / 3)
         state.current_pu[start + mv.connection_bus[cell]] += state.cell_current_pu[cell]
     for bus in range(stop - 1, start - 1, -1):
-        if mv.parent[bus] >= 0:
+        if state.is_joined[bus]:
             state.current_pu[start + mv.parent[bus]] += state.current_pu[bus]
     for bus in range(start, stop):
         state.path_impedance_pu[bus] = state.impedance_pu[bus]
         state.voltage_pu[bus] = state.impedance_pu[bus] * state.current_pu[bus]
         state.voltage_pu[bus] += state.tap_source_pu[bus] * _get_direction(mv_flow, bus)
-        if mv.parent[bus] >= 0:
+        if state.is_joined[bus]:
             state.path_impedance_pu[bus] += state.path_impedance_pu[start + mv.parent[bus]]
             state.voltage_pu[bus] += state.voltage_pu[start + mv.parent[bus]]
     for cell in cells:
@@ -106,19 +179,25 @@ def _get_direction(mv_flow: Flow, bus: int) -> complex:
 
 
 @inline_kernel
-def get_cell_sources_pu(state: NegativeSequence, phasors: Phasors, cell: int) -> Phasors:
-    """Return the part of each phase's no-load voltage that other cells' imbalance causes."""
+def get_cell_sources_pu(imbalance: Imbalance, phasors: Phasors, cell: int) -> Phasors:
+    """Return the part of each phase's no-load voltage that the imbalance elsewhere causes."""
     if len(phasors) == 1:
         return NO_IMBALANCE
-    source_pu, units = state.cell_source_pu[cell], state.cell_phasors
-    return source_pu * units[cell, 0], source_pu * units[cell, 1], source_pu * units[cell, 2]
+    negative_pu, negative = imbalance.negative.cell_source_pu[cell], imbalance.negative.cell_phasors
+    zero_pu, zero = imbalance.zero.cell_source_pu[cell], imbalance.zero.cell_phasors
+    return (
+        negative_pu * negative[cell, 0] + zero_pu * zero[cell, 0],
+        negative_pu * negative[cell, 1] + zero_pu * zero[cell, 1],
+        negative_pu * negative[cell, 2] + zero_pu * zero[cell, 2],
+    )
 
 
 @inline_kernel
-def add_negative_sequence_currents(
-    mv: Forest, phasors: Phasors, feeder: int, state: NegativeSequence, mv_flow: Flow
-) -> None:
+def add_imbalance_currents(mv: Forest, feeder: int, imbalance: Imbalance, mv_flow: Flow) -> None:
+    negative, zero = imbalance.negative, imbalance.zero
     for bus in range(mv.bus_start[feeder], mv.bus_start[feeder + 1]):
-        for phase in range(len(phasors)):
-            rotation = phasors[phase].conjugate() * state.is_polyphase[bus]
-            mv_flow.current_pu[3 * bus + phase] += rotation * state.current_pu[bus]
+        for phase in range(3 * imbalance.is_polyphase[bus]):
+            mv_flow.current_pu[3 * bus + phase] += (
+                negative.bus_phasors[bus, phase] * negative.current_pu[bus]
+                + zero.bus_phasors[bus, phase] * zero.current_pu[bus]
+            )

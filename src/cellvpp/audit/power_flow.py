@@ -1,7 +1,7 @@
 """Nonlinear AC power flow over the MV and LV trees, by backward and forward sweeps.
 
 A cell's complex power, losses included, divides equally among its MV phases. Its LV source is
-the mean magnitude of those phases, plus the negative sequence that the other cells cause.
+the mean magnitude of those phases, plus the imbalance that the rest of the feeder causes.
 """
 
 import cmath
@@ -13,11 +13,11 @@ import numpy as np
 
 from cellvpp.audit.imbalance import (
     NO_IMBALANCE,
-    NegativeSequence,
-    add_negative_sequence_currents,
-    create_negative_sequence,
+    Imbalance,
+    add_imbalance_currents,
+    create_imbalance,
     get_cell_sources_pu,
-    solve_negative_sequence,
+    solve_imbalance,
 )
 from cellvpp.audit.sweeps import (
     ComplexArray,
@@ -36,7 +36,7 @@ from cellvpp.grid.model import (
     Forest,
     Grid,
 )
-from cellvpp.numerics.arrays import PHASORS, BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
 
@@ -66,7 +66,7 @@ class Solution(NamedTuple):
     has_diverged: BoolArray  # (feeders,) where true, the other fields hold the last sweep
     is_tap_pending: BoolArray  # (cells,) a regulator above it is out of its band, with taps left
     mv_gain: Float64Array  # as `TappedGrid.gain`; `mv` is referred to each feeder's source
-    mv_negative_pu: ComplexArray  # (MV buses,) the negative sequence, which `mv` omits
+    imbalance: Imbalance  # which the voltages of `mv` omit
 
 
 class ConvergenceError(ArithmeticError):
@@ -87,8 +87,8 @@ class PowerFlow:
         )
         self._mv_voltage_pu = np.full((len(grid.mv.parent), phase_count), self._phasors).ravel()
         self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self._phasors).ravel()
-        self._negative_sequence = create_negative_sequence(grid, self._phasors)
-        self.tapped = TappedGrid(grid, self._negative_sequence, self._mv_voltage_pu)
+        self._imbalance, mv = create_imbalance(grid, self._phasors)
+        self.tapped = TappedGrid(grid._replace(mv=mv), self._imbalance, self._mv_voltage_pu)
         self._diverged_feeders: set[int] = set()
 
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
@@ -142,7 +142,7 @@ class PowerFlow:
             np.zeros(grid.feeder_count, np.bool_),
             np.zeros(grid.cell_count, np.bool_),
             self.tapped.gain,
-            self._negative_sequence.voltage_pu,
+            self._imbalance,
         )
         terminal_va = injections.terminal_va
         if terminal_va is None:
@@ -157,7 +157,6 @@ class PowerFlow:
             span,
             self._change_pu,
             max_sweep_count,
-            self._negative_sequence,
             solution,
         )
         if self.tapped.taps.size:
@@ -189,8 +188,8 @@ def compute_mv_voltages_pu(grid: Grid, solution: Solution, feeders: range) -> Fl
     voltage_pu = solution.mv.voltage_pu.reshape(bus_count, -1)[buses]
     gain = np.broadcast_to(solution.mv_gain, bus_count)[buses, None]
     with np.errstate(all="ignore"):  # the voltages of a feeder that diverged can overflow
-        negative_pu = solution.mv_negative_pu[buses, None] * PHASORS[: voltage_pu.shape[1]].conj()
-        return np.asarray(gain * abs(voltage_pu + negative_pu), np.float32)
+        imbalance_pu = solution.imbalance.sum_bus_voltages_pu(buses)
+        return np.asarray(gain * abs(voltage_pu + imbalance_pu), np.float32)
 
 
 def split_into_slices(grid: Grid, bus_count: int | None = None) -> list[range]:
@@ -221,7 +220,6 @@ def _solve_feeders(
     feeder_span: tuple[int, int],
     change_pu: float,
     max_sweep_count: int,
-    negative: NegativeSequence,
     solution: Solution,
 ) -> None:
     for feeder in range(*feeder_span):
@@ -240,18 +238,16 @@ def _solve_feeders(
             sweep_backward(mv, phasors, feeder, solution.mv)
             sweep_forward(mv, phasors, feeder, source_pu[feeder], NO_IMBALANCE, solution.mv)
             if len(phasors) > 1:
-                solve_negative_sequence(
-                    mv, lv, phasors, feeder, (solution.mv, solution.lv), negative
-                )
+                solve_imbalance(mv, lv, feeder, (solution.mv, solution.lv), solution.imbalance)
             is_converged = is_bounded = True
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]
                 terminal_pu = _measure_voltage_pu(
                     solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
                 )
-                negative_pu = get_cell_sources_pu(negative, phasors, cell)
+                imbalance_pu = get_cell_sources_pu(solution.imbalance, phasors, cell)
                 change, lowest, highest = sweep_forward(
-                    lv, phasors, cell, terminal_pu, negative_pu, solution.lv
+                    lv, phasors, cell, terminal_pu, imbalance_pu, solution.lv
                 )
                 solution.extremes_pu[MINIMUM, cell] = lowest
                 solution.extremes_pu[MAXIMUM, cell] = highest
@@ -261,7 +257,7 @@ def _solve_feeders(
             if is_converged or not is_bounded:
                 break
         if len(phasors) > 1:
-            add_negative_sequence_currents(mv, phasors, feeder, negative, solution.mv)
+            add_imbalance_currents(mv, feeder, solution.imbalance, solution.mv)
 
 
 @kernel

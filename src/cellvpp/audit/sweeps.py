@@ -144,11 +144,11 @@ def sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> c
 
 @inline_kernel
 def sweep_forward(
-    forest: Forest, phasors: Phasors, tree: int, source_pu: float, negative_pu: Phasors, flow: Flow
+    forest: Forest, phasors: Phasors, tree: int, source_pu: float, imbalance_pu: Phasors, flow: Flow
 ) -> tuple[float, float, float]:
     """Update the tree's voltages. Return their largest change, minimum and maximum.
 
-    `source_pu` and `negative_pu` are the source's positive sequence, and its negative by phase.
+    `source_pu` and `imbalance_pu` are the source's positive sequence, and the others by phase.
     """
     phase_count = len(phasors)
     start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
@@ -162,7 +162,7 @@ def sweep_forward(
         for phase in range(phase_count):
             if parents[bus] < 0:
                 voltage = (
-                    phasors[phase] * no_load_pu + negative_pu[phase] * forest.voltage_ratio[tree]
+                    phasors[phase] * no_load_pu + imbalance_pu[phase] * forest.voltage_ratio[tree]
                 )
             else:
                 voltage = voltage_pu[np.uint32(parents[bus] * phase_count + phase)]

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.audit.compensation import Compensators
-from cellvpp.audit.imbalance import NegativeSequence
+from cellvpp.audit.imbalance import Imbalance
 from cellvpp.audit.sweeps import ComplexArray, Flow
 from cellvpp.grid.model import Grid
 from cellvpp.numerics.arrays import PHASORS, BoolArray, Float64Array
@@ -20,11 +20,11 @@ _RATIO_TOLERANCE: Final = 2e-5
 class TappedGrid:
     """`mv` and `lv` are the forests at `taps`, of shape (3, regulators).
 
-    It reads the power flow's `negative` and `voltage_pu`, and updates the former.
+    It reads the power flow's `imbalance` and `voltage_pu`, and updates the former.
     """
 
-    def __init__(self, grid: Grid, negative: NegativeSequence, voltage_pu: ComplexArray) -> None:
-        self._grid, self._negative, self.mv, self.lv = grid, negative, grid.mv, grid.lv
+    def __init__(self, grid: Grid, imbalance: Imbalance, voltage_pu: ComplexArray) -> None:
+        self._grid, self._imbalance, self.mv, self.lv = grid, imbalance, grid.mv, grid.lv
         self._buses = np.flatnonzero(grid.regulators.tap_step)
         self.regulators = grid.regulators.select_buses(self._buses)
         self.taps: Float64Array = np.full((3, len(self._buses)), np.nan)
@@ -33,7 +33,9 @@ class TappedGrid:
             return
         mv = grid.mv
         self._voltage_pu = voltage_pu.reshape(len(mv.parent), -1)
-        self._negative_pu = negative.impedance_pu.copy()
+        self._negative_pu = imbalance.negative.impedance_pu.copy()
+        self._zero_pu = imbalance.zero.impedance_pu.copy()
+        self._is_grounded = grid.grounding.mark_grounded(len(mv.parent))
         self._feeders = mv.bus_start.searchsorted(self._buses, side="right") - 1
         parents = mv.parent + mv.bus_start[:-1].repeat(np.diff(mv.bus_start))
         self._zone = np.full(len(parents), -1)  # each bus's nearest regulator
@@ -49,7 +51,7 @@ class TappedGrid:
         is_outside = [self._multiply_along_paths(row) for row in 1 - np.eye(len(self._buses))]
         is_below = np.array(is_outside)[:, self._cell_zone] == 0
         self._compensators = Compensators(
-            grid, negative, self._buses, self._sensed_phasors, cell_buses, is_below
+            grid, imbalance, self._buses, self._sensed_phasors, cell_buses, is_below
         )
         self.set_taps(np.tile(self.regulators.initial_tap.astype(np.float64), (3, 1)))
 
@@ -75,12 +77,13 @@ class TappedGrid:
         )
         cell_ratio = lv.voltage_ratio * zone_gain[self._cell_zone]
         self.lv = lv._replace(voltage_ratio=cell_ratio.astype(np.float32))
-        negative = self._negative
-        negative.impedance_pu[:] = scale * (
-            self._negative_pu + 1j * added_pu * negative.is_polyphase
-        )
+        negative, zero, is_polyphase, _ = self._imbalance
+        reactor_pu = 1j * added_pu * is_polyphase
+        negative.impedance_pu[:] = scale * (self._negative_pu + reactor_pu)
+        zero.impedance_pu[:] = scale * (self._zero_pu + reactor_pu * self._is_grounded)
         imbalance_pu = ((self._ratios / mean_ratio - 1) * self._sensed_phasors**2).mean(axis=0)
-        negative.tap_source_pu[buses] = imbalance_pu / self.gain[buses]
+        negative.tap_source_pu[buses] = source_pu = imbalance_pu / self.gain[buses]
+        zero.tap_source_pu[buses] = source_pu.conj() * self._is_grounded[buses]
 
     def measure_currents(self, mv: Flow, lv: Flow, feeders: range) -> None:
         """Give the line drop compensators of `feeders` the currents of a sweep."""
@@ -97,8 +100,13 @@ class TappedGrid:
         """Return the voltage that each control senses, of shape (3, regulators)."""
         positive_pu = abs(self._voltage_pu[self._buses]).mean(axis=1)
         direction = np.exp(1j * np.angle(self._voltage_pu[self._buses, 0]))
-        negative_pu = self._negative.voltage_pu[self._buses] / direction / self._sensed_phasors**2
-        zero_pu = positive_pu * (self._ratios / self._ratios.mean(axis=0) - 1) / 2
+        negative, zero, squares = *self._imbalance[:2], self._sensed_phasors**2
+        negative_pu = negative.voltage_pu[self._buses] / direction / squares
+        zero_pu = np.where(
+            self._is_grounded[self._buses],
+            zero.voltage_pu[self._buses] / direction * squares,
+            positive_pu * (self._ratios / self._ratios.mean(axis=0) - 1) / 2,  # of its own taps
+        )
         gain, rise_pu = self.gain[self._buses], self._compensators.rise_pu
         sensed_pu = abs(gain * (positive_pu + negative_pu + zero_pu) + rise_pu / gain)
         return np.asarray(np.nan_to_num(sensed_pu, nan=1).clip(0.1, 10))

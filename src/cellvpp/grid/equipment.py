@@ -4,7 +4,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.numerics.arrays import ComplexArray, Float32Array, Float64Array
+from cellvpp.numerics.arrays import BoolArray, ComplexArray, Float32Array, Float64Array
 
 _EMPTY: Final = np.zeros(0, np.float32)
 
@@ -110,6 +110,47 @@ class VoltageMargins(NamedTuple):
         return np.column_stack([max_pu * (1 - upper), min_pu * (1 + lower)])
 
 
+class Grounding(NamedTuple):
+    """By MV bus: the zero-sequence network, which the matrices of `Grid.mv` leave out.
+
+    A bus is *grounded* if its zero sequence reaches a cell. A grid from an earlier release has no
+    such record, and has the magnitude of that impedance added to its negative sequence.
+    """
+
+    is_grounded: Float32Array = _EMPTY  # 1 or 0
+    has_delta_winding: Float32Array = _EMPTY  # 1 if its branch passes no zero sequence upstream
+    zero_sequence_resistance_pu: Float32Array = _EMPTY  # of its branch
+    zero_sequence_reactance_pu: Float32Array = _EMPTY
+    bus_shift_a_deg: Float32Array = _EMPTY  # as in `Supplies`
+    bus_shift_b_deg: Float32Array = _EMPTY
+    bus_shift_c_deg: Float32Array = _EMPTY
+
+    def mark_grounded(self, bus_count: int) -> BoolArray:
+        return np.resize(self.is_grounded, bus_count) != 0
+
+    def mark_joined(self, bus_count: int) -> BoolArray:
+        """Mark the buses that share the zero sequence of their parent."""
+        has_no_delta = np.resize(self.has_delta_winding, bus_count) == 0
+        return np.asarray(self.mark_grounded(bus_count) & has_no_delta)
+
+    def get_impedance_pu(self, bus_count: int) -> ComplexArray:
+        resistance_pu = np.resize(self.zero_sequence_resistance_pu, bus_count)
+        reactance_pu = np.resize(self.zero_sequence_reactance_pu, bus_count)
+        return np.asarray(resistance_pu + 1j * reactance_pu, np.complex128)
+
+    def get_shifts_deg(self) -> tuple[Float32Array, ...]:
+        return self.bus_shift_a_deg, self.bus_shift_b_deg, self.bus_shift_c_deg
+
+
+class Primaries(NamedTuple):
+    """By cell: how its transformer connects to the feeder."""
+
+    has_grounded_primary: Float32Array = _EMPTY  # 0 for a delta or line-to-line winding, else 1
+
+    def mark_grounded(self, cell_count: int) -> BoolArray:
+        return np.resize(self.has_grounded_primary, cell_count) != 0
+
+
 # By field of `Grid`: the record's type, and the kind of element that it describes.
 EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "supplies": (Supplies, "cells"),
@@ -118,4 +159,6 @@ EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "substations": (Substations, "mv_buses"),
     "compensation": (Compensation, "mv_buses"),
     "voltage_margins": (VoltageMargins, "mv_buses"),
+    "grounding": (Grounding, "mv_buses"),
+    "primaries": (Primaries, "cells"),
 }

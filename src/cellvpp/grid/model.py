@@ -12,6 +12,8 @@ from numpy.typing import ArrayLike
 from cellvpp.grid.equipment import (
     Charging,
     Compensation,
+    Grounding,
+    Primaries,
     Regulators,
     Substations,
     Supplies,
@@ -143,6 +145,8 @@ class Grid(NamedTuple):
     substations: Substations = Substations()
     compensation: Compensation = Compensation()
     voltage_margins: VoltageMargins = VoltageMargins()
+    grounding: Grounding = Grounding()
+    primaries: Primaries = Primaries()
 
     @property
     def first_feeder(self) -> int:

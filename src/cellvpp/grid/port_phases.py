@@ -14,14 +14,17 @@ def assign_port_phases(grid: Grid) -> tuple[Int64Array, BoolArray]:
     """Return each port's feeder phase, (cells, P), and the trees in which some port has none.
 
     A phase at the angle a exchanges negative sequence at 2a, so both halves of a centre-tapped
-    winding are one phase. Angles count from a tree's first home, because only differences matter.
-    Transformers that are 30 degrees apart make a tree mixed.
+    winding are one phase. Angles count from the MV bus of a tree's first cell, turned to fit that
+    cell's first home. Transformers that are 30 degrees apart make a tree mixed.
     """
     lv, cell_start, phase_count = grid.lv, grid.mv.connection_start, grid.lv.resistance_pu.shape[1]
     shifts_deg = np.transpose(
         [np.resize(s, grid.cell_count) for s in grid.supplies.get_shifts_deg()]
     )
     squares = (PHASORS * np.exp(1j * np.radians(shifts_deg * (phase_count > 1)))) ** 2
+    first_buses = grid.mv.bus_start[:-1] + grid.mv.connection_bus[cell_start[:-1]]
+    bus_shift_deg = np.resize(grid.grounding.bus_shift_a_deg, len(grid.mv.parent))[first_buses]
+    squares /= np.exp(2j * np.radians(bus_shift_deg)).repeat(np.diff(cell_start))[:, None]
     is_used = _mark_used_phases(lv)
     first = squares[cell_start[:-1], is_used[cell_start[:-1]].argmax(axis=1)]
     squares /= np.exp(1j * np.angle(first**3) / 3).repeat(np.diff(cell_start))[:, None]

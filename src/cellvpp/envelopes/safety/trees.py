@@ -29,6 +29,7 @@ from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     PHASORS,
+    BoolArray,
     ComplexArray,
     Float32Array,
     Float64Array,
@@ -124,8 +125,9 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     """Model the joined `grid`'s MV trees, with one more bus for each cell's ports.
 
     Cells exchange all three sequences. A cell's first branch already has the path of its own
-    negative sequence, so the branch to its ports subtracts that path. A grid stores a shared zero
-    sequence as the excess of the negative sequence's magnitude over the positive's.
+    negative and zero sequence, so the branch to its ports subtracts that path. A tree has the exact
+    zero sequence if all of its cells share one, and otherwise a bound. A grid with no `Grounding`
+    stores it as the excess of the negative sequence's magnitude over the positive's.
     """
     mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
     rotation = _ROTATION[:phase_count, :phase_count]
@@ -136,17 +138,22 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
 
     port_phases, is_mixed = assign_port_phases(grid)
     forest, buses, port_buses = _add_port_buses(grid, port_phases)
-    zero_pu = negative_pu * (1 - abs(positive_pu) / abs(negative_pu).clip(1e-30)).clip(0)
-    sequences_pu = np.zeros((3, len(forest.parent)), complex)
-    sequences_pu[:, buses] = positive_pu, negative_pu - zero_pu, zero_pu
-    own_pu = accumulate_paths(mv, negative_pu - zero_pu)[get_connection_buses(mv)]
-    sequences_pu[1, port_buses] = -own_pu
-    positive_pu, negative_pu, zero_pu = sequences_pu
+    is_grounded = grid.grounding.mark_grounded(len(mv.parent))
+    folded_pu = negative_pu * (1 - abs(positive_pu) / abs(negative_pu).clip(1e-30)).clip(0)
+    folded_pu *= ~is_grounded
+    zero_pu = grid.grounding.get_impedance_pu(len(mv.parent)) / 3
+    imbalance_pu = np.column_stack([negative_pu - folded_pu, zero_pu])
+    sequences_pu = np.zeros((4, len(forest.parent)), complex)
+    sequences_pu[:, buses] = positive_pu, folded_pu, *imbalance_pu.T
+    sequences_pu[2:, port_buses] = -accumulate_paths(mv, imbalance_pu)[get_connection_buses(mv)].T
+    positive_pu, folded_pu, negative_pu, zero_pu = sequences_pu
+    is_exact = (_mark_single_ground(grid) & ~is_mixed).repeat(np.diff(forest.bus_start))
     is_mixed = is_mixed.repeat(np.diff(forest.bus_start))
     impedance_pu = np.multiply.outer(negative_pu * ~is_mixed, rotation**2)
-    impedance_pu += positive_pu[:, None, None]
+    impedance_pu += np.multiply.outer(zero_pu * is_exact, rotation) + positive_pu[:, None, None]
     spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_mixed
-    coupling = Coupling(accumulate_paths(forest, zero_pu), spread_pu, is_mixed)
+    bounded_pu = accumulate_paths(forest, folded_pu + zero_pu * ~is_exact)
+    coupling = Coupling(bounded_pu, spread_pu, is_mixed)
     tier = _build_tier(forest, impedance_pu, coupling, IMPORT_VA_PER_W, planning)
 
     slots = tier.trees.slots
@@ -155,6 +162,16 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     is_equivalent = (abs(negative_pu) < 1e-3 * abs(positive_pu))[slots["bus"]]
     slots["share"][is_equivalent] = 1 / phase_count
     return tier
+
+
+def _mark_single_ground(grid: Grid) -> BoolArray:
+    """Mark the MV trees in which no delta winding is below a grounded bus, a cell's included."""
+    mv, bus_count = grid.mv, len(grid.mv.parent)
+    parents = mv.bus_start[:-1].repeat(np.diff(mv.bus_start)) + mv.parent
+    is_grounded = grid.grounding.mark_grounded(bus_count)
+    is_blocked = (mv.parent >= 0) & is_grounded[parents] & ~grid.grounding.mark_joined(bus_count)
+    is_blocked[get_connection_buses(mv)[~grid.primaries.mark_grounded(grid.cell_count)]] = True
+    return np.asarray(~np.logical_or.reduceat(is_blocked, mv.bus_start[:-1]))
 
 
 def accumulate_paths(forest: Forest, values: Any) -> Any:

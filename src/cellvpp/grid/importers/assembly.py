@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.grid.equipment import Grounding, Primaries
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
@@ -20,17 +21,16 @@ from cellvpp.grid.importers.equipment import (
     tabulate_substations,
     tabulate_supplies,
 )
-from cellvpp.grid.importers.grounding import compute_loop_gains
+from cellvpp.grid.importers.grounding import compute_loop_gains, tabulate_grounding
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
-    NEGATIVE_SEQUENCE,
     POSITIVE_SEQUENCE,
     SEQUENCE_PROJECTORS,
     ZERO_SEQUENCE,
     Network,
     compute_sequence_impedances,
 )
-from cellvpp.grid.importers.phases import compute_imbalance_projectors
+from cellvpp.grid.importers.phases import compute_imbalance_projectors, find_primary_phases
 from cellvpp.grid.importers.radial import RadialNetwork, TracedBus
 from cellvpp.grid.importers.reduction import reduce_buses
 from cellvpp.grid.importers.voltage_limits import (
@@ -88,20 +88,20 @@ def assemble_grid(
     table = _tabulate_buses(radial, connections, nominal_voltage_v)
     cell_roots, home_cell = np.unique(table.cell_root[connections.home_bus], return_inverse=True)
     sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
-    _move_fixed_power_upstream(table, cell_roots)
+    traced_buses, zero_pu = _list_table_buses(radial), None
+    _move_fixed_power_upstream(table, traced_buses, cell_roots)
     if network.phase_count == 3:
         _amplify_zero_sequence(table, compute_loop_gains(network, radial))
         all_roots = np.r_[cell_roots, connections.uncontrolled_roots].astype(np.int32)
         _add_upstream_imbalance(table, radial, all_roots)
-        _fold_shared_zero_sequence(table, radial, connections)
-        _replace_feeder_zero_sequence(table)
+        zero_pu = _extract_feeder_zero_sequence(table)
     charging_rise_pu, charging_flow_var = _apply_line_charging(table, connections.charging_var)
 
     ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
     is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
     mv_buses: IndexArray = np.r_[np.flatnonzero(is_mv[: len(radial.buses)]), ideal_buses]
     mv_buses = mv_buses[np.argsort(table.source[mv_buses], kind="stable")]
-    traced_buses, edges_pu = _list_table_buses(radial), np.array(limits_pu)
+    edges_pu = np.array(limits_pu)
     bus_limits_pu = np.outer(1 / compute_nominal_ratios(network, traced_buses), edges_pu)
     bus_limits_pu[:, EXPORT] *= 1 - charging_rise_pu
     for root in connections.uncontrolled_roots:
@@ -124,6 +124,11 @@ def assemble_grid(
         connection_phases=[load.phases for load in connections.loads],
     )
     feeder_buses = [traced_buses[bus] for bus in mv_buses]
+    grounding, primaries = Grounding(), Primaries()
+    if zero_pu is not None:
+        grounding, primaries = tabulate_grounding(
+            traced_buses, zero_pu, mv_buses.tolist(), cell_roots.tolist()
+        )
     grid = Grid(
         ids=create_ids((len(sources), len(cell_roots), len(home_cell))),
         mv=_build_forest(table, mv, network.phase_count),
@@ -135,7 +140,9 @@ def assemble_grid(
             feeders=encode_names([network.sources[source].name for source in sources]),
         ),
         contracts=_tabulate_contracts(network, connections),
-        supplies=tabulate_supplies(radial.buses, cell_roots.tolist(), nominal_voltage_v),
+        supplies=tabulate_supplies(
+            radial.buses, cell_roots.tolist(), nominal_voltage_v, bool(grounding.is_grounded.size)
+        ),
         regulators=tabulate_regulators(
             feeder_buses, charging_rise_pu[mv_buses], charging_flow_var[mv_buses]
         ),
@@ -145,6 +152,8 @@ def assemble_grid(
         substations=tabulate_substations(traced_buses, mv_buses.tolist()),
         compensation=tabulate_compensation(feeder_buses),
         voltage_margins=tabulate_margins(bus_limits_pu[mv_buses], edges_pu),
+        grounding=grounding,
+        primaries=primaries,
     )
     return StoredGrid(grid)
 
@@ -228,11 +237,16 @@ def _tabulate_buses(
     )
 
 
-def _move_fixed_power_upstream(table: _BusTable, cell_roots: Int32Array) -> None:
+def _move_fixed_power_upstream(
+    table: _BusTable, traced_buses: list[TracedBus], cell_roots: Int32Array
+) -> None:
     """Add the fixed power of each cell that is not in `cell_roots` to the bus that supplies it."""
     buses = np.flatnonzero((table.cell_root >= 0) & ~np.isin(table.cell_root, cell_roots))
+    roots = table.cell_root[buses]
+    phases = [find_primary_phases(traced_buses, root) for root in roots.tolist()]
+    nodes = table.parent[roots, None], np.array(phases, np.intp).reshape(-1, 3)
     for power in (*table.fixed_power, *table.unbalanced_power):
-        np.add.at(power, table.parent[table.cell_root[buses]], power[buses])
+        np.add.at(power, nodes, power[buses])
 
 
 def _sum_subtrees(table: _BusTable, values: NDArray[np.number]) -> Float64Array:
@@ -293,43 +307,19 @@ def _add_upstream_imbalance(
     )
 
 
-def _fold_shared_zero_sequence(
-    table: _BusTable, radial: RadialNetwork, connections: Connections
-) -> None:
-    """Add |Z0| to |Z2| of each feeder branch that carries zero sequence from elsewhere to a cell.
+def _extract_feeder_zero_sequence(table: _BusTable) -> ComplexArray:
+    """Return each branch's zero-sequence impedance. Feeders get the positive sequence's instead.
 
-    The envelope model bounds the imbalance between cells by the magnitude of Z2 alone.
-    """
-    is_unbalanced = np.asarray(table.unbalanced_power.max(axis=(0, 2)) >= 1)
-    is_unbalanced[
-        connections.home_bus[[each.phases != ALL_PHASES for each in connections.loads]]
-    ] = True
-    counts = np.zeros((len(table.parent), 3))  # of cells, unbalanced cells and unbalanced MV buses
-    counts[table.cell_root[connections.home_bus], 0] = 1
-    counts[table.cell_root[is_unbalanced & (table.cell_root >= 0)], 1] = 1
-    counts[is_unbalanced & (table.cell_root < 0), 2] = 1
-    for index, bus in reversed(list(enumerate(radial.buses))):
-        if bus.parent >= 0 and not bus.branch.blocks_zero_sequence:
-            counts[bus.parent] += counts[index]
-    is_shared = (counts >= (2, 1, 0)).all(axis=1) | (counts >= (1, 0, 1)).all(axis=1)
-    zero_pu, _, negative_pu = compute_sequence_impedances(table.impedance_pu[is_shared]).T
-    added_pu = abs(zero_pu) * np.exp(1j * np.angle(negative_pu))
-    table.impedance_pu[is_shared] += (
-        added_pu[:, None, None] * SEQUENCE_PROJECTORS[NEGATIVE_SEQUENCE]
-    )
-
-
-def _replace_feeder_zero_sequence(table: _BusTable) -> None:
-    """Give feeder branches their positive-sequence impedance in the zero sequence too.
-
-    Cells draw no zero-sequence current there. The true value is kilohms for an ungrounded source,
+    The MV sweeps draw no zero-sequence current. The true value is kilohms for an ungrounded source,
     which would make a power flow with constant-power cells diverge.
     """
+    zero_pu = compute_sequence_impedances(table.impedance_pu)[:, ZERO_SEQUENCE]
     is_mv = table.cell_root < 0
     impedance_pu, projector = table.impedance_pu[is_mv], SEQUENCE_PROJECTORS[ZERO_SEQUENCE]
     positive_pu = compute_sequence_impedances(impedance_pu)[:, POSITIVE_SEQUENCE, None, None]
     complement = np.eye(3) - projector
     table.impedance_pu[is_mv] = complement @ impedance_pu @ complement + positive_pu * projector
+    return zero_pu
 
 
 class _Selection(NamedTuple):

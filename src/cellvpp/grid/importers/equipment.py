@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.importers.network import ALL_PHASES
 from cellvpp.grid.importers.radial import TracedBus
-from cellvpp.numerics.arrays import PHASORS, Float64Array
+from cellvpp.numerics.arrays import PHASORS, Float32Array, Float64Array
 
 # A cell whose no-load voltage is further than this from nominal has another nominal voltage.
 MAX_NOMINAL_DEVIATION_PU: Final = 0.15
@@ -32,17 +32,22 @@ def choose_nominal_voltages_v(buses: Sequence[TracedBus], default_v: float) -> F
 
 
 def tabulate_supplies(
-    buses: Sequence[TracedBus], cell_roots: Sequence[int], default_v: float
+    buses: Sequence[TracedBus], cell_roots: Sequence[int], default_v: float, is_grounded: bool
 ) -> Supplies:
+    """`is_grounded` is whether the grid has a zero-sequence network, which needs true angles."""
     supplies = Supplies()
-    if any(_needs_true_angles(bus) for bus in buses):
-        phasors = np.array([buses[root].phasors for root in cell_roots])
-        shift_deg = np.angle(phasors / PHASORS, deg=True).round(3).T
-        supplies = Supplies(supplies.nominal_voltage_v, *shift_deg.astype(np.float32, order="C"))
+    if is_grounded or any(_needs_true_angles(bus) for bus in buses):
+        supplies = Supplies(supplies.nominal_voltage_v, *compute_shifts_deg(buses, cell_roots))
     nominal_v = choose_nominal_voltages_v(buses, default_v).take(cell_roots)
     if (nominal_v != default_v).any():
         supplies = supplies._replace(nominal_voltage_v=nominal_v.astype(np.float32))
     return supplies
+
+
+def compute_shifts_deg(buses: Sequence[TracedBus], indices: Sequence[int]) -> Float32Array:
+    """Return the lead of each true no-load voltage over the model's, of shape (3, len(indices))."""
+    phasors = np.array([buses[index].phasors for index in indices])
+    return np.ascontiguousarray(np.angle(phasors / PHASORS, deg=True).round(3).T, np.float32)
 
 
 def _needs_true_angles(bus: TracedBus) -> bool:

@@ -83,6 +83,17 @@ def is_single_phase(bus: TracedBus, phases: int) -> bool:
     return bool((abs(squares - squares[:1]) < 1e-3).all())
 
 
+def find_primary_phases(buses: list[TracedBus], root: int) -> list[int]:
+    """Return the MV phase that carries the power of each phase of the cell that starts at `root`.
+
+    A phase that is in neither phase nor antiphase with an MV phase keeps its number.
+    """
+    parent = buses[buses[root].parent]
+    is_aligned = abs(np.subtract.outer(buses[root].phasors ** 2, parent.phasors**2)) < 1e-3
+    is_aligned &= parent.phases >> np.arange(3) & 1 > 0
+    return [int(row.argmax()) if row.any() else phase for phase, row in enumerate(is_aligned)]
+
+
 def compute_imbalance_projectors(bus: TracedBus) -> ComplexArray:
     """Return a cell's phase impedance per unit of upstream impedance in each sequence."""
     zero_order = 2 if is_single_phase(bus, bus.phases) else 1

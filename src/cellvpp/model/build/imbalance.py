@@ -2,8 +2,8 @@
 
 A feeder sees only budgets, and a cell may put all of its export on one phase and all of its import
 on another. Its negative-sequence current is then (export + import) / (3 V) at most. Through a
-shared branch, that can move any phase of another cell either way, by |Z| times the current. Where
-export lowers a voltage or import raises one, its own positive sequence cancels R of that |Z|.
+shared branch, that can move any phase of another cell either way, by |Z2| + |Z0| times the current.
+Where export lowers a voltage or import raises one, its own positive sequence cancels R of that.
 """
 
 from typing import Final
@@ -56,7 +56,8 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
         mv.resistance_pu + 1j * mv.reactance_pu
     ).T
     voltage_ratio = planning.voltage_max_pu / planning.voltage_min_pu
-    rise_per_va = 2 / 3 * voltage_ratio * abs(negative_pu)
+    zero_pu = grid.grounding.get_impedance_pu(len(mv.parent))
+    rise_per_va = 2 / 3 * voltage_ratio * (abs(negative_pu) + abs(zero_pu))
     # A cell's first branch already has the impedance that its own imbalance flows through.
     # A regulator that senses one phase passes it on to the others, however.
     is_regulated = np.resize(grid.regulators.tap_step, len(mv.parent)) != 0

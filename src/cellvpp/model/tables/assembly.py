@@ -12,6 +12,8 @@ from cellvpp.grid import model
 from cellvpp.grid.equipment import (
     Charging,
     Compensation,
+    Grounding,
+    Primaries,
     Regulators,
     Substations,
     Supplies,
@@ -90,6 +92,7 @@ def assemble_grid(tables: ModelTables) -> Grid:
     feeders, mv_buses, cells, lv_buses, homes = parts
     mv, mv_buses, cells = _assemble_forest(feeders, mv_buses, cells, "feeder")
     lv, lv_buses, homes = _assemble_forest(cells, lv_buses, homes, "cell")
+    grounding, primaries = _read_grounding(mv_buses, cells)
     return Grid(
         ids=create_ids([len(table.rows) for table in (feeders, cells, homes)]),
         mv=mv,
@@ -112,6 +115,8 @@ def assemble_grid(tables: ModelTables) -> Grid:
         substations=Substations(**_read_equipment(mv_buses, "substations")),
         compensation=Compensation(**_read_equipment(mv_buses, "compensation")),
         voltage_margins=VoltageMargins(**_read_equipment(mv_buses, "voltage_margins")),
+        grounding=grounding,
+        primaries=primaries,
     )
 
 
@@ -121,6 +126,32 @@ def _read_equipment(table: _Table, field: str) -> dict[str, Float32Array]:
         for name in schema.EQUIPMENT_COLUMNS[field][1]
         if name in table.rows
     }
+
+
+def _read_grounding(buses: _Table, cells: _Table) -> tuple[Grounding, Primaries]:
+    grounding = Grounding(**_read_equipment(buses, "grounding"))
+    primaries = Primaries(**_read_equipment(cells, "primaries"))
+    bus_count = len(buses.rows)
+    is_grounded = grounding.mark_grounded(bus_count)
+    buses.check_rows(
+        is_grounded & ("resistance_pu" in buses.rows),
+        "has is_grounded = 1, but the model is balanced",
+    )
+    buses.check_rows(
+        (grounding.get_impedance_pu(bus_count) != 0) & ~is_grounded,
+        "has a zero-sequence impedance, which needs is_grounded = 1",
+    )
+    parents = buses.find_rows(buses, "feeder", "parent")
+    buses.check_rows(
+        (parents != _SOURCE) & grounding.mark_joined(bus_count) & ~is_grounded[parents],
+        "has is_grounded = 1 below a bus that has not, which needs has_delta_winding = 1",
+    )
+    is_bus_grounded = is_grounded[cells.find_rows(buses, "feeder", "bus")]
+    cells.check_rows(
+        primaries.mark_grounded(len(cells.rows)) & ~is_bus_grounded,
+        "has has_grounded_primary = 1, which needs is_grounded = 1 at bus {bus}",
+    )
+    return grounding, primaries
 
 
 def _read_regulators(buses: _Table) -> Regulators:

@@ -20,6 +20,7 @@ POWER_FIELDS: Final = {
 }
 DEVICE_NAMES: Final = ("solar_kw", "battery_kw", "battery_kwh", "ev_charger_kw")
 CAP_NAMES: Final = ("export_limit_kw", "import_limit_kw")
+_ZERO_SEQUENCE_NAMES: Final = ("zero_sequence_resistance_pu", "zero_sequence_reactance_pu")
 _MAX_KILO: Final = 2e6  # of a value that a grid stores as int32, in units of 1,000
 
 
@@ -76,12 +77,22 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
         "feeder_buses",
         {"reverse_derating": (0, 1), **dict.fromkeys(("busbar", "supply_busbar"), (1, 1e6))},
     ),
+    "grounding": (
+        "feeder_buses",
+        {
+            **dict.fromkeys(("is_grounded", "has_delta_winding"), (0, 1)),
+            **dict.fromkeys(_ZERO_SEQUENCE_NAMES, (-1e6, 1e6)),
+            **{f"bus_shift_{phase}_deg": (-360, 360) for phase in "abc"},
+        },
+    ),
+    "primaries": ("cells", {"has_grounded_primary": (0, 1)}),
 }
 
 
 def get_equipment_factor(name: str) -> float:
     """Return the value in a column of `EQUIPMENT_COLUMNS` per unit of its field."""
-    return PER_MVA if name in ("tap_reactance_pu", *Compensation._fields) else 1
+    impedance_names = "tap_reactance_pu", *Compensation._fields, *_ZERO_SEQUENCE_NAMES
+    return PER_MVA if name in impedance_names else 1
 
 
 def list_matrix_columns(quantity: str, phase_count: int) -> list[str]:

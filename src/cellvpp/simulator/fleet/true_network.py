@@ -32,15 +32,20 @@ class FixedPower(NamedTuple):
 
 def build_true_grid(records: Grid, field: FieldSettings, generator: np.random.Generator) -> Grid:
     """Return a grid that shares every array of `records` that `field` leaves unchanged."""
-    mv, lv = records.mv, records.lv
+    mv, lv, grounding = records.mv, records.lv, records.grounding
     if mv.fixed_power.size:
         mv = mv._replace(fixed_power=mv.fixed_power.copy())
         mv.fixed_power[FIXED_GENERATION_VAR] *= _CAPACITOR_SHARE / FIXED_SHARES[1]
     if field.impedance_error:
-        mv, lv = (_scale_impedances(forest, 1 + field.impedance_error) for forest in (mv, lv))
+        factor = 1 + field.impedance_error
+        mv, lv = (_scale_impedances(forest, factor) for forest in (mv, lv))
+        grounding = grounding._replace(
+            zero_sequence_resistance_pu=np.float32(factor) * grounding.zero_sequence_resistance_pu,
+            zero_sequence_reactance_pu=np.float32(factor) * grounding.zero_sequence_reactance_pu,
+        )
     if field.phase_error_fraction:
         lv = _move_phases(lv, field.phase_error_fraction, generator)
-    return records._replace(mv=mv, lv=lv)
+    return records._replace(mv=mv, lv=lv, grounding=grounding)
 
 
 def separate_metered_power(lv: Forest) -> tuple[Forest, FixedPower]:
