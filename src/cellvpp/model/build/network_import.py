@@ -18,6 +18,7 @@ from cellvpp.grid.importers.network import ImportOptions, Network
 from cellvpp.grid.importers.penetration import add_drawn_devices, resolve_penetrations
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.importers.refusal import build_refusal
+from cellvpp.grid.importers.split_customers import join_split_customers
 from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
@@ -111,6 +112,7 @@ class _Importer:
         self.radial, self._skipped_roots = validate_network(
             network, nominal_v, options.skip_invalid_cells
         )
+        join_split_customers(network, self.radial)
 
     def build_grid(self, load: LoadAssumption) -> _Candidate:
         """Withhold capacity only from a network that passes the plausibility check."""
