@@ -30,7 +30,7 @@ def list_feeder_phase_masks(grid):
 
 def measure_coupling_error_pu(path, nominal_voltage_v=230.0):
     grid = import_grid(path, nominal_voltage_v)
-    names, flow = np.strings.decode(grid.list_names("homes")).tolist(), PowerFlow(grid, 1e-6)
+    names, flow = np.strings.decode(grid.list_names("homes")).tolist(), PowerFlow(grid, 5e-6)
     with tempfile.TemporaryDirectory() as directory:
         script_path = Path(directory) / "unloaded.dss"
         commands = "batchedit capacitor..* enabled=no", "batchedit load..* kw=0 kvar=0"

@@ -15,19 +15,25 @@ MAX_NOMINAL_DEVIATION_PU: Final = 0.15
 _MAX_STANDARD_DEVIATION_PU: Final = 0.06
 _MAX_SUBSTATION_RATIO: Final = 0.75  # a transformer with a ratio nearer to 1 is a line regulator
 _SPLIT_PHASE_V: Final = 120.0
-_COMMERCIAL_V: Final = 277.0  # only beside 120 V; elsewhere it is more likely a wrong tap
+_COMMERCIAL_V: Final = 277.0
 
 
 def choose_nominal_voltages_v(buses: Sequence[TracedBus], default_v: float) -> Float64Array:
-    """Return `default_v` for each bus, unless it is far from that and near another standard."""
+    """Return `default_v` for each bus, unless it is far from that and near another standard.
+
+    277 V can also be a wrong tap, so it needs a 120 V bus or a transformer that is rated for it.
+    """
     voltage_v = np.array([bus.voltage_v for bus in buses])
+    rated_v = np.array([buses[bus.cell_root].branch.rated_voltage_v for bus in buses])
     nominal_v = np.full(len(buses), default_v, np.float64)
     is_far = abs(voltage_v / default_v - 1) > MAX_NOMINAL_DEVIATION_PU
-    for standard_v in (_SPLIT_PHASE_V, _COMMERCIAL_V):
-        is_near = abs(voltage_v / standard_v - 1) <= _MAX_STANDARD_DEVIATION_PU
-        if not is_near.any():
-            break
-        nominal_v[is_far & is_near] = standard_v
+    is_split_phase, is_commercial = (
+        abs(voltage_v / standard_v - 1) <= _MAX_STANDARD_DEVIATION_PU
+        for standard_v in (_SPLIT_PHASE_V, _COMMERCIAL_V)
+    )
+    is_commercial &= is_split_phase.any() | np.isclose(rated_v, _COMMERCIAL_V, rtol=0.01)
+    nominal_v[is_far & is_split_phase] = _SPLIT_PHASE_V
+    nominal_v[is_far & is_commercial] = _COMMERCIAL_V
     return nominal_v
 
 

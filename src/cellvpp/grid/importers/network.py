@@ -93,6 +93,7 @@ class Branch(NamedTuple):
     reverse_derating: float = 0.0  # the fraction of `rating_a` that flow to the source cannot use
     tap_control: TapControl | None = None  # `turns_ratio` is then that at tap 0
     extends_busbar: bool = False  # a switch that tracing keeps as a branch only for its rating
+    rated_voltage_v: float = 0.0  # of a transformer at `to_bus`, untapped and line to neutral
 
 
 class VoltageResponse(NamedTuple):

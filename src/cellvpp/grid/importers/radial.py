@@ -257,6 +257,7 @@ def reverse_branch(branch: Branch) -> Branch:
         shared_rating_a=branch.shared_rating_a * ratio,
         rating_a=branch.rating_a * ratio,
         turns_ratio=1 / ratio,
+        rated_voltage_v=0.0,
         phase_shift_deg=-branch.phase_shift_deg,
     )
 

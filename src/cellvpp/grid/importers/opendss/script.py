@@ -42,6 +42,15 @@ class EngineNames(NamedTuple):
     classes: dict[str, str]  # with the engine's spelling
 
 
+class _Edit(NamedTuple):
+    command: str
+    target: str  # as the engine gets it
+    object_name: str  # in lower case
+    parameters: list[Parameter]
+    directory: Path
+    location: str
+
+
 class _StatementError(Exception):
     """A statement that cannot be run. `run_file` adds its location."""
 
@@ -87,6 +96,7 @@ class ScriptRunner:
         self.refused_properties: dict[str, set[str]] = defaultdict(set)
         self.switch_requests: dict[str, dict[str, str]] = defaultdict(dict)  # by property
         self._active_object = ""
+        self._early_shape_edits: list[_Edit] = []  # that precede the circuit
         self._directory = Path()
         self._byte_count = self._file_count = self._depth = 0
 
@@ -175,6 +185,7 @@ class ScriptRunner:
         self.solved_taps, self._arrays = SolvedTaps(self.engine), ArrayChecker(self.engine)
         for records in (self.withheld_objects, self.refused_properties, self.switch_requests):
             records.clear()
+        self._early_shape_edits.clear()
 
     def _resolve_path(self, name: str) -> Path:
         """As on Windows, a name matches in any letter case, if only one file has it."""
@@ -240,9 +251,31 @@ class ScriptRunner:
         if element_class == "transformer" and command != "new":
             self._check_transformer_edit(accepted, is_batch=command == "batchedit")
         name = self._active_object if command == "edit" else target  # `\D` is not `\d`
-        self._send_statement(f'{command} "{name}"', accepted)
-        self._arrays.record_edit(self._active_object, accepted, is_batch=command == "batchedit")
-        self.solved_taps.record_edit(self._active_object, accepted, is_batch=command == "batchedit")
+        edit = _Edit(command, name, self._active_object, accepted, self._directory, self.location)
+        if element_class == "loadshape" and not self.engine.Basic.NumCircuits():
+            self._early_shape_edits.append(edit)
+            return
+        self._send_edit(edit)
+        if self._early_shape_edits and self.engine.Basic.NumCircuits():
+            self._send_early_shapes()
+
+    def _send_edit(self, edit: _Edit) -> None:
+        self._send_statement(f'{edit.command} "{edit.target}"', edit.parameters)
+        for recorder in (self._arrays, self.solved_taps):
+            recorder.record_edit(edit.object_name, edit.parameters, edit.command == "batchedit")
+
+    def _send_early_shapes(self) -> None:
+        """Define the shapes that preceded the circuit, without which their arrays have no check."""
+        directory = self._directory
+        for edit in self._early_shape_edits:
+            self.set_location(path=Path(edit.location))
+            self._change_directory(edit.directory)
+            try:
+                self._send_edit(edit)
+            except (_StatementError, opendssdirect.DSSException) as error:
+                raise InputError(f"OpenDSS cannot read {edit.location}: {error!s:.500}") from error
+        self._early_shape_edits.clear()
+        self._change_directory(directory)
 
     def _check_transformer_edit(self, parameters: list[Parameter], is_batch: bool) -> None:
         """The engine crashes if an existing transformer gains phases."""

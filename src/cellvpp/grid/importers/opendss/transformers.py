@@ -70,6 +70,7 @@ def read_transformer(network: Network, paths: ReturnPaths, element: Element) -> 
             turns_ratio=secondary.voltage_v / primary.voltage_v,
             blocks_zero_sequence=primary.is_delta or secondary.is_delta,
             phase_shift_deg=_compute_phase_shift_deg(element, primary, secondary),
+            rated_voltage_v=secondary.voltage_v / secondary.tap_pu,
         )
     )
     network.shunts.append(Shunt(secondary.bus, element.get_core_admittance_pu() / base_ohm))
@@ -149,6 +150,7 @@ def _add_single_phase_transformer(
             blocks_zero_sequence=_is_line_to_line(primary),
             connection=np.outer(incidence.sum(axis=0), _compute_polarities(primary)),
             shared_rating_a=rating_va / voltage_v,
+            rated_voltage_v=voltage_v / secondaries[0].tap_pu,
         )
     )
     core_s = element.get_core_admittance_pu() * first.rating_va / voltage_v**2

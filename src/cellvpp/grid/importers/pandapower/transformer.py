@@ -44,6 +44,7 @@ def read_transformer(network: Network, row: Row, has_mv_zero_sequence: bool) -> 
         turns_ratio=turns_ratio,
         blocks_zero_sequence=row.values["vector_group"] != "ynyn",
         phase_shift_deg=row.fill_number("shift_degree", 0),
+        rated_voltage_v=1000 * get("vn_lv_kv") / math.sqrt(3),
     )
     core_loss_pu = row.fill_number("pfe_kw", 0) / 1000 / get("sn_mva")
     core_pu = _compose_complex(core_loss_pu, row.fill_number("i0_percent", 0) / 100)
