@@ -5,7 +5,7 @@ from itertools import product
 import numpy as np
 import pytest
 
-from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_pu
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
@@ -98,11 +98,11 @@ def test_estimate_of_unread_mv_phases_encloses_their_ac_voltages(tmp_path):
     for shares in product((0.0, 0.5, 1.0), (0.0, 1.0)):
         injections = Injections(-load_w, -REACTIVE_RATIO * load_w, grid.source_voltage_pu, shares)
         solution = flow.solve_feeders(injections, range(1))
-        true_pu = flow.tapped.gain[bus] * abs(solution.mv.voltage_pu).reshape(-1, 3)[bus, :2]
+        true_pu = compute_mv_voltages_pu(grid, solution, range(1))[bus, :2]
         readings = Readings.from_load(tiers, np.int32(load_w))
         state = estimate_state(tiers, readings._replace(voltage_pu=flow.measure_home_voltages_pu()))
         room_pu = (state.feeders.voltage_room_pu + tiers.feeder_margin_pu)[tiers.mv_buses[bus], :2]
         lowest_pu, highest_pu = 0.94 + room_pu[:, IMPORT], 1.1 - room_pu[:, EXPORT]
         widths_pu.append((highest_pu - lowest_pu).max())
         assert (lowest_pu <= true_pu).all() and (true_pu <= highest_pu).all()
-    assert max(widths_pu) < 0.1  # the bound on unmetered power alone spans 0.12
+    assert max(widths_pu) < 0.11  # the bound on unmetered power alone spans 0.124

@@ -62,7 +62,7 @@ new pvsystem.roof phases=2 bus1=pole.1.2 kv=0.208 kva=6 pmpp=6"""
 
 
 def format_two_supplies(shop_winding):
-    return f"""{FEEDER}new transformer.pole phases=1 buses=[tee.1 pole.1] kvs=[7.2 0.24] kvas=[50 50]
+    return f"""{FEEDER}new transformer.pole phases=1 buses=[tee.1 pole.1] kvs=[7.2 0.24]
 new load.home bus1=pole.1 phases=1 kv=0.24 kw=3
 new transformer.pad buses=[tee pad] kvas=[150 150] xhl=4 {shop_winding}
 new load.shop bus1=pad kv=0.48 kw=15"""

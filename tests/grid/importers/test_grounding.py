@@ -121,6 +121,17 @@ def test_voltages_and_currents_with_one_phase_exporting_match_opendss(tmp_path, 
     )
 
 
+def test_charging_of_a_single_phase_cable_unbalances_the_cells_as_in_opendss(tmp_path):
+    cable = "new line.cable phases=1 bus1=n2.1 bus2=c.1 rmatrix=[0.3] xmatrix=[0.1] cmatrix=[9e3]\n"
+    (path := tmp_path / "feeder.dss").write_text(FEEDER + cable)
+    grid = import_grid(path)
+    circuit = Circuit(path, np.strings.decode(grid.list_names("homes")).tolist(), None)
+    expected_pu = circuit.solve_power_flow().home_voltage_v / 120
+    flow, _ = solve_flow(grid, np.zeros(grid.home_count))
+    assert np.ptp(expected_pu) > 0.03
+    assert flow.measure_home_voltages_pu() == pytest.approx(expected_pu, abs=3e-3)
+
+
 def compute_row_effects_pu(grid):
     """Return the rise and the drop of each MV row per watt of export at each port."""
     trees = build_feeder_tier(grid, Planning()).trees

@@ -150,11 +150,20 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     is_exact = (_mark_single_ground(grid) & ~is_mixed).repeat(np.diff(forest.bus_start))
     is_mixed = is_mixed.repeat(np.diff(forest.bus_start))
     impedance_pu = np.multiply.outer(negative_pu * ~is_mixed, rotation**2)
-    impedance_pu += np.multiply.outer(zero_pu * is_exact, rotation) + positive_pu[:, None, None]
+    impedance_pu += positive_pu[:, None, None]
+    exact_pu = np.multiply.outer(zero_pu * is_exact, rotation)
     spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_mixed
     bounded_pu = accumulate_paths(forest, folded_pu + zero_pu * ~is_exact)
     coupling = Coupling(bounded_pu, spread_pu, is_mixed)
-    tier = _build_tier(forest, impedance_pu, coupling, IMPORT_VA_PER_W, planning)
+    tier = _build_tier(forest, impedance_pu + exact_pu, coupling, IMPORT_VA_PER_W, planning)
+    if is_grounded.any():  # only unbalanced power has a zero sequence
+        balanced, unbalanced = _split_unmetered_power(grid, forest, buses, port_buses)
+        unmetered_pu = _bound_unmetered_power(balanced, impedance_pu)[0]
+        unmetered_pu += _bound_unmetered_power(unbalanced, impedance_pu + exact_pu)[0]
+        _, flow_w, flow_var = _bound_unmetered_power(unbalanced, impedance_pu)
+        flow_va = np.hypot(flow_w.sum(axis=2), flow_var.sum(axis=2)).sum(axis=1)
+        unmetered_pu[buses] += (abs(zero_pu) * ~is_exact * flow_va)[buses, None, None]
+        tier = tier._replace(unmetered_pu=unmetered_pu)
 
     slots = tier.trees.slots
     slots["effect"][..., IMPORT] /= planning.voltage_min_pu
@@ -211,9 +220,30 @@ def _add_port_buses(grid: Grid, port_phases: Int64Array) -> tuple[Forest, Int64A
     return forest, buses, port_buses
 
 
+def _split_unmetered_power(
+    grid: Grid, forest: Forest, buses: Int64Array, port_buses: Int64Array
+) -> tuple[Forest, Forest]:
+    """Return `forest` with only the power of three-phase elements, and with only the rest."""
+    mv_power, lv_power = (
+        (_get_unmetered_power(each) - _resize_power(each, each.unbalanced_power)).min(2).clip(0)
+        for each in (grid.mv, grid.lv)
+    )
+    power = np.zeros_like(forest.fixed_power)
+    power[:, buses] = mv_power[..., None]
+    power[:, port_buses] = np.add.reduceat(lv_power, grid.lv.bus_start[:-1], axis=1)[..., None]
+    power = np.minimum(power, forest.fixed_power)
+    return forest._replace(fixed_power=power), forest._replace(
+        fixed_power=forest.fixed_power - power
+    )
+
+
+def _resize_power(forest: Forest, power: Float32Array) -> Float32Array:
+    """Return zeros for an empty table of `forest`."""
+    return np.resize(power, (FIXED_ROW_COUNT, len(forest.parent), forest.resistance_pu.shape[1]))
+
+
 def _get_unmetered_power(forest: Forest) -> Float32Array:
-    shape = FIXED_ROW_COUNT, len(forest.parent), forest.resistance_pu.shape[1]
-    return np.resize(forest.fixed_power, shape) - np.resize(forest.metered_power, shape)
+    return _resize_power(forest, forest.fixed_power) - _resize_power(forest, forest.metered_power)
 
 
 def _build_tier(

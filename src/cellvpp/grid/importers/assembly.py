@@ -147,7 +147,7 @@ def assemble_grid(
             feeder_buses, charging_rise_pu[mv_buses], charging_flow_var[mv_buses]
         ),
         charging=tabulate_charging(
-            feeder_buses, np.pad(connections.charging_var, (0, len(network.sources)))[mv_buses]
+            np.pad(connections.unbalanced_charging_var, (0, len(network.sources)))[mv_buses]
         ),
         substations=tabulate_substations(traced_buses, mv_buses.tolist()),
         compensation=tabulate_compensation(feeder_buses),

@@ -66,6 +66,7 @@ class Connections:
         self.unbalanced_power = np.zeros_like(self.fixed_power)  # its part on one or two phases
         self.metered_power = np.zeros_like(self.fixed_power)  # its part from homes' own loads
         self.charging_var = np.zeros(len(radial.buses))
+        self.unbalanced_charging_var = np.zeros(len(radial.buses), np.complex128)  # as `Charging`
         self.loads: list[Load] = []
         self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
         self._controlled_devices: list[tuple[Device, int]] = []  # with the watts under control
@@ -161,6 +162,8 @@ class Connections:
             power_va = shunt.phases.bit_count() * bus.voltage_v**2 * shunt.admittance_s.conjugate()
             if shunt.is_line_charging and bus.cell_root < 0:
                 self.charging_var[index] -= power_va.imag / 3
+                squares = bus.phasors[list_phases(shunt.phases)] ** 2
+                self.unbalanced_charging_var[index] -= power_va.imag * squares.mean()
                 power_va = power_va.real
             self._add_fixed_load(Load("", shunt.bus, MAX_VOLTAGE_PU**2 * power_va, shunt.phases))
 

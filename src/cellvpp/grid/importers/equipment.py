@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.importers.network import ALL_PHASES
 from cellvpp.grid.importers.radial import TracedBus
-from cellvpp.numerics.arrays import PHASORS, Float32Array, Float64Array
+from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float32Array, Float64Array
 
 # A cell whose no-load voltage is further than this from nominal has another nominal voltage.
 MAX_NOMINAL_DEVIATION_PU: Final = 0.15
@@ -96,12 +96,8 @@ def tabulate_compensation(buses: Sequence[TracedBus]) -> Compensation:
     return Compensation(*parts) if parts.any() else Compensation()
 
 
-def tabulate_charging(buses: Sequence[TracedBus], charging_var: Float64Array) -> Charging:
-    """`charging_var` is a third of each bus's total."""
-    is_supplied = np.array([bus.phases for bus in buses])[:, None] >> np.arange(3) & 1
-    squares = (np.array([bus.phasors for bus in buses]) ** 2 * is_supplied).sum(axis=1)
-    unbalanced_var = (3 * charging_var * squares / is_supplied.sum(axis=1).clip(1)).round(1)
-    parts = np.array([unbalanced_var.real, unbalanced_var.imag], np.float32)
+def tabulate_charging(unbalanced_var: ComplexArray) -> Charging:
+    parts = np.array([unbalanced_var.real, unbalanced_var.imag]).round(1).astype(np.float32)
     return Charging(*parts) if parts.any() else Charging()
 
 

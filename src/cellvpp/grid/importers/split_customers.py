@@ -20,7 +20,8 @@ def join_split_customers(network: Network, radial: RadialNetwork) -> None:
     joined_buses: set[int] = set()
 
     def join_loads(first: Load, second: Load) -> Load:
-        name = os.path.commonprefix([first.name, second.name]).rstrip("_-")
+        prefix = os.path.commonprefix([first.name, second.name])  # noqa: RUF071 (not paths)
+        name = prefix.rstrip("_-")
         if not name or name in names:
             name = f"{first.name}+{second.name}"
         names.add(name)

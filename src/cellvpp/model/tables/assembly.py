@@ -40,7 +40,7 @@ class _Table(NamedTuple):
         """Raise `InputError` for the first marked row, whose values fill in `problem`."""
         if len(invalid := np.flatnonzero(is_invalid)):
             row = self.rows.row(int(invalid[0]), named=True)
-            key = "/".join(row[column] for column in schema.KEY_COLUMNS[self.name])
+            key = "/".join(row[column] or "" for column in schema.KEY_COLUMNS[self.name])
             others = f" (and {len(invalid) - 1:,} more rows)" if len(invalid) > 1 else ""
             raise InputError(f"{self.name}.csv: {key} {problem.format_map(row)}{others}")
 
@@ -92,7 +92,7 @@ def assemble_grid(tables: ModelTables) -> Grid:
     feeders, mv_buses, cells, lv_buses, homes = parts
     mv, mv_buses, cells = _assemble_forest(feeders, mv_buses, cells, "feeder")
     lv, lv_buses, homes = _assemble_forest(cells, lv_buses, homes, "cell")
-    grounding, primaries = _read_grounding(mv_buses, cells)
+    grounding, primaries = _read_grounding(mv, mv_buses, cells)
     return Grid(
         ids=create_ids([len(table.rows) for table in (feeders, cells, homes)]),
         mv=mv,
@@ -128,7 +128,7 @@ def _read_equipment(table: _Table, field: str) -> dict[str, Float32Array]:
     }
 
 
-def _read_grounding(buses: _Table, cells: _Table) -> tuple[Grounding, Primaries]:
+def _read_grounding(mv: Forest, buses: _Table, cells: _Table) -> tuple[Grounding, Primaries]:
     grounding = Grounding(**_read_equipment(buses, "grounding"))
     primaries = Primaries(**_read_equipment(cells, "primaries"))
     bus_count = len(buses.rows)
@@ -141,14 +141,14 @@ def _read_grounding(buses: _Table, cells: _Table) -> tuple[Grounding, Primaries]
         (grounding.get_impedance_pu(bus_count) != 0) & ~is_grounded,
         "has a zero-sequence impedance, which needs is_grounded = 1",
     )
-    parents = buses.find_rows(buses, "feeder", "parent")
+    parents = mv.bus_start[:-1].repeat(np.diff(mv.bus_start)) + mv.parent
     buses.check_rows(
-        (parents != _SOURCE) & grounding.mark_joined(bus_count) & ~is_grounded[parents],
+        (mv.parent != _SOURCE) & grounding.mark_joined(bus_count) & ~is_grounded[parents],
         "has is_grounded = 1 below a bus that has not, which needs has_delta_winding = 1",
     )
-    is_bus_grounded = is_grounded[cells.find_rows(buses, "feeder", "bus")]
+    cell_buses = mv.bus_start[:-1].repeat(np.diff(mv.connection_start)) + mv.connection_bus
     cells.check_rows(
-        primaries.mark_grounded(len(cells.rows)) & ~is_bus_grounded,
+        primaries.mark_grounded(len(cells.rows)) & ~is_grounded[cell_buses],
         "has has_grounded_primary = 1, which needs is_grounded = 1 at bus {bus}",
     )
     return grounding, primaries
