@@ -34,6 +34,7 @@ from cellvpp.simulator.live.limit_player import play_limits
 from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
 from cellvpp.simulator.scenario import Scenario, acts_on_nodes, load_scenario
+from cellvpp.simulator.silent_homes import count_silent_homes
 
 READY_TIMEOUT_S: Final = 10.0  # without --start-at
 READ_BACK_TIMEOUT_S: Final = 300.0
@@ -97,7 +98,10 @@ async def _play_desk(
     async with Client(config) as client:
         try:
             await wait_until_ready(
-                client, scenario.field, origin_s - time.time() - 1 if origin_s else READY_TIMEOUT_S
+                client,
+                scenario.field,
+                origin_s - time.time() - 1 if origin_s else READY_TIMEOUT_S,
+                count_silent_homes(scenario.field, index, store),
             )
         except RunError as error:
             await client.get_status()  # an unreachable cluster is an error; a degraded one is not

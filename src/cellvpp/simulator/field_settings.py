@@ -78,6 +78,7 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     response_time_factor: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
     polled_fraction: Fraction = 0.0  # of the homes without a battery
     poll_interval_s: Annotated[float, msgspec.Meta(ge=10, le=1800)] = 300.0
+    silent_homes: bool = False  # every home without a device sends nothing
     battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
     noncompliant_fraction: Fraction = 0.0  # of solar systems
     impedance_error: Annotated[float, msgspec.Meta(gt=-1, le=10)] = 0.0

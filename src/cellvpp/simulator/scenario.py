@@ -75,7 +75,8 @@ class Scenario(ClusterSettings, frozen=True):
 
     @property
     def keeps_homes_reachable(self) -> bool:
-        return not self.field.create_model().offline_fraction and not any(
+        has_offline_homes = self.field.create_model().offline_fraction or self.field.silent_homes
+        return not has_offline_homes and not any(
             isinstance(event, CutCells | FieldLink | NodeFault | ApplyModelEvent)
             for event in self.events
         )

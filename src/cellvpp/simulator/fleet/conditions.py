@@ -56,7 +56,9 @@ class Conditions:
         settings: FleetSettings,
         shard: Shard,
         devices: DeviceTable,
+        is_silent: BoolArray,
     ) -> None:
+        self._is_silent = is_silent
         self._settings, self._shard, self._home_start = settings, shard, devices.home_start
         self._feeders = settings.index.get_positions(shard, "feeders")
         self._device_home = devices.home
@@ -167,7 +169,7 @@ class Conditions:
 
     def compute_impairments(self, time_s: float) -> Impairments | None:
         """Return None if every home's link is perfect."""
-        is_offline = np.zeros(len(self._shard.homes), np.bool_)
+        is_offline = self._is_silent.copy()
         for event, homes in self._cut_off_homes:
             if event.is_active(time_s) and getattr(event, "link", "devices") == "devices":
                 is_offline[homes] = True
@@ -190,7 +192,7 @@ class Conditions:
 
     def find_cut_off_homes(self, time_s: float) -> BoolArray:
         """Mark the homes that are out of their head's reach, or were within the last lease."""
-        is_cut_off = np.zeros(len(self._shard.homes), np.bool_)
+        is_cut_off = self._is_silent.copy()
         for event, homes in self._cut_off_homes:
             is_cut_off[homes] |= self._is_recent(event, time_s)
         return is_cut_off

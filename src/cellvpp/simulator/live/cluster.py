@@ -29,6 +29,7 @@ from cellvpp.simulator.live.sizing import choose_consensus_timing, measure_machi
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S, wait_until_ready
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.silent_homes import count_silent_homes
 
 READY_TIMEOUT_S: Final = 300.0
 
@@ -52,12 +53,15 @@ class LiveCluster:
 
     async def wait_until_ready(self) -> None:
         """Raise `RunError` as soon as a process exits."""
+        field, directory, silent_count = self.scenario.field, self.directory, 0
+        if field.silent_homes:
+            silent_count = count_silent_homes(field, directory.load_index(), directory.store)
         readiness = asyncio.create_task(
             wait_until_ready(
                 self.client,
-                self.scenario.field,
+                field,
                 READY_TIMEOUT_S,
-                self.external_home_count,
+                self.external_home_count + silent_count,
                 excludes_recovery=True,
             )
         )

@@ -42,11 +42,12 @@ async def wait_until_ready(
     client: Client,
     field: FieldSettings,
     timeout_s: float,
-    external_home_count: int = 0,
+    excluded_home_count: int = 0,
     excludes_recovery: bool = False,
 ) -> None:
     """Wait until all nodes are up and all online homes hold leases, then connect to the head.
 
+    `excluded_home_count` homes need no lease: they are silent, or have an external gateway.
     With `excludes_recovery`, `timeout_s` counts from the end of the groups' wait for old leases.
     """
     state = "no node has answered"
@@ -56,7 +57,7 @@ async def wait_until_ready(
                 status = await retry_request(client.get_status)
                 if excludes_recovery and any(each.state == "recovering" for each in status.groups):
                     timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
-                state = await _describe_unready_state(client, status, field, external_home_count)
+                state = await _describe_unready_state(client, status, field, excluded_home_count)
                 if not state:
                     break
                 await asyncio.sleep(POLL_INTERVAL_S)
@@ -66,7 +67,7 @@ async def wait_until_ready(
 
 
 async def _describe_unready_state(
-    client: Client, status: Status, field: FieldSettings, external_home_count: int
+    client: Client, status: Status, field: FieldSettings, excluded_home_count: int
 ) -> str:
     for node in status.nodes:
         if node.state in ("down", "catching_up"):
@@ -75,7 +76,7 @@ async def _describe_unready_state(
         if group.state == "recovering":
             return f"group {group.id} is recovering: {group.detail}"
     capacity = await retry_request(client.get_capacity)
-    online_count = field.count_initially_online(capacity.home_count) - external_home_count
+    online_count = field.count_initially_online(capacity.home_count) - excluded_home_count
     if capacity.leased_home_count < online_count:
         return f"{capacity.leased_home_count:,} of {capacity.home_count:,} homes hold a lease"
     return ""

@@ -33,6 +33,7 @@ from cellvpp.simulator.field_plan import create_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.silent_homes import count_silent_homes
 from cellvpp.simulator.virtual.environment import Environment
 from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet
 from cellvpp.simulator.virtual.node import NodeProcess, VirtualNode
@@ -105,9 +106,9 @@ class VirtualCluster:
 
     def wait_until_ready(self) -> None:
         """Run until the dispatcher knows that every online home holds a lease."""
-        online_count = self.scenario.field.count_initially_online(
-            self.topology.layout.home_start[-1]
-        )
+        field, topology = self.scenario.field, self.topology
+        online_count = field.count_initially_online(topology.layout.home_start[-1])
+        online_count -= count_silent_homes(field, topology.index, self.settings.store)
         deadline_s = self.loop.now_s + _WAIT_TIMEOUT_S
         while self.loop.now_s < deadline_s:
             capacity = self.send_request(GetCapacity(), Capacity)
