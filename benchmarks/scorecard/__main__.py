@@ -13,13 +13,17 @@ from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatch
 from pathlib import Path
 
-from benchmarks.scorecard import dispatch_rows, envelope_rows, overload_rows
+from benchmarks.scorecard import dispatch_rows, envelope_rows, overload_rows, real_condition_rows
 from benchmarks.scorecard.figures import Figure, count_violations
 from benchmarks.scorecard.runner import REPOSITORY, Checkout, RunError, Runner, SkipRowError
 
 # The groups of one stage run together. Timings need the machine to themselves.
 STAGES = (
-    {"envelopes": envelope_rows.ROWS, "dispatch": dispatch_rows.ROWS},
+    {
+        "envelopes": envelope_rows.ROWS,
+        "real": real_condition_rows.ROWS,
+        "dispatch": dispatch_rows.ROWS,
+    },
     {"overload": overload_rows.ROWS},
 )
 

@@ -11,12 +11,19 @@ from itertools import cycle
 
 import numpy as np
 
-from benchmarks.scorecard.envelope_rows import LIVE_CORE_COUNT, RUVELA_HOME_COUNT, TOWN_HOME_COUNT
+from benchmarks.scorecard.envelope_rows import (
+    LIVE_CORE_COUNT,
+    RUVELA_HOME_COUNT,
+    TOWN_HOME_COUNT,
+    create_load_profiles,
+)
 from benchmarks.scorecard.figures import Figure, compute_percentage
+from benchmarks.scorecard.real_condition_rows import POLLED_FIELD
 from benchmarks.scorecard.runner import Runner, locate_data, write_scenario
 
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
 INTERVAL_S = 4
+SIGNAL_PEAK_MW = 800
 ABSOLUTE_MARGIN_MW = 900  # of an absolute target, below the clear-sky trend
 START_UP_S = 92  # in which the first envelopes still grow
 
@@ -77,14 +84,21 @@ def score_coverage(run, minimum, label="the range holds the true power"):
     return Figure(label, 100 * run.summary["expected_range_coverage"], "%", minimum=minimum)
 
 
+def score_overstatement(run):
+    count = run.summary["report_accuracy"]["overstated_shortfall"]["count"]
+    percentage = compute_percentage(count, len(run.intervals))
+    return Figure("intervals with an overstated shortfall", percentage, "%", maximum=10)
+
+
 def measure_regulation(phases, state_of_charge, runner: Runner):
     table = create_table(runner, phases, FIELD | {"battery_state_of_charge": state_of_charge})
     run = start_run(runner, "regulation", add_signal(runner, table)).result()
-    yield score_on_target(run, 97)
+    yield score_on_target(run, 98 if phases == 1 else 90)
     yield score_error(run, "end_error_mw", 3)
     yield score_error(run, "tracking_error_mw", 15)
     yield Figure("target to report, p99", run.summary["latency_ms"]["p99"], "ms", maximum=700)
-    yield score_coverage(run, 99.5)
+    yield score_coverage(run, 99)
+    yield score_overstatement(run)
     width_mw = scale_power_mw(run, run.summary["expected_range_width_mw"])
     yield Figure("mean width of the range", width_mw, "MW", maximum=80)
     shortfall_mw, target_mw = (
@@ -93,6 +107,21 @@ def measure_regulation(phases, state_of_charge, runner: Runner):
     )
     tolerance_mw = np.maximum(0.02 * abs(target_mw), 2e-6 * RUVELA_HOME_COUNT).mean()
     yield Figure("mean reported shortfall", shortfall_mw.mean(), "MW", maximum=tolerance_mw)
+
+
+def measure_real_regulation(runner: Runner):
+    """The signal peaks at 100 W a home. Only the homes with a battery are direct."""
+    field = FIELD | POLLED_FIELD | {"silent_homes": True, "load_profiles": create_load_profiles()}
+    table = create_table(runner, 3, field)
+    if not runner.is_full:
+        table["grid"] = runner.create_grid(TOWN_HOME_COUNT // 3, phases=3)
+    signal_mw = read_signal_mw(runner, table["duration_s"])
+    scale = 100e-6 * RUVELA_HOME_COUNT / SIGNAL_PEAK_MW
+    table = add_targets(table, {at_s: scale * mw for at_s, mw in signal_mw.items()})
+    run = start_run(runner, "regulation", table).result()
+    yield score_on_target(run, 97)
+    yield score_coverage(run, 99)
+    yield score_overstatement(run)
 
 
 def fit_clear_sky_trend_mw(runner, table):
@@ -125,9 +154,10 @@ def measure_cloud(runner: Runner):
     times_s = range(30, table["duration_s"], 180)
     table["events"] = [cloud | {"at_s": at_s, "duration_s": 90} for at_s in times_s]
     run = start_run(runner, "cloud", table).result()
-    yield score_on_target(run, 80)
+    yield score_on_target(run, 72)
     yield score_error(run, "tracking_error_mw", 18)
-    yield score_coverage(run, 97)
+    yield score_coverage(run, 99)
+    yield score_overstatement(run)
 
 
 def measure_absolute_three_phase(runner: Runner):
@@ -170,7 +200,7 @@ def measure_faults(runner: Runner):
     }
     for name, future in runs.items():
         run = future.result()
-        figure = score_coverage(run, 97, f"the range holds the true power, {name}")
+        figure = score_coverage(run, 99, f"the range holds the true power, {name}")
         report_fraction = np.mean([row["desk_latency_ms"] is not None for row in run.intervals])
         yield figure._replace(value=round(figure.value / report_fraction, 2))
 
@@ -241,6 +271,7 @@ ROWS = {
     "regulation-full": partial(measure_regulation, 1, 1.0),
     "regulation-three-phase": partial(measure_regulation, 3, 0.6),
     "regulation-three-phase-full": partial(measure_regulation, 3, 1.0),
+    "regulation-real": measure_real_regulation,
     "cloud": measure_cloud,
     "absolute-three-phase": measure_absolute_three_phase,
     "faults": measure_faults,

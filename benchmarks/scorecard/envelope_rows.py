@@ -146,13 +146,17 @@ def measure_live_ruvela(runner: Runner):
         yield score_evening_target(name, evening_run, at_s)
 
 
+def create_load_profiles():
+    path = locate_data("load-profiles/one-minute.csv")
+    return {"path": path, "unit": "kW", "assign_in_turn": True}
+
+
 def create_feeder_table(name, field, **grid):
     """The ENWL files have no usable ratings."""
-    path = locate_data("load-profiles/one-minute.csv")
     return {
         "grid": {"network": locate_data(FEEDER_PATHS[name]), "solar_penetration": 0.8, **grid},
         "planning": {"thermal_limits": not name.startswith("enwl")},
-        "field": {"load_profiles": {"path": path, "unit": "kW", "assign_in_turn": True}, **field},
+        "field": {"load_profiles": create_load_profiles(), **field},
     }
 
 
@@ -266,7 +270,7 @@ def measure_wrong_records(name, compute_loss_percentage, runner: Runner):
 
 ROWS = {
     "noon": partial(measure_noon, {}, 28),
-    "noon-curves": partial(measure_noon, CURVES, 20),
+    "noon-curves": partial(measure_noon, CURVES, 24),
     "noon-polled": partial(measure_noon, {"polled_fraction": 0.7}, 38),
     "evening": measure_evening,
     "live-ruvela": measure_live_ruvela,

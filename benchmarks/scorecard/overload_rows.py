@@ -159,7 +159,7 @@ ROWS = {
     "overloaded-readers": partial(measure_overload, "readers"),
     "flat-memory": measure_growth,
     "cost": partial(measure_cost, 1, (283 / 3, 0.4 * 277)),
-    "cost-three-phase": partial(measure_cost, 3, (2151 / 4, 0.4 * 1068)),
+    "cost-three-phase": partial(measure_cost, 3, (300, 0.4 * 1068)),
     "three-phase-four-cores": measure_three_phase_on_four_cores,
     "first-start": partial(measure_first_start, 1, 30),
     "first-start-three-phase": partial(measure_first_start, 3, 60),
