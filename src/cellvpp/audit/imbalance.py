@@ -18,6 +18,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.audit.sweeps import ComplexArray, Flow, Phasors, square_magnitude
 from cellvpp.grid.model import Forest, Grid
@@ -72,8 +73,8 @@ def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
         mv = mv._replace(fixed_power=mean_power.repeat(len(unit), axis=2))
 
     def create_network(
-        impedance_pu: ComplexArray,
-        charging_var: ComplexArray,
+        impedance_pu: NDArray[np.complexfloating],
+        charging_var: NDArray[np.complexfloating],
         is_joined: BoolArray,
         bus_responses: ComplexArray,
         cell_responses: ComplexArray,

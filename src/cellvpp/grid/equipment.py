@@ -126,7 +126,7 @@ class Grounding(NamedTuple):
     bus_shift_c_deg: Float32Array = _EMPTY
 
     def mark_grounded(self, bus_count: int) -> BoolArray:
-        return np.resize(self.is_grounded, bus_count) != 0
+        return np.resize(self.is_grounded, bus_count).astype(np.bool_)
 
     def mark_joined(self, bus_count: int) -> BoolArray:
         """Mark the buses that share the zero sequence of their parent."""
@@ -148,7 +148,7 @@ class Primaries(NamedTuple):
     has_grounded_primary: Float32Array = _EMPTY  # 0 for a delta or line-to-line winding, else 1
 
     def mark_grounded(self, cell_count: int) -> BoolArray:
-        return np.resize(self.has_grounded_primary, cell_count) != 0
+        return np.resize(self.has_grounded_primary, cell_count).astype(np.bool_)
 
 
 # By field of `Grid`: the record's type, and the kind of element that it describes.
