@@ -30,7 +30,7 @@ POINTS = [
     ),
     Point(
         "commit the shares",
-        "control.cell.dispatch_loop.DispatchLoop._actuate_shares",
+        "control.cell.dispatch_loop.DispatchLoop._start_dispatch",
         lambda shares, *_: shares.sequence,
     ),
     Point(

@@ -93,10 +93,7 @@ def test_reports_of_an_absolute_target_are_accurate_after_an_overload():
     assert list_inaccuracies(each for each in outcomes if each.report.issued_at > ended_at) == []
 
 
-@pytest.mark.parametrize(
-    "has_failovers",
-    [False, pytest.param(True, marks=mark_known_issue("failovers raise the prediction error"))],
-)
+@pytest.mark.parametrize("has_failovers", [False, True])
 def test_expected_power_has_a_median_error_within_10_percent_on_three_phases(has_failovers):
     """The limit and the least compared power are those of the live check of the promises."""
     rng = random.Random(3)

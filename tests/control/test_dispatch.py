@@ -38,13 +38,13 @@ def test_infeasible_target_falls_short_by_capacity(target_mw, capacity_name):
     assert sum(asdict(report.shortfall_by_cause_mw).values()) == pytest.approx(report.shortfall_mw)
 
 
-def test_capacity_that_appears_during_an_infeasible_target_goes_to_the_next_one():
+def test_capacity_that_appears_during_an_infeasible_target_is_used_at_once():
     cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0)])
     cluster.run_for(8)
     report = cluster.post_target(-20)
     cluster.run_for(4)
     metered_mw = cluster.send_request(GetReport(report.sequence), Report).metered_mw
-    assert metered_mw == pytest.approx(report.expected_mw, rel=0.02)
+    assert metered_mw < 1.5 * report.expected_mw
     sequence = cluster.post_target(-20).sequence
     cluster.run_for(4)
     assert cluster.send_request(GetReport(sequence), Report).metered_mw < 1.5 * report.delivered_mw

@@ -61,18 +61,7 @@ class UnreachableChildren(NamedTuple):
 
 
 class HomeDigest(Entry, frozen=True, tag=12):
-    """What a new cell head needs to estimate the homes that it cannot reach."""
-
-    default_export_w: Int32Array  # (cells,) net export if every home were on its default limits
-    lapse_change_w: Int32Array  # (cells,) that, less the baseline
-    expired_counts: Int32Array  # (cells,) unreachable homes whose baseline is now their default
-    recent_counts: Int32Array  # (cells,) the other unreachable homes
-    recent_lapse_change_w: Int32Array  # (cells,) their sum
-    expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
-    recent_range_w: Int32Array | None = None  # (cells, 2) the most that one lapse adds, removes
-    retired_capped_w: Int32Array | None = None  # stored by 0.5.0, as are the next two
-    retired_held_w: Int32Array | None = None
-    retired_time: datetime | None = None
+    """Changes nothing. Only the logs of 0.5.0 and earlier contain it."""
 
 
 class HomeEvidence(Entry, frozen=True, tag=70):
@@ -112,18 +101,14 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     sequence: int
     addressed: BoolArray  # (cells,)
     share_w: Int32Array  # (cells,) zero where not addressed
-    retired_digest: tuple[int, float] | None = None  # stored by 0.2.0; `HomeDigest` replaces it
+    retired_digest: tuple[int, float] | None = None  # stored by 0.2.0
     offered_w: Int32Array | None = None  # stored before 0.4.0: `share_w` up to the offers
     terms: PlanTerms = PlanTerms()
     band_w: Int32Array | None = None  # (cells, kinds) the commands; optional before 0.4.0
     added_homes: Int32Array | None = None  # positions of those that a later model brought in
-    accepted_at: datetime | None = None  # by the head's wall clock; 0.4.0 stored none
+    accepted_at: datetime | None = None  # by the head's wall clock; only 0.5.0 stored it
     has_prompt_answers: bool = False  # homes have answered an earlier dispatch in time
     command: CommandTerms | None = None  # 0.5.0 stored none
-
-    def estimate_age_s(self, now: datetime) -> float:
-        """Wall clocks may differ or step, so no bound may depend on the result."""
-        return max((now - self.accepted_at).total_seconds(), 0.0) if self.accepted_at else 0.0
 
 
 class AcceptedRevision(Entry, frozen=True, tag=14):
@@ -139,12 +124,12 @@ class TrackingState(Entry, frozen=True, tag=15):
     """What a new cell head needs to continue learning. Ages count from this entry."""
 
     response: Float64Array  # (kinds, knots)
-    retired_covariance: Float64Array | None  # stored by 0.3.0
-    link_delay_s: float
-    residual_w: float
-    command_age_s: Float64Array  # (commands,)
-    commands_w: Float64Array  # (commands, kinds)
-    recent_shares: list[tuple[float, float]]  # (age_s, share_w)
+    retired_covariance: Float64Array | None = None  # stored by 0.3.0
+    link_delay_s: float = 0.0
+    retired_residual_w: float = 0.0  # stored by 0.5.0 and earlier, as are the next two
+    retired_command_age_s: Float64Array | None = None
+    retired_commands_w: Float64Array | None = None
+    recent_shares: list[tuple[float, float]] = []  # (age_s, share_w)
     logged_at: LogTime | None = None  # 0.5.0 stored none of the fields from here on
     posterior: bytes | None = None  # see `ResponseModel.encode_posterior`
     samples: Float64Array | None = None  # see `PlantObserver.describe_samples`
@@ -391,7 +376,6 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
     curtailment: CurtailmentDigest | None = None
     limit_table: LimitTable = LimitTable()
-    digest: HomeDigest | None = None
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
     tracking: TrackingState | None = None

@@ -2,7 +2,8 @@
 
     shares -> commit (accepted) -> setpoints to homes -> acknowledgements -> outcome to feeders
 
-New shares, new offers and an overdue target each lead to a *correction*, by the same path.
+New shares, new offers and an overdue target each lead to a *correction*, by the same path. A new
+head resumes the logged dispatch with its first offers, until the expiry that the log clock proves.
 """
 
 from collections.abc import Callable
@@ -18,6 +19,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.log_clock import Instant
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
@@ -26,7 +28,7 @@ from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import Shard
 from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
-from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares
+from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CommandTerms
 from cellvpp.protocol.forecast import create_delivery
 from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
@@ -47,7 +49,8 @@ class ActiveDispatch:
 
     shares: AcceptedShares
     lease_id: LeaseId
-    started_s: float  # of its interval, which a retry of the target starts again
+    started_s: float  # when this head first sent it; a retry of the target starts it again
+    end_s: float  # of its interval
     reading_due_s: float  # counted from the first setpoints, as no revision starts a reading
     deadlines: Deadlines
     # As of the dispatcher's newest correction:
@@ -84,12 +87,8 @@ class DispatchLoop:
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
         self._shares_due_s = -np.inf
-        self._started_s = context.now_s
-        self._inherited_age_s = (
-            state.shares.estimate_age_s(context.settings.read_wall_clock())
-            if state.shares
-            else np.inf
-        )
+        self._is_resuming = False
+        self._deferred_shares: Shares | None = None  # the newest that arrived while it was
         self._previous_answers: tuple[int, Int32Array] | None = None  # with their sequence
 
     def handle_shares(self, message: Shares) -> None:
@@ -112,9 +111,9 @@ class DispatchLoop:
                 active.is_outcome_due = True
                 self._send_outcome(active)
             self._apply_correction(message)
-        elif accepted and accepted.sequence == message.sequence:  # by a previous head
-            self._actuate_shares(accepted, deadlines)
-            self._apply_correction(message)
+        elif accepted and accepted.sequence == message.sequence:  # by a previous head, or too late
+            self._deferred_shares = message
+            self._resume_dispatch(accepted, self._context.now_s, deadlines)
 
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
         active, tracker = self.active, self._tracker
@@ -129,6 +128,8 @@ class DispatchLoop:
         expiry_s = active.deadlines.expiry_s
         self._offering.record.record_answers(gateway, frame.confirmed_w, may_answer, expiry_s)
         self._send_outcome(active)
+        if frame.is_final and self._offering.record.record_missed_setpoints(gateway):
+            self._offering.memory.commit_homes()
 
     def is_answer_awaited(self, frame: Acknowledgement) -> bool:
         """Return whether the setpoints are repeated until `frame`, or their outcome is unsent."""
@@ -146,11 +147,19 @@ class DispatchLoop:
                 error_w + abs(goal_w - active.goal_w), goal_w, len(self._shard.homes)
             ):
                 self._correct_setpoints(active, error_w)
+        elif not self.active and (shares := self._state.shares) and shares.command:
+            now_s, timing = self._context.now_s, self._context.timing
+            left_s = (self._convert_logged_expiry().earliest_s - now_s) / timing.margins.rate_ratio
+            if left_s > timing.retry_s and self._offering.is_offering.any():
+                started_s = self._context.convert_log_time(shares.command.logged_at).expected_s
+                deadlines = Deadlines(now_s + min(timing.report_cutoff_s, left_s), now_s + left_s)
+                self._resume_dispatch(shares, started_s, deadlines)
 
     def handle_feedback(self) -> None:
         """Correct after the last reading that can affect the interval, or if shares are overdue."""
         if active := self.get_unexpired_dispatch():
-            period_index = (self._context.now_s - active.started_s) // CORRECTION_PERIOD_S
+            started_s = active.end_s - self._context.timing.dispatch_interval_s
+            period_index = (self._context.now_s - started_s) // CORRECTION_PERIOD_S
             is_due = period_index == 1 and not active.shares.terms.is_absolute
             if is_due or self._context.now_s >= self._shares_due_s:
                 self._correct_setpoints(active)
@@ -181,14 +190,11 @@ class DispatchLoop:
 
     def may_have_inherited_setpoints(self) -> bool:
         """Homes follow the previous head's setpoints until those expire or are replaced."""
-        expiry_s = self._started_s + self._context.timing.target_validity_s
-        is_inherited = self._state.shares is not None and self.active is None
-        return is_inherited and self._context.now_s < expiry_s
+        return not self.active and self._context.now_s < self._convert_logged_expiry().latest_s
 
     def has_inherited_setpoints(self) -> bool:
-        """As `may_have_inherited_setpoints`, if the logged dispatch was valid at the takeover."""
-        was_valid = self._inherited_age_s < self._context.timing.target_validity_s
-        return was_valid and self.may_have_inherited_setpoints()
+        """As `may_have_inherited_setpoints`, by their expected expiry."""
+        return not self.active and self._context.now_s < self._convert_logged_expiry().expected_s
 
     def list_answers_w(self, homes: Selection) -> Int32Array:
         """Return the change that each of `homes` has acknowledged, or `NO_ANSWER`."""
@@ -199,39 +205,94 @@ class DispatchLoop:
     def _accept_shares(self, message: Shares, deadlines: Deadlines) -> None:
         self._proposed_sequence = message.sequence
         self._expect_shares(message.terms)
-        share_w = (message.share_w * message.present).astype(np.int32)
+        context, share_w = self._context, (message.share_w * message.present).astype(np.int32)
         self._tracker.record_share(total_w := int(share_w.sum()))
-        due_s = self._compute_due_s(message.terms, self._context.now_s)
+        due_s = self._compute_due_s(
+            message.terms, context.now_s + context.timing.dispatch_interval_s
+        )
         band_w = self._tracker.plan_commands(total_w, message.present, due_s)
+        time, duration_s = context.create_log_time(), deadlines.expiry_s - context.now_s
+        terms = CommandTerms(
+            time, duration_s, message.present, total_w, 0, message.terms.correction
+        )
         entry = AcceptedShares(
             message.sequence,
             message.present,
             share_w,
             terms=message.terms,
             band_w=band_w,
-            accepted_at=self._context.settings.read_wall_clock(),
             has_prompt_answers=self._tracker.has_prompt_answers,
+            command=terms,
         )
-        self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
 
-    def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
-        now_s, share_w = self._context.now_s, int(shares.share_w.sum())
-        if now_s > deadlines.start_s or shares.band_w is None:
+        def send_shares() -> None:
+            self._start_dispatch(
+                self._create_dispatch(entry, terms, context.now_s, deadlines), band_w
+            )
+
+        context.commit(entry, send_shares)
+
+    def _resume_dispatch(
+        self, shares: AcceptedShares, started_s: float, deadlines: Deadlines
+    ) -> None:
+        """Send the share of the newest logged command, planned for the present offers."""
+        logged = self._state.commands
+        if self._is_resuming or shares.sequence != self._proposed_sequence or not logged:
+            return
+        active = self._create_dispatch(shares, logged[-1][0], started_s, deadlines)
+        due_s = self._compute_due_s(shares.terms, active.end_s)
+        band_w = self._tracker.plan_commands(active.goal_w, active.addressed, due_s)
+
+        def send_shares() -> None:
+            message, self._deferred_shares, self._is_resuming = self._deferred_shares, None, False
+            self._start_dispatch(active, band_w)
+            if message:
+                self.handle_shares(message)
+
+        self._is_resuming = True
+        self._context.commit(self._create_revision(active, 0, band_w, deadlines), send_shares)
+
+    def _create_dispatch(
+        self, shares: AcceptedShares, terms: CommandTerms, started_s: float, deadlines: Deadlines
+    ) -> ActiveDispatch:
+        now_s, timing = self._context.now_s, self._context.timing
+        delay_s = _METERING_POINT * timing.dispatch_interval_s / timing.margins.rate_ratio
+        active = ActiveDispatch(
+            shares,
+            LeaseId(self._context.epoch, shares.sequence),
+            now_s,
+            max(started_s + timing.dispatch_interval_s, now_s),
+            now_s + delay_s - timing.retry_s / 2,
+            deadlines,
+            *(terms.correction, terms.addressed, terms.share_w, terms.stranded_w),
+        )
+        active.goal_w = self._compute_goal_w(active)
+        return active
+
+    def _start_dispatch(self, active: ActiveDispatch, band_w: Int32Array) -> None:
+        if self._context.now_s > active.deadlines.start_s:
             return
         if self.active and not self._tracker.is_learning:
             self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
-        lease_id, correction = (
-            LeaseId(self._context.epoch, shares.sequence),
-            shares.terms.correction,
+        self.active, active.started_s = active, self._context.now_s
+        self._send_commands(active, band_w)
+
+    def _create_revision(
+        self, active: ActiveDispatch, revision: int, band_w: Int32Array, deadlines: Deadlines
+    ) -> AcceptedRevision:
+        terms = CommandTerms(
+            self._context.create_log_time(),
+            deadlines.expiry_s - self._context.now_s,
+            *(active.addressed, active.share_w, active.stranded_w, active.correction),
         )
-        timing = self._context.timing
-        delay_s = _METERING_POINT * timing.dispatch_interval_s / timing.margins.rate_ratio
-        reading_due_s = now_s + delay_s - timing.retry_s / 2
-        active = self.active = ActiveDispatch(
-            shares, lease_id, now_s, reading_due_s, deadlines, correction, shares.addressed, share_w
-        )
-        active.goal_w = self._compute_goal_w(active)
-        self._send_commands(active, shares.band_w)
+        return AcceptedRevision(active.shares.sequence, revision, band_w, terms)
+
+    def _convert_logged_expiry(self) -> Instant:
+        """Return the expiry of the newest logged command."""
+        if not self._state.commands:
+            return Instant(-np.inf, -np.inf, -np.inf)
+        terms, _ = self._state.commands[-1]
+        return self._context.convert_log_time(terms.logged_at).add_duration(terms.duration_s)
 
     def _restart_dispatch(
         self, active: ActiveDispatch, message: Shares, deadlines: Deadlines
@@ -242,7 +303,8 @@ class DispatchLoop:
         context, goal_w = self._context, self._compute_goal_w(active)
         self._expect_shares(message.terms)
         self._tracker.record_share(active.share_w)
-        due_s = self._compute_due_s(message.terms, context.now_s)
+        interval_s = context.timing.dispatch_interval_s
+        due_s = self._compute_due_s(message.terms, context.now_s + interval_s)
         band_w = self._tracker.plan_commands(goal_w, active.addressed, due_s)
 
         def send_revision() -> None:
@@ -250,12 +312,16 @@ class DispatchLoop:
             if context.now_s > deadlines.start_s:
                 return
             active.started_s, active.deadlines, active.goal_w = context.now_s, deadlines, goal_w
-            active.stranded_w, active.is_outcome_due = 0, True
+            active.end_s, active.stranded_w, active.is_outcome_due = (
+                context.now_s + interval_s,
+                0,
+                True,
+            )
             self._send_commands(active, band_w)
             self._apply_correction(message)
 
         active.is_committing = True
-        entry = AcceptedRevision(active.shares.sequence, active.revision + 1, band_w)
+        entry = self._create_revision(active, active.revision + 1, band_w, deadlines)
         context.commit(entry, send_revision)
 
     def _may_revise(self, active: ActiveDispatch) -> bool:
@@ -276,9 +342,9 @@ class DispatchLoop:
         period_s = CORRECTION_PERIOD_S if terms.is_absolute else timing.dispatch_interval_s
         self._shares_due_s = self._context.now_s + period_s + timing.retry_s / 2
 
-    def _compute_due_s(self, terms: PlanTerms, started_s: float) -> float:
+    def _compute_due_s(self, terms: PlanTerms, end_s: float) -> float:
         """An absolute target's share changes every second, so it is due at once."""
-        return started_s + (0 if terms.is_absolute else self._context.timing.dispatch_interval_s)
+        return self._context.now_s if terms.is_absolute else end_s
 
     def _compute_goal_w(self, active: ActiveDispatch) -> int:
         """A home that has stopped offering may still follow its setpoints, which are not moved."""
@@ -298,7 +364,7 @@ class DispatchLoop:
         if context.is_shed(Priority.METER_FEEDBACK) and context.now_s < next_target_s:
             return
         tracker, goal_w = self._tracker, self._compute_goal_w(active)
-        due_s = self._compute_due_s(active.shares.terms, active.started_s)
+        due_s = self._compute_due_s(active.shares.terms, active.end_s)
         band_w = tracker.plan_commands(goal_w, active.addressed, due_s)
         change_w = clipped_w + tracker.compute_step_w(band_w)
         if not is_material_change(change_w, goal_w, len(self._shard.homes)):
@@ -313,7 +379,7 @@ class DispatchLoop:
                 self.handle_new_offers()
 
         active.is_committing = True
-        entry = AcceptedRevision(active.shares.sequence, active.revision + 1, band_w)
+        entry = self._create_revision(active, active.revision + 1, band_w, active.deadlines)
         self._context.commit(entry, send_revision)
 
     def _send_commands(self, active: ActiveDispatch, band_w: Int32Array) -> None:
@@ -379,7 +445,7 @@ class DispatchLoop:
         active.is_outcome_due = False
         answers = offering.estimator.sum_answers(active.addressed)
         self._tracker.record_late_answers(answers)
-        end_s = active.started_s + context.timing.dispatch_interval_s
+        end_s = active.end_s
         estimate = offering.estimator.estimate_unreachable(answers, context.now_s, end_s)
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
         self._tracker.add_prediction(estimate, answers, end_s, moving_goal_w)

@@ -3,8 +3,8 @@
 import numpy as np
 
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
-from cellvpp.control.cell.evidence.digest import has_changed
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
+from cellvpp.control.cell.evidence.memory import EvidenceMemory
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
 from cellvpp.control.cell.polled.estimator import PolledEstimator
 from cellvpp.control.cell.state import CellState
@@ -32,12 +32,11 @@ class CellOffering:
         telemetry: TelemetryStore,
     ) -> None:
         register, cell_count = model.register, len(telemetry.home_counts)
-        self._context, self._telemetry, self._logged_digest = context, telemetry, state.digest
+        self._context, self._telemetry = context, telemetry
         self._is_dispatchable = ~(register.is_polled | register.is_opted_out)
-        self.record = EvidenceRecord(context, state, model, telemetry)
-        self.estimator = HomeEstimator(
-            self.record, telemetry, register.is_polled, context.timing, state.digest
-        )
+        self.record = EvidenceRecord(context, model, telemetry)
+        self.memory = EvidenceMemory(context, state, model, self.record)
+        self.estimator = HomeEstimator(self.record, telemetry, register.is_polled, context.timing)
         terms = context.timing.polled
         self.polled = (
             PolledEstimator(self.record, telemetry, register, terms)
@@ -66,6 +65,8 @@ class CellOffering:
         telemetry, flexibility, now_s = self._telemetry, self.flexibility, self._context.now_s
         if now_s >= self._setpoint_expiry_s:
             self.setpoints_w, self._setpoint_expiry_s = np.zeros_like(self.setpoints_w), np.inf
+        if self.offered_s == -np.inf:
+            self.memory.restore_evidence(leases)
         limits, offers = self.record.record_round(leases), create_offers(len(telemetry.home_counts))
         compute_flexibility(
             telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
@@ -89,12 +90,10 @@ class CellOffering:
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.polled:
             self.polled.update_offers(limits, flexibility, offers, now_s)
-        self.forecast, digest = self.estimator.complete_offers(offers, now_s)
+        self.forecast = self.estimator.complete_offers(offers, now_s)
         self._estimate_lost_offers()
         self._estimate_lease_age()
-        if has_changed(digest, self._logged_digest):
-            self._logged_digest = digest
-            self._context.commit(digest, lambda: None)
+        self.memory.commit_round(flexibility.lapse_change_w)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
         """Return the change that setpoints, if they are in force, ask of each device."""

@@ -6,10 +6,11 @@ from typing import Final
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.cell.recent_commands import RecentCommands
+from cellvpp.control.cell.logged_evidence import HomeTable, LoggedCommands, append_command
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
+    remap_array,
     remap_fields,
     remap_shares,
     scatter_limits,
@@ -38,7 +39,7 @@ from cellvpp.protocol.entries import (
     EnergyDigest,
     FalseIds,
     FrozenReadings,
-    HomeDigest,
+    HomeEvidence,
     LeaseRound,
     LimitTable,
     ModelEntry,
@@ -64,8 +65,8 @@ class CellState:
         self.peak_sunlight = 0.0  # of the newest round
         self.sent_id: LeaseId | None = NO_LEASE_ID  # of the newest envelopes; 0.4.0 stored none
         self.shares: AcceptedShares | None = None  # the newest
-        self.recent_commands = RecentCommands()
-        self.digest: HomeDigest | None = None
+        self.commands: LoggedCommands = []
+        self.homes = HomeTable()
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
         self.frozen_readings: FrozenReadings | None = None
@@ -86,7 +87,7 @@ class CellState:
             case LeaseRound(change, peak_sunlight=peak_sunlight, sent_id=sent_id):
                 self.ledger, self.peak_sunlight = apply_change(self.ledger, change), peak_sunlight
                 self.sent_id = self.sent_id if sent_id == NO_LEASE_ID else sent_id
-            case HomeDigest() | CurtailmentDigest() | EnergyDigest() as digest:
+            case HomeEvidence() | CurtailmentDigest() | EnergyDigest() as digest:
                 self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
@@ -98,7 +99,7 @@ class CellState:
                 if sequence <= self.last_sequence:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
                 self.shares = shares
-                self.recent_commands.record_shares(shares)
+                append_command(self.commands, shares)
                 self.history.append((sequence, int(shares.share_w.sum())))
             case entry if isinstance(entry, TrackingEntry):
                 self._apply_tracking_entry(entry)
@@ -114,7 +115,8 @@ class CellState:
             list(self.history),
             curtailment=self.curtailment,
             limit_table=self.limit_table,
-            digest=self.digest,
+            commands=self.commands,
+            homes=self.homes.create_entry(),
             energy=self.energy,
             tracking=self.tracking,
             unresponsive=self.unresponsive,
@@ -133,16 +135,18 @@ class CellState:
         snapshot: CellSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
-        self.shares, self.digest, self.energy = snapshot.shares, snapshot.digest, snapshot.energy
+        self.shares, self.energy = snapshot.shares, snapshot.energy
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings, self.false_ids = snapshot.frozen_readings, snapshot.false_ids
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
-        self.recent_commands = RecentCommands()
-        if self.shares:
-            self.recent_commands.record_shares(self.shares)
+        self.commands, self.homes = snapshot.commands or [], HomeTable()
+        if self.shares and snapshot.commands is None:
+            append_command(self.commands, self.shares)
+        if snapshot.homes:
+            self.homes.apply_entry(snapshot.homes)
 
     def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings | FalseIds) -> None:
         match record:
@@ -153,10 +157,10 @@ class CellState:
             case FalseIds():
                 self.false_ids = record
 
-    def _apply_digest(self, digest: HomeDigest | CurtailmentDigest | EnergyDigest) -> None:
+    def _apply_digest(self, digest: HomeEvidence | CurtailmentDigest | EnergyDigest) -> None:
         match digest:
-            case HomeDigest():
-                self.digest = digest
+            case HomeEvidence():
+                self.homes.apply_entry(digest)
             case CurtailmentDigest():
                 self.curtailment = digest
             case EnergyDigest():
@@ -166,8 +170,8 @@ class CellState:
         match entry:
             case AcceptedRevision(sequence) if sequence != self.last_sequence:
                 raise SafetyError(f"dispatch {sequence} revised after {self.last_sequence}")
-            case AcceptedRevision(band_w=band_w):
-                self.recent_commands.record_revision(band_w)
+            case AcceptedRevision():
+                append_command(self.commands, entry)
             case TrackingState() as tracking:
                 self.tracking = tracking
             case OpenLoop():
@@ -191,9 +195,12 @@ class CellState:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
             self.shares = remap_shares(self.shares, cells, homes)
-        self.recent_commands.remap_cells(cells)
+        self.commands = [
+            (
+                terms._replace(addressed=remap_array(terms.addressed, cells)),
+                remap_array(band_w, cells),
+            )
+            for terms, band_w in self.commands
+        ]
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
-        if self.digest:
-            cell_fields = set(HomeDigest.__struct_fields__) - {"expiry_s", "retired_time"}
-            self.digest = remap_fields(self.digest, cells, *cell_fields)

@@ -24,11 +24,14 @@ _MAX_CLOCK_COUNT: Final = 16  # for each group; entries of an earlier head use t
 
 
 class Instant(NamedTuple):
-    """The bounds on a past time, on this node's monotonic clock."""
+    """The bounds on a time, on this node's monotonic clock."""
 
     earliest_s: float  # -inf if the writer's clock is unknown
     expected_s: float
     latest_s: float
+
+    def add_duration(self, duration_s: float) -> "Instant":
+        return Instant(*(time_s + duration_s for time_s in self))
 
 
 class _Offset(NamedTuple):

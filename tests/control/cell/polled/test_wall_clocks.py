@@ -7,7 +7,6 @@ import pytest
 
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.cell.polled.test_targets import start_run
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 
@@ -32,7 +31,6 @@ def start_run_with_clock_offsets(targets_mw, *events):
     return run, offsets_s
 
 
-@mark_known_issue("one head's wall clock dates the setpoints, and the next head's ages them")
 def test_slow_wall_clock_of_the_previous_head_does_not_end_its_setpoints_in_the_estimate():
     changes_w = []
     for offset_s in (0, -300):

@@ -5,8 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, TIMED_OUT, UNACKNOWLEDGED, Commands
-from cellvpp.control.cell.evidence.digest import create_digest
-from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -16,7 +14,6 @@ from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
 from cellvpp.numerics.vectorisation import get_span
-from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing
@@ -41,16 +38,11 @@ class HomeEstimator:
         telemetry: TelemetryStore,
         is_polled: BoolArray,
         timing: Timing,
-        digest: HomeDigest | None,
     ) -> None:
         self._record, self._telemetry = record, telemetry
         self._is_polled, self._timing = is_polled, timing
-        self._default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
-        if digest:
-            mean_w = digest.default_export_w / telemetry.home_counts.clip(1)
-            self._default_export_w.restore_values(mean_w)
 
-    def complete_offers(self, offers: Offers, now_s: float) -> tuple[Forecast, HomeDigest]:
+    def complete_offers(self, offers: Offers, now_s: float) -> Forecast:
         """Add the unreachable homes to `offers`, which cover the others.
 
         Such a home's baseline is its export on its defaults, less its lapse change. Without a
@@ -67,7 +59,10 @@ class HomeEstimator:
         earliest_s = holders.earliest_expiry_s + self._record.compute_status_delay_s()
         np.minimum(earliest_s, holders.expected_expiry_s, out=holders.earliest_expiry_s)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
-        unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
+        unreachable_counts, mean = (
+            telemetry.home_counts - leased_counts,
+            self._record.default_export_w,
+        )
         offers.weather_sums[:], outside_w = weather.sums, weather.surroundings[DEFAULT_EXPORT]
         # A few homes do not represent many, unless no earlier mean is known.
         is_sample = (leased_counts**2 >= unreachable_counts) | ~mean.is_known
@@ -94,7 +89,7 @@ class HomeEstimator:
             )
         offers.sun_range_w[:] = weather.compute_sun_range_w(self._record.evidence.readings)
         offers.unobserved_range_w[:] = offers.sun_range_w * (self._count_online() == 0)[:, None]
-        return forecast, create_digest(offers, unreachable_counts, holders, now_s)
+        return forecast
 
     def estimate_leased_w(
         self, is_offline: BoolArray, max_counts: Int64Array, now_s: float
@@ -114,6 +109,11 @@ class HomeEstimator:
         forecast = forecast_holders(holders, cell_count, self._timing, np.array([now_s]))
         change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count)
         return np.asarray(forecast.fallback_w[:, 0] - change_w)
+
+    def estimate_homes(self, is_listed: BoolArray, now_s: float) -> Estimate:
+        """Return the present change of the homes `is_listed`, as if all were unreachable."""
+        holders, _ = self._list_holders(is_listed, ~is_listed, now_s)
+        return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, now_s)
 
     def sum_answers(self, is_addressed: BoolArray) -> Answers:
         """Homes outside the cells `is_addressed` keep older setpoints, so they are unreachable."""
@@ -240,7 +240,7 @@ class HomeEstimator:
             is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
             may_have_rebooted=status == OFFLINE,
         )
-        return holders, np.where(record.has_shown_lease[homes], default_w, np.nan)
+        return holders, np.where(record.has_reading[homes], default_w, np.nan)
 
 
 @borrowing_kernel

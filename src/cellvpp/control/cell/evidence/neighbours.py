@@ -18,9 +18,14 @@ class NeighbourMean:
         self._was_measured = np.zeros(cell_count, np.bool_)
         self._outside_mean = np.nan
 
-    def restore_values(self, values: Float64Array) -> None:
-        self.values = values
-        self.is_known[:] = self._was_measured[:] = True
+    def describe_values(self) -> Float64Array:
+        """Return `values`, with NaN where they are unknown."""
+        return np.where(self.is_known, self.values, np.nan)
+
+    def restore_values(self, cells: Int64Array, values: Float64Array) -> None:
+        """Continue from the elements `cells` of a previous `describe_values`."""
+        cells, values = cells[np.isfinite(values)], values[np.isfinite(values)]
+        self.values[cells], self.is_known[cells], self._was_measured[cells] = values, True, True
 
     def update_values(
         self, sums: Int64Array, weights: Int64Array, outside_mean: float = np.nan

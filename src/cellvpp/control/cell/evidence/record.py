@@ -5,10 +5,8 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.evidence import arrays
-from cellvpp.control.cell.evidence.digest import expand_digest
-from cellvpp.control.cell.evidence.inheritance import estimate_setpoints_w
+from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.weather import Weather
-from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
@@ -16,21 +14,17 @@ from cellvpp.leases.terms import LeaseId
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.numerics.arrays import (
     EXPORT,
-    IMPORT,
-    SOLAR,
     UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
     UInt8Array,
 )
-from cellvpp.protocol.entries import AcceptedShares, HomeDigest
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
 
 _USUAL_CHURN: Final = 2e-4  # of the homes per round, until learnt: 3% offline, for 10 minutes each
 _CHURN_WEIGHT: Final = 0.05  # of the newest round in the usual churn
 _CHURN_QUANTILE: Final = 3.09  # standard deviations, for 99.9%
-_INHERITED_MARGIN: Final = 1.1  # of a lease over its lapse change, so that weather can raise that
 
 
 class SentLeases(NamedTuple):
@@ -44,27 +38,26 @@ class SentLeases(NamedTuple):
 
 
 class EvidenceRecord:
-    """`evidence` and `is_offering` are read-only for all others."""
+    """`evidence` and the flags are read-only for all others, once `EvidenceMemory` has set them."""
 
-    def __init__(
-        self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
-    ) -> None:
+    def __init__(self, context: HeadContext, model: ShardModel, telemetry: TelemetryStore) -> None:
         self._context, self._register, self._telemetry = context, model.register, telemetry
         extension_s = context.topology.index.get_lease_extensions_s(model.shard)
         self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
         self.cell_start = model.grid.mv.connection_start  # (feeders + 1,)
         self.evidence = arrays.create_evidence(model.cells.default_limits_w)
         self.weather = Weather(model.register, telemetry.table.home_start)
-        self.is_offering, self.has_shown_lease = np.zeros((2, len(telemetry.status)), np.bool_)
+        self.default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
+        self.means = (*self.weather.means, self.default_export_w)
+        self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
+            (3, len(telemetry.status)), np.bool_
+        )
         self.link_delay_s = 0.0  # the mean, one way
         # When a home that reports a lapse was first sent a new lease.
         self._renewed_s = np.full(len(telemetry.status), np.inf)
         self._usual_churn = _USUAL_CHURN * len(telemetry.status)
-        self._started_s, self.round_s = context.now_s, -np.inf
-        self._inherited_digest = state.digest
+        self.round_s = -np.inf
         self._sent_ids = np.full(len(telemetry.home_counts), -1)  # of each cell's setpoints, packed
-        if state.shares:
-            self._inherit_setpoints(state, state.shares)
 
     def compute_status_delay_s(self) -> float:
         """A slow home's answer counts for the poll after its own, and its lease from its token."""
@@ -85,10 +78,8 @@ class EvidenceRecord:
         )
         load_w = telemetry.compute_expected_load_w()
         limits = HomeLimits(is_offering, load_w, leases.limits_w, leases.default_limits_w)
-        expiry_s = leases.expiry_s
-        if expiry_s.min() == -np.inf:
-            inherited_s = (self._started_s + self.lease_s).repeat(telemetry.home_counts)
-            expiry_s = np.where(expiry_s > -np.inf, expiry_s, inherited_s)
+        known_s = self.evidence.leases.latest_expiry_s
+        expiry_s = np.where(leases.expiry_s > -np.inf, leases.expiry_s, known_s)
         # A home that proves to be offline has received the rounds just after its telemetry.
         is_fresh = received_s > min(self.round_s, now_s - timing.retry_s / 5)
         has_limits = is_fresh & is_offering & (status == LEASED)
@@ -97,20 +88,16 @@ class EvidenceRecord:
         if has_polled_homes := self._register.is_polled.any():
             state = self._apply_fetches(state)
         self._record_departures(state)
-        # Gateways answer a new head one by one, so the set that the digest describes can shrink.
-        new_count = np.count_nonzero((status == LEASED) > self.has_shown_lease)
-        self.has_shown_lease |= self.is_offering | (status == LEASED)
-        if self._inherited_digest and (
-            self.round_s == -np.inf or new_count > self._compute_max_churn()
-        ):
-            self._inherit_leases(self._inherited_digest, leases)
+        homes = np.flatnonzero((status != OFFLINE) > self.has_reading)
+        # A home may lack the device to which `EvidenceMemory` has given its power.
+        self.has_reading[homes], self.evidence.readings.preferred_w[:, homes] = True, 0
         durations_s = delay_s, timing.margins.settle_s, timing.baseline_memory_s
         times = arrays.RoundTimes(*map(float, (now_s, *durations_s)))
         arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
         arrays.store_leases(state, times, self.evidence)
         if has_polled_homes:
             self._record_polled_expiries(state, expiry_s)
-        self._record_weather()
+        self.weather.record_readings(self.evidence.readings)
         self.is_offering, self.round_s = state.limits.is_offering, now_s
         return state.limits
 
@@ -134,6 +121,17 @@ class EvidenceRecord:
         arrays.store_answers(
             gateway.home_indices, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
         )
+
+    def record_missed_setpoints(self, gateway: Gateway) -> bool:
+        """Mark the timed-out homes that may hold setpoints. Return whether any is or was one."""
+        commands, homes = self.evidence.commands, gateway.homes
+        has_missed = (commands.state[homes] == arrays.TIMED_OUT) & self.is_offering[homes]
+        has_missed &= commands.low_w[homes] < commands.high_w[homes]
+        had_missed, self.has_missed_setpoints[homes] = (
+            self.has_missed_setpoints[homes].any(),
+            has_missed,
+        )
+        return bool(had_missed or has_missed.any())
 
     def _record_arrivals(self, gateway: Gateway) -> None:
         """Online homes hold the setpoints that their gateway has, even if it did not acknowledge.
@@ -198,44 +196,3 @@ class EvidenceRecord:
             max_count = self._compute_max_churn()
             self.evidence.is_common[homes] = len(homes) > max_count
             self._usual_churn += _CHURN_WEIGHT * (min(len(homes), max_count) - self._usual_churn)
-
-    def _record_weather(self) -> None:
-        """The first weather that a head sees stands for that of the readings that it inherited."""
-        readings, was_unknown = self.evidence.readings, np.isnan(self.weather.values[:, 0])
-        self.weather.record_readings(readings)
-        for row in np.flatnonzero(was_unknown & np.isfinite(self.weather.values[:, 0])):
-            readings.weather[row] = self.weather.values[row].repeat(self._telemetry.home_counts)
-
-    def _inherit_setpoints(self, state: CellState, shares: AcceptedShares) -> None:
-        """Continue the newest dispatch, `shares`. The range assumes that it has just started."""
-        commands, home_counts = self.evidence.commands, self._telemetry.home_counts
-        commands.held_w[:], commands.low_w[:], commands.high_w[:] = np.rint(
-            estimate_setpoints_w(state, self._register, home_counts, self._context.timing)
-        )
-        expiry_s = self._started_s + self._context.timing.target_validity_s
-        age_s = shares.estimate_age_s(self._context.settings.read_wall_clock())
-        commands.held_expiry_s[:], commands.sent_expiry_s[:] = expiry_s - age_s, expiry_s
-
-    def _inherit_leases(self, digest: HomeDigest, sent: SentLeases) -> None:
-        """Give each home that has not shown a lease a reading with the logged lapse change."""
-        leases, readings = self.evidence.leases, self.evidence.readings
-        homes = np.flatnonzero(~self.has_shown_lease)
-        default_w = sent.default_limits_w
-        installed_w = self._register.installed_w[[IMPORT, EXPORT]]
-        margin_w = (sent.charges_w - default_w)[[IMPORT, EXPORT]]
-        change_w, leases.lapse_range_w[:, homes], earliest_s, latest_s = expand_digest(
-            digest, self._telemetry, installed_w, margin_w, self.lease_s, homes
-        )
-        # The digest is up to one round older than this head.
-        renewal_s = self._context.timing.renewal_s
-        leases.earliest_expiry_s[homes] = self._started_s + earliest_s - renewal_s
-        leases.expected_expiry_s[homes] = self._started_s + latest_s - renewal_s / 2
-        leases.latest_expiry_s[homes] = self._started_s + latest_s
-        self.evidence.commands.held_w[homes] *= earliest_s < latest_s  # it was leased then
-        readings.default_w[:, homes] = default_w = default_w[:, homes].clip(0)
-        leases.margin_w[:, homes] = np.maximum(
-            sent.limits_w[:, homes] - default_w, np.outer((-1, 1), _INHERITED_MARGIN * change_w)
-        ).clip(0)
-        readings.load_w[homes] = readings.preferred_w[:, homes] = 0
-        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT])
-        readings.preferred_w[SOLAR, homes] = np.rint(limit_w - change_w)

@@ -39,7 +39,7 @@ class Weather:
         cell_count = len(home_start) - 1
         self._home_start, self._ratings_w = home_start, (register.solar_w, register.ev_charger_w)
         self._is_counted = ~register.is_polled | register.is_polled.all()
-        self._means = NeighbourMean(cell_count), NeighbourMean(cell_count)
+        self.means = NeighbourMean(cell_count), NeighbourMean(cell_count)
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
         self.surroundings = np.full(4, np.nan)  # see `PlanTerms`
         self._was_observed, self._spread = np.zeros(cell_count, np.bool_), np.nan
@@ -47,10 +47,13 @@ class Weather:
     def record_readings(self, readings: Readings) -> None:
         sums = _sum_readings(self._home_start, self._ratings_w, self._is_counted, readings)
         self.sums = sums.transpose(2, 0, 1)
-        for row, mean in enumerate(self._means):
+        for row, mean in enumerate(self.means):
             mean.update_values(sums[row, 0], sums[row, 1], self.surroundings[row])
-        self._reduce_deviations(self._means[IRRADIANCE].values, sums[IRRADIANCE, 1] > 0)
-        self.values[:] = [np.where(m.is_known, m.values.clip(0, 1), np.nan) for m in self._means]
+        self._reduce_deviations(self.means[IRRADIANCE].values, sums[IRRADIANCE, 1] > 0)
+        self.update_values()
+
+    def update_values(self) -> None:
+        self.values[:] = [mean.describe_values().clip(0, 1) for mean in self.means]
 
     def estimate_powers_w(
         self, evidence: Evidence, homes: Int64Array, cells: Int64Array

@@ -13,13 +13,17 @@ class CommandHistory:
         self.sent_s = np.zeros(0)
         self.steps_w = np.zeros((0, cell_count, KIND_COUNT))
         self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps
+        self._expiry_s = np.inf  # of the newest command
 
-    def record_command(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
-        first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
-        steps_w = np.concatenate([self.steps_w[first:], [band_w - self.band_w]])
-        steps_w[0] += self.steps_w[:first].sum(axis=0)
-        self.sent_s, self.steps_w = np.append(self.sent_s[first:], now_s), steps_w
-        self.band_w = band_w.astype(np.float64)
+    def record_command(self, band_w: Int32Array, now_s: float, expiry_s: float = np.inf) -> None:
+        self.record_expiry(now_s)
+        self._append_step(band_w, now_s)
+        self._expiry_s = expiry_s
+
+    def record_expiry(self, now_s: float) -> None:
+        """Add the step to zero, if the newest command has expired by `now_s`."""
+        if self._expiry_s <= now_s and self.band_w.any():
+            self._append_step(np.zeros_like(self.band_w), max(self._expiry_s, self.sent_s[-1]))
 
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
@@ -44,3 +48,10 @@ class CommandHistory:
         """Multiply every command by its kind's element of `factors`."""
         self.steps_w *= factors
         self.band_w *= factors
+
+    def _append_step(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
+        first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
+        steps_w = np.concatenate([self.steps_w[first:], [band_w - self.band_w]])
+        steps_w[0] += self.steps_w[:first].sum(axis=0)
+        self.sent_s, self.steps_w = np.append(self.sent_s[first:], now_s), steps_w
+        self.band_w = band_w.astype(np.float64)

@@ -24,6 +24,7 @@ from cellvpp.numerics.arrays import KIND_COUNT, SOLAR, BoolArray, Float64Array
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.0  # about one reading, because large sums have little noise
 _SAMPLE_COUNT: Final = 12  # after as many seconds without a usable reading, the residual is halved
+_BIAS_SAMPLE_COUNT: Final = 4
 _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all offering homes
 # The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
 _WHITENING: Final = 0.8
@@ -47,7 +48,6 @@ class PlantObserver:
     def __init__(self, cell_count: int) -> None:
         self.model = ResponseModel()
         self.commands = CommandHistory(cell_count)
-        self.learns_from_s = -np.inf
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT)
         self._previous: tuple[ShardReading, BoolArray, float] | None = None
 
@@ -56,7 +56,7 @@ class PlantObserver:
     ) -> None:
         """Update the response and the residual from the cells in `is_usable`."""
         has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
-        if reading.time_s >= self.learns_from_s and has_kinds.any():
+        if has_kinds.any():
             self._learn_response(reading, has_kinds, age_s)
         self._previous = reading, has_kinds, age_s
         scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
@@ -84,8 +84,18 @@ class PlantObserver:
         self.model = ResponseModel()
         self._samples.clear()
 
-    def restore_residual(self, residual_w: float, now_s: float) -> None:
-        self._samples.append(_Sample(now_s, np.zeros_like(self.model.values), residual_w))
+    def describe_samples(self, now_s: float) -> Float64Array:
+        """Return a row for each sample that bounds the bias: age, change, weight, regressors."""
+        rows = [
+            [now_s - each.time_s, each.change_w, each.weight, *each.regressors_w.flat]
+            for each in list(self._samples)[-_BIAS_SAMPLE_COUNT:]
+        ]
+        return np.array(rows, np.float64)
+
+    def restore_samples(self, rows: Float64Array, now_s: float) -> None:
+        for row in rows:
+            regressors_w = row[3:].reshape(self.model.values.shape).copy()
+            self._samples.append(_Sample(now_s - row[0], regressors_w, *row[1:3]))
 
     def exclude_commands(self, fractions: Float64Array) -> None:
         """Remove the `fractions` (kinds,) of all commands that went to unresponsive devices."""
@@ -125,7 +135,7 @@ class PlantObserver:
     ) -> Float64Array:
         """Return how far the true change at `time_s` may be above and below the prediction."""
         model, kind_w = self.model, self.predict_kinds_w(time_s)
-        residuals_w = self._compute_residuals_w()[-_SAMPLE_COUNT // 3 :]
+        residuals_w = self._compute_residuals_w()[-_BIAS_SAMPLE_COUNT:]
         deviation_count = 1.0
         if kind_w[SOLAR] <= -1:
             # No meter shows a curtailed inverter's error. Margins add over shards, so this is the

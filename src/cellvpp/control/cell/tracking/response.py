@@ -14,6 +14,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.numerics.arrays import KIND_COUNT, Float64Array
+from cellvpp.numerics.packing import pack_columns, unpack_columns
 
 KNOTS_S: Final = np.array([0, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 11, 15, 20, 28, 40, 60])
 MIN_GAIN: Final = 0.6  # bounds the effect of a wrong meter on the commands
@@ -78,6 +79,23 @@ class ResponseModel:
         distances = ((errors / _GAIN_DEVIATION) ** 2).sum(axis=2)
         self._reset_candidates(np.exp(distances.min(axis=0) - distances), values[:, -1])
         self.values: Float64Array = values
+
+    def encode_posterior(self) -> bytes:
+        """Return the candidates' weights, gains and deviations, with 3 significant digits.
+
+        The filters of candidates that only `_CHANGE_PROBABILITY` keeps are reset.
+        """
+        is_kept = self._weights > _CHANGE_PROBABILITY
+        columns = np.array([self._weights, self._gains, self._variances**0.5]) * is_kept
+        columns = columns.transpose(0, 2, 1).reshape(3 * KIND_COUNT, -1).astype(np.float16)
+        return pack_columns(columns.astype(np.float32))
+
+    def restore_posterior(self, data: bytes) -> None:
+        columns = unpack_columns(data, 3 * KIND_COUNT).astype(np.float64)
+        weights, gains, deviations = columns.reshape(3, KIND_COUNT, -1).transpose(0, 2, 1)
+        mean_gains = (weights * gains).sum(axis=0) / weights.sum(axis=0)
+        self._reset_candidates(weights, np.where(gains, gains, mean_gains))
+        np.copyto(self._variances, deviations**2, where=gains > 0)
 
     def compute_fractions(self, age_s: Float64Array) -> Float64Array:
         """Return the achieved fraction of commands of `age_s`, in shape (commands, kinds)."""

@@ -21,11 +21,11 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking import doubt
 from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
-from cellvpp.control.cell.tracking.checkpoint import TrackingCheckpoints
 from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceReadings
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
 from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_fraction
+from cellvpp.control.cell.tracking.memory import TrackerMemory
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.cell.tracking.readings import (
     CellTotals,
@@ -80,11 +80,8 @@ class Tracker:
             self.observer, len(model.shard.homes), context.timing.target_validity_s
         )
         self._trend = BaselineTrend(home_counts)
-        self._checkpoints = TrackingCheckpoints(
-            context, state, self.observer, self._law, offering.compliance
-        )
+        self._memory = TrackerMemory(context, state, self.observer, self._law, offering.compliance)
         self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
-        self._checkpoints.restore_state(self._device_counts)
         # Unresponsive devices are tested against the readings, which only learning asks for.
         self.is_learning = bool(state.tracking or len(offering.compliance.unresponsive))
         offering.record.link_delay_s = self.observer.model.link_delay_s
@@ -96,7 +93,6 @@ class Tracker:
         self._link_delays_s: dict[int, float] = {}  # by gateway id
         self._answer_samples: dict[int, AnswerSample] = {}  # likewise
         self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
-        self._expiry_s: float | None = None  # of the newest command, unless that is inherited
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
         self._reading: ShardReading | None = None
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
@@ -131,7 +127,7 @@ class Tracker:
                 self.observer.model.assume_unknown_response()
             self._start_learning()
             self._set_link_delay(_TYPICAL_LINK_DELAY_S)
-            self._checkpoints.commit_state()
+            self._memory.commit_state()
         elif not self.has_prompt_answers:
             self._context.commit(OpenLoop(), lambda: None)
         self.has_prompt_answers = True
@@ -148,7 +144,7 @@ class Tracker:
 
     def plan_commands(self, share_w: int, addressed: BoolArray, due_s: float) -> Int32Array:
         """Return commands (cells, kinds) for `share_w`, pro rata among the `addressed` cells."""
-        self._record_expiry()
+        self.observer.commands.record_expiry(self._context.now_s)
         available_w = self._offering.offers.available_w * addressed[:, None, None]
         total_w = available_w.sum(axis=0)
         commands_w = self._law.compute_commands_w(share_w, total_w, self._context.now_s, due_s)
@@ -160,11 +156,10 @@ class Tracker:
         return int(np.abs((band_w - self.observer.commands.band_w).sum(axis=0)).sum())
 
     def record_command(self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float) -> None:
-        self._record_expiry()
-        self.observer.commands.record_command(band_w.astype(np.float64), self._context.now_s)
-        self._is_addressed, self._expiry_s = is_addressed, expiry_s
+        self.observer.commands.record_command(band_w, self._context.now_s, expiry_s)
+        self._is_addressed = is_addressed
         if self.is_learning:
-            self._checkpoints.commit_state()
+            self._memory.commit_state()
 
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
@@ -349,15 +344,13 @@ class Tracker:
             self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
 
     def _update_estimates(self, reading: ShardReading) -> None:
-        self._record_expiry()
+        self.observer.commands.record_expiry(self._context.now_s)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
         is_usable = find_usable_cells(reading, self._reading, self._totals)
         # Without a quorum no offers are computed, so `_totals` would not show the lapses.
         is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
         is_usable &= self._is_addressed
         self._reading = reading
-        if is_usable.any():
-            self._checkpoints.verify_age(reading, is_usable)
         command_w = float(self.observer.commands.band_w.sum())
         if self.observer.is_exact(reading) and self._detector.refute_mismatches(reading, command_w):
             self._reset_response()
@@ -416,7 +409,7 @@ class Tracker:
         if not len(self._offering.compliance.unresponsive):
             self.is_learning, self._law.probe_end_s = False, -np.inf
             self._request_readings()
-            self._checkpoints.commit_exact_field()
+            self._memory.commit_exact_field()
 
     def _set_link_delay(self, delay_s: float) -> None:
         self.observer.model.link_delay_s = self._offering.record.link_delay_s = delay_s
@@ -424,14 +417,6 @@ class Tracker:
     def _request_readings(self) -> None:
         self._poller.needs_device_readings |= self.is_learning
         self._poller.meter_period_s = CORRECTION_PERIOD_S * self.is_learning
-
-    def _record_expiry(self) -> None:
-        commands = self.observer.commands
-        expiry_s = (
-            self._checkpoints.inherited_expiry_s if self._expiry_s is None else self._expiry_s
-        )
-        if expiry_s <= self._context.now_s and commands.band_w.any():
-            commands.record_command(np.zeros_like(commands.band_w), expiry_s)
 
     def _sum_telemetry(self) -> None:
         offering, telemetry = self._offering, self._telemetry

@@ -1,0 +1,259 @@
+"""The evidence's part of the cell group's log.
+
+Invariant: a head starts with its predecessor's evidence on every home that was unreachable or had
+missed its setpoints, at the true times. Such a home is logged when its evidence changes. The others
+are logged as sums by *group*: the homes of one cell, gateway and lease class. Each starts with its
+part of those sums and of the logged commands, until its own telemetry replaces that.
+"""
+
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.control.cell.evidence.arrays import Leases
+from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
+from cellvpp.control.cell.logged_evidence import HOME_TIME_COUNT
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.grid.ids import ABSENT
+from cellvpp.leases.image import is_empty
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.packing import pack_columns, unpack_columns
+from cellvpp.protocol.entries import HomeEvidence
+from cellvpp.protocol.gateway_frames import LEASED
+
+_COMPARED_COUNT: Final = 17  # the later columns of a home are readings, which telemetry repeats
+_TIME_TOLERANCE_S: Final = 0.5  # by which a gateway's ages move a polled home's expiry; below 1 W
+# The columns of a group: three expiries, the lapse change, and the record's `means` of its cell.
+_LAPSE_CHANGE: Final = 3
+_GROUP_COLUMN_COUNT: Final = 7
+_LEASE_MARGIN: Final = 1.1  # of a lease over its lapse change, so that weather can raise that
+
+
+class EvidenceMemory:
+    """Nothing waits for these entries: losing one costs only accuracy."""
+
+    def __init__(
+        self, context: HeadContext, state: CellState, model: ShardModel, record: EvidenceRecord
+    ) -> None:
+        self._context, self._state, self._record = context, state, record
+        self._register, self._home_ids = model.register, model.shard.homes
+        self._cells = np.arange(len(model.shard.cells)).repeat(np.diff(model.devices.home_start))
+        keys = np.asarray(model.shard.cells, np.int64)[self._cells] << 32
+        keys |= 2 * self._register.gateway + self._register.is_polled
+        self._keys, first_homes, self._groups = np.unique(keys, True, True)
+        self._group_cells = self._cells[first_homes]
+        self._group_columns = np.zeros((_GROUP_COLUMN_COUNT, 0))
+        self._sent_id, self._started_s = state.sent_id, context.now_s
+        self._has_leases = not is_empty(state.ledger)
+        self._logged: tuple[Int64Array, Float64Array] | None = None  # homes, with their columns
+
+    def restore_evidence(self, sent: SentLeases) -> None:
+        """Call this before the first round. `sent` has the ledger's limits."""
+        if not self._has_leases:
+            return
+        table, record = self._state.homes, self._record
+        self._restore_groups(sent)
+        homes = self._home_ids.find_positions(table.ids)
+        columns, homes = (
+            table.columns[:, homes != ABSENT].astype(np.float64),
+            homes[homes != ABSENT],
+        )
+        if table.entry:
+            earliest_s, expected_s, latest_s = self._context.convert_log_time(table.entry.logged_at)
+            columns[:HOME_TIME_COUNT] += np.c_[
+                [earliest_s, expected_s, latest_s, expected_s, latest_s]
+            ]
+            for values, column in zip(self._list_home_columns(), columns, strict=True):
+                values[homes] = column
+        self._restore_commands(record.is_offering.copy(), homes)
+
+    def commit_round(self, lapse_change_w: Int32Array) -> None:
+        """Log the evidence after a round, in which offering homes have `lapse_change_w`."""
+        record = self._record
+        sums = _sum_groups(
+            self._groups,
+            len(self._keys),
+            record.is_offering,
+            record.evidence.leases,
+            lapse_change_w,
+            float(record.round_s),
+        )
+        means = [mean.describe_values()[self._group_cells] for mean in record.means]
+        self._group_columns, self._sent_id = np.vstack([sums, *means]), self._state.sent_id
+        self.commit_homes(is_forced=True)
+
+    def commit_homes(self, is_forced: bool = False) -> None:
+        """Log the homes whose evidence has changed, if there are any or if `is_forced`."""
+        record, now_s = self._record, self._context.now_s
+        homes = np.flatnonzero(~record.is_offering | record.has_missed_setpoints)
+        columns = np.array([values[homes] for values in self._list_home_columns()], np.float64)
+        is_new, returned_ids = np.ones(len(homes), np.bool_), None
+        if self._logged:
+            old_homes, old_columns = self._logged
+            _, indices, old_indices = np.intersect1d(homes, old_homes, True, return_indices=True)
+            new, old = (
+                columns[:_COMPARED_COUNT, indices],
+                old_columns[:_COMPARED_COUNT, old_indices],
+            )
+            is_same = np.isclose(new, old, rtol=0, atol=_TIME_TOLERANCE_S).all(axis=0)
+            is_new[indices[is_same]] = False
+            columns[:, indices[is_same]] = old_columns[:, old_indices[is_same]]
+            returned_ids = self._home_ids.select_ids(np.delete(old_homes, old_indices))
+            if not (is_forced or is_new.any() or len(returned_ids)):
+                return
+        self._logged, columns, groups = (
+            (homes, columns),
+            columns[:, is_new],
+            self._group_columns.copy(),
+        )
+        columns[:HOME_TIME_COUNT] -= now_s
+        groups[:_LAPSE_CHANGE] -= now_s
+        entry = HomeEvidence(
+            self._context.create_log_time(),
+            self._sent_id,
+            self._keys,
+            pack_columns(groups.astype(np.float32)),
+            self._home_ids.select_ids(homes[is_new]),
+            pack_columns(columns.astype(np.float32)),
+            returned_ids,
+        )
+        self._context.commit(entry, lambda: None)
+
+    def _list_home_columns(self) -> list[NDArray[Any]]:
+        """Return views of the record. Their order is a stored format."""
+        record = self._record
+        commands, leases, readings, is_common = record.evidence
+        return [
+            *(leases.earliest_expiry_s, leases.expected_expiry_s, leases.latest_expiry_s),
+            *(commands.held_expiry_s, commands.sent_expiry_s),
+            *(commands.held_w, commands.low_w, commands.high_w),
+            *(*leases.margin_w, *leases.lapse_range_w, *readings.default_w),
+            *(readings.status, is_common, record.is_offering),
+            *(record.has_reading, readings.load_w, *readings.preferred_w),
+            *(*readings.battery_range_w, *readings.weather),
+        ]
+
+    def _restore_groups(self, sent: SentLeases) -> None:
+        """Make every home a leased one whose reading has its part of its group's lapse change."""
+        record, entry, groups = self._record, self._state.homes.entry, self._groups
+        _, leases, readings, _ = record.evidence
+        columns = np.full((_GROUP_COLUMN_COUNT, len(self._keys)), np.nan)
+        if entry:
+            logged = unpack_columns(entry.group_columns, _GROUP_COLUMN_COUNT)
+            _, new, old = np.intersect1d(self._keys, entry.group_keys, True, return_indices=True)
+            columns[:, new] = logged[:, old]
+            columns[:_LAPSE_CHANGE] += np.c_[list(self._context.convert_log_time(entry.logged_at))]
+        for mean, values in zip(record.means, columns[_LAPSE_CHANGE + 1 :], strict=True):
+            mean.restore_values(self._group_cells, values)
+        record.weather.update_values()
+        # A round that `entry` lacks was sent at some time before this head started.
+        polled = self._context.timing.polled
+        latest_s = self._started_s + record.lease_s[self._cells]
+        latest_s += self._register.is_polled * (polled.lease_s if polled else 0)
+        expiries_s, is_known = columns[:_LAPSE_CHANGE, groups], ~np.isnan(columns[1, groups])
+        is_newest = is_known & bool(entry and entry.sent_id == self._sent_id)
+        leases.earliest_expiry_s[:] = np.where(is_known, expiries_s[0], -np.inf)
+        leases.expected_expiry_s[:] = np.where(is_known, expiries_s[1], latest_s)
+        leases.latest_expiry_s[:] = np.where(is_newest, expiries_s[2], latest_s)
+        margin_w = (sent.charges_w - sent.default_limits_w)[[IMPORT, EXPORT]]
+        installed_w = self._register.installed_w[[IMPORT, EXPORT]]
+        leases.lapse_range_w[:] = np.where(is_known, np.minimum(margin_w, installed_w), installed_w)
+        total_w = np.nan_to_num(columns[_LAPSE_CHANGE, groups])
+        weights = np.where(total_w < 0, leases.lapse_range_w[DOWN], leases.lapse_range_w[UP]).clip(
+            1
+        )
+        weights *= ~np.isin(self._home_ids, self._state.homes.ids)
+        change_w = total_w * weights / np.bincount(groups, weights).clip(1)[groups]
+        readings.default_w[:] = default_w = sent.default_limits_w.clip(0)
+        needed_w = np.outer((-1, 1), _LEASE_MARGIN * change_w)
+        leases.margin_w[:] = np.maximum(sent.limits_w - default_w, needed_w).clip(0)
+        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT])
+        readings.preferred_w[SOLAR] = np.rint(limit_w - change_w)
+        readings.status[:], record.is_offering[:] = LEASED, True
+
+    def _restore_commands(self, may_hold: BoolArray, listed_homes: Int32Array) -> None:
+        """Divide the unexpired commands by the ratings of the homes that `may_hold` setpoints.
+
+        One group may hold all of a cell's command, up to its ratings. The `listed_homes` keep the
+        setpoints that they are logged to hold.
+        """
+        register, shares, commands = self._register, self._state.shares, self._record.evidence[0]
+        settled_s = self._context.now_s - self._context.timing.margins.settle_s
+        held_w, low_w, high_w = np.zeros((3, len(self._record.lease_s), KIND_COUNT))
+        held_expiry_s, sent_expiry_s = np.full((2, len(held_w)), -np.inf)
+        for terms, band_w in self._state.commands:
+            expiry = self._context.convert_log_time(terms.logged_at).add_duration(terms.duration_s)
+            rows = terms.addressed
+            if expiry.latest_s > settled_s:
+                held_w[rows], held_expiry_s[rows] = band_w[rows], expiry.expected_s
+                sent_expiry_s[rows] = np.maximum(sent_expiry_s[rows], expiry.latest_s)
+                low_w, high_w = np.minimum(low_w, band_w), np.maximum(high_w, band_w)
+        may_hold &= ~register.is_polled
+        if shares and shares.added_homes is not None:
+            may_hold[shares.added_homes] = False  # any other home may have opted out since
+        else:
+            may_hold &= ~register.is_opted_out
+        # A battery can go from charging at its rating to discharging at it.
+        ratings_w = np.array([2 * register.battery_w, register.ev_charger_w, register.solar_w])
+        ratings_w *= may_hold
+        cells, is_new = self._cells, may_hold.copy()
+        is_new[listed_homes] = False
+        np.copyto(commands.held_w, _divide_bands(held_w[cells], ratings_w, cells), where=is_new)
+        np.copyto(commands.held_expiry_s, held_expiry_s[cells], where=is_new)
+        for values, extend, bound in (
+            (commands.low_w, np.minimum, _divide_bands(low_w[cells], ratings_w, self._groups)),
+            (commands.high_w, np.maximum, _divide_bands(high_w[cells], ratings_w, self._groups)),
+            (commands.sent_expiry_s, np.maximum, sent_expiry_s[cells]),
+        ):
+            extend(values, bound, out=values, where=may_hold)
+
+
+def _divide_bands(band_w: Float64Array, ratings_w: Int32Array, sets: Int64Array) -> Int32Array:
+    """Return each home's part of its set's `band_w` (homes, kinds), up to its `ratings_w`."""
+    totals_w = np.array([np.bincount(sets, rating_w)[sets] for rating_w in ratings_w])
+    fractions = (band_w.T / totals_w.clip(1)).clip(-1, 1)
+    return np.asarray(np.rint((fractions * ratings_w).sum(axis=0)), np.int32)
+
+
+@kernel
+def _sum_groups(
+    groups: Int64Array,
+    count: int,
+    is_counted: BoolArray,
+    leases: Leases,
+    change_w: Int32Array,
+    now_s: float,
+) -> Float64Array:
+    """Return the least, mean and greatest expiry, and the sum of `change_w`: (4, `count`).
+
+    A group without a counted home has expiries of NaN.
+    """
+    sums, home_counts = np.zeros((4, count)), np.zeros(count)
+    sums[0], sums[2] = np.inf, -np.inf
+    for home, group in enumerate(groups):
+        if is_counted[home]:
+            sums[0, group] = min(sums[0, group], leases.earliest_expiry_s[home])
+            sums[2, group] = max(sums[2, group], leases.latest_expiry_s[home])
+            sums[3, group] += change_w[home]
+            if leases.expected_expiry_s[home] > now_s:  # a home that reports a lapse is renewed
+                sums[1, group] += leases.expected_expiry_s[home]
+            else:
+                sums[1, group] += leases.latest_expiry_s[home]
+            home_counts[group] += 1
+    sums[1] /= home_counts
+    sums[:3] *= home_counts / home_counts
+    return sums

@@ -1,0 +1,17 @@
+"""Compresses a table of float32 columns for a log entry. This is a stored format."""
+
+import numpy as np
+import zstandard
+
+from cellvpp.numerics.arrays import Float32Array
+
+
+def pack_columns(columns: Float32Array) -> bytes:
+    """Encode `columns`, of shape (columns, rows). Bytes of equal significance become adjacent."""
+    planes = np.ascontiguousarray(columns, "<f4").view(np.uint8).reshape(-1, 4).T
+    return zstandard.compress(planes.tobytes(), 1)
+
+
+def unpack_columns(data: bytes, column_count: int) -> Float32Array:
+    planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(4, -1)
+    return planes.T.copy().view("<f4").reshape(column_count, -1)
