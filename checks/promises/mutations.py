@@ -133,6 +133,11 @@ def hide_shortfalls(record: Record) -> None:
         report["shortfall_mw"] = 0
 
 
+def hide_overshoots(record: Record) -> None:
+    for report in record.history:
+        report["target_mw"] = report["overshoot_mw"] = 0
+
+
 def reverse_deliveries(record: Record) -> None:
     for report in record.history:
         report["delivered_mw"] *= -1
@@ -349,6 +354,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_fallback_has_lapses: invent_fallback,
     true_power_checks.check_reports_match_true_power: narrow_ranges,
     true_power_checks.check_true_shortfall: hide_shortfalls,
+    true_power_checks.check_true_overshoot: hide_overshoots,
     true_power_checks.check_delivered_direction: reverse_deliveries,
     true_power_checks.check_expected_power: lower_true_power,
     report_checks.check_zero_targets: deliver_for_zero_target,

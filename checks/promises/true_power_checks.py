@@ -44,6 +44,21 @@ def check_true_shortfall(record: Record) -> Results:
     return _check_persistence(results)
 
 
+def check_true_overshoot(record: Record) -> Results:
+    """P4: with every cell available, `overshoot_mw` does not persistently understate the truth."""
+    home_count, results = record.count_elements("status"), []
+    for report, true_mw in iterate_true_changes(record):
+        (lowest_mw, highest_mw), target_mw = report["expected_range_mw"], report["target_mw"]
+        tolerance_mw = compute_tolerance_mw(true_mw, home_count)
+        tolerance_mw += min(highest_mw - lowest_mw, MAX_EXCUSED_MW_PER_HOME * home_count)
+        understated_mw = (
+            np.sign(target_mw or true_mw) * (true_mw - target_mw) - report["overshoot_mw"]
+        )
+        is_accurate = understated_mw <= tolerance_mw or report["unavailable_cell_count"] > 0
+        results.append((is_accurate, report["sequence"]))
+    return _check_persistence(results)
+
+
 def check_delivered_direction(record: Record) -> Results:
     """P4: `delivered_mw` does not oppose a target that both expected and true power follow."""
     tolerance_mw = MAX_EXCUSED_MW_PER_HOME * record.count_elements("status")

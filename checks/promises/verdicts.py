@@ -31,6 +31,7 @@ IDEAL_FIELD_CHECKS = {
 REALISTIC_FIELD_CHECKS = {
     true_power_checks.check_reports_match_true_power,
     true_power_checks.check_true_shortfall,
+    true_power_checks.check_true_overshoot,
     true_power_checks.check_delivered_direction,
     true_power_checks.check_expected_power,
 }

@@ -390,6 +390,54 @@ def test_old_setpoints_that_oppose_the_target_are_excused_only_if_the_report_adm
     assert count_violations(run) == expected
 
 
+@pytest.mark.parametrize(
+    ("true_w", "count", "overshoot_mw", "cut_off_w", "is_false"),
+    [
+        (-2_000_000, 5, 0, 0, True),
+        (-2_000_000, 4, 0, 0, False),
+        (-2_000_000, 5, 1, 0, False),
+        (-2_000_000, 5, 0.9, 0, True),
+        (-1_033_000, 5, 0, 0, False),
+        (-1_035_000, 5, 0, 0, True),
+        (-2_000_000, 5, 0, -1_000_000, False),
+        (-2_000_000, 5, 0, -500_000, True),
+    ],
+)
+def test_wide_range_excuses_a_lasting_overshoot_only_of_cut_off_homes(
+    run, true_w, count, overshoot_mw, cut_off_w, is_false
+):
+    for index, post in enumerate(run.desk[:count]):
+        report = replace(post.report, expected_range_mw=(-3.0, 0.0), overshoot_mw=overshoot_mw)
+        run.desk[index], run.stored_reports[index] = replace(post, report=report), report
+        change_first_tracking(
+            run,
+            true_w=true_w,
+            reachable_w=true_w - cut_off_w,
+            cut_off_home_count=-cut_off_w // 5000,
+        )
+    assert count_violations(run) == ({"false_report": count} if is_false else {})
+
+
+@pytest.mark.parametrize(
+    ("solar_w", "available_w", "expected_mw"),
+    [
+        pytest.param([4e6, 3e6, 1e6, 4e6], [5e6] * 4, 3, id="lower limits"),
+        pytest.param([4e6, 1e6], [5e6, 1e6], 0, id="a cloud"),
+        pytest.param([4e6, 4e6], [4e6, 6e6], 0, id="more sun at the limits"),
+        pytest.param([1e6, 4e6], [5e6] * 2, 0, id="higher limits"),
+    ],
+)
+def test_summary_shows_a_fall_of_the_baseline_that_limits_cause(
+    run, solar_w, available_w, expected_mw
+):
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample):
+            step = min(record.interval, len(solar_w) - 1)
+            powers_w = {"solar_w": solar_w[step] + TARGET_W, "solar_available_w": available_w[step]}
+            run.field[index] = time_s, replace(record, devices=replace(record.devices, **powers_w))
+    assert summarise_tracking(run).baseline_fall_mw == expected_mw
+
+
 def test_short_inaccuracies_overshoots_and_overstated_shortfalls_are_scored(run):
     set_true_changes(run, [TARGET_W, -1_090_000, -1_180_000, TARGET_W, -955_000])
     causes_mw = ShortfallByCause(capacity=0.45)
@@ -480,6 +528,7 @@ def test_infeasible_target_is_off_target_and_shows_the_feasible_power(run):
     assert (score.on_target, score.feasible_target_met) == (False, True)
     assert (score.feasible_mw, score.true_shortfall_mw) == (-0.6, 0.406)
     assert (summary.infeasible_count, summary.feasible_delivered_fraction) == (1, 0.99)
+    assert summary.delivered_fraction == 0.9594
 
 
 @pytest.mark.parametrize(

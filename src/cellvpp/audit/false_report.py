@@ -5,7 +5,7 @@ becomes a violation when it persists, or is far more frequent than the 1% that t
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import Final, NamedTuple
 
@@ -35,6 +35,7 @@ class Outcome(NamedTuple):
     report: Report
     true_mw: float
     inaccuracy: str | None
+    tracking: Tracking | None = None  # None if the report predicts an earlier time than the sample
 
     @property
     def true_shortfall_mw(self) -> float:
@@ -52,7 +53,10 @@ def find_false_reports(records: RunRecords) -> Iterator[Finding]:
     for post, report in records.list_received_reports():
         if errors := list(_find_inconsistencies(post, report)):
             yield Finding("false_report", f"report {report.sequence}: {'; '.join(errors)}")
-    yield from _check_accuracy(records)
+    outcomes = list_outcomes(records)
+    interval_s = min(records.interval_s, records.timing.dispatch_interval_s)
+    yield from _check_accuracy(outcomes, interval_s)
+    yield from _check_overshoots(outcomes, interval_s, records.home_count)
 
 
 def get_expected_range_mw(report: Report) -> tuple[float, float]:
@@ -73,8 +77,7 @@ def describe_inaccuracy(
             f"but the true change was {true_mw:.6f} MW"
         )
     true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
-    # Without the upper bound, a wide enough range would hide any shortfall.
-    uncertainty_mw = min(high_mw - low_mw, NEAR_TARGET_ERROR_PER_HOME_W * home_count / 1e6)
+    uncertainty_mw = _compute_uncertainty_mw(report, home_count)
     if true_shortfall_mw > report.shortfall_mw + uncertainty_mw + tolerance_mw:
         return (
             f"report {report.sequence} has shortfall_mw = {report.shortfall_mw}, "
@@ -104,7 +107,7 @@ def list_outcomes(records: RunRecords) -> list[Outcome]:
             true_w = float(interval.change_w[math.ceil(share * len(interval.change_w)) - 1])
             tracking = None  # only the total is known before the interval's end
         inaccuracy = describe_inaccuracy(report, true_w / 1e6, records.home_count, tracking)
-        outcomes.append(Outcome(report, true_w / 1e6, inaccuracy))
+        outcomes.append(Outcome(report, true_w / 1e6, inaccuracy, tracking))
     return outcomes
 
 
@@ -114,9 +117,44 @@ def list_inaccurate_periods(outcomes: Iterable[Outcome]) -> list[list[str | None
     return [list(group) for is_inaccurate, group in groups if is_inaccurate]
 
 
-def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
-    outcomes = list_outcomes(records)
-    interval_s = min(records.interval_s, records.timing.dispatch_interval_s)
+def _compute_uncertainty_mw(report: Report, home_count: int) -> float:
+    """Without the upper bound, a wide enough range would hide any shortfall or overshoot."""
+    low_mw, high_mw = get_expected_range_mw(report)
+    return min(high_mw - low_mw, NEAR_TARGET_ERROR_PER_HOME_W * home_count / 1e6)
+
+
+def _check_overshoots(
+    outcomes: Sequence[Outcome], interval_s: float, home_count: int
+) -> Iterator[Finding]:
+    """A range that holds the true change does not excuse a lasting overshoot."""
+    for is_hidden, group in groupby(outcomes, lambda each: _hides_overshoot(each, home_count)):
+        *earlier, last = group
+        if is_hidden and (count := len(earlier) + 1) > MAX_INACCURATE_S // interval_s:
+            detail = (
+                f"{count} consecutive reports understated the overshoot; report "
+                f"{last.report.sequence} has overshoot_mw = {last.report.overshoot_mw}, "
+                f"but the true overshoot was {last.true_overshoot_mw:.6f} MW"
+            )
+            yield Finding("false_report", detail, count, is_statistical=True)
+
+
+def _hides_overshoot(outcome: Outcome, home_count: int) -> bool:
+    """An inaccurate report is already counted. No message shows what unreachable homes do."""
+    report, tracking = outcome.report, outcome.tracking
+    excused_mw = _compute_uncertainty_mw(report, home_count)
+    excused_mw += compute_tolerance_w(outcome.true_mw * 1e6, home_count) / 1e6
+    if tracking is None:
+        is_out_of_reach = report.unavailable_cell_count or report.unconfirmed_mw
+        excused_mw += math.inf if is_out_of_reach else 0
+    elif tracking.cut_off_home_count or report.unavailable_cell_count:
+        estimated_mw = (report.expected_mw or 0) - report.delivered_mw
+        unreachable_w = np.array([tracking.true_w - tracking.reachable_w, tracking.undispatched_w])
+        errors_mw = np.sign(outcome.true_mw) * (unreachable_w / 1e6 - estimated_mw)
+        excused_mw += errors_mw.max(initial=0)
+    return not outcome.inaccuracy and outcome.true_overshoot_mw - report.overshoot_mw > excused_mw
+
+
+def _check_accuracy(outcomes: Sequence[Outcome], interval_s: float) -> Iterator[Finding]:
     period_count, total_count = MAX_INACCURATE_S // interval_s, MAX_TOTAL_INACCURATE_S // interval_s
     periods = list_inaccurate_periods(outcomes)
     for period in periods:

@@ -25,6 +25,7 @@ from cellvpp.simulator.tracking_summary import TrackingSummary, summarise_tracki
 
 MAX_FINDINGS_PER_COUNTER: Final = 5
 MAX_SKIPPED_FRACTION: Final = 0.01  # above which a run supports no claim of safety
+MAX_BASELINE_FALL_PER_HOME_MW: Final = 300e-6  # above which a run has a warning
 
 
 class Execution(msgspec.Struct, frozen=True, kw_only=True):
@@ -145,6 +146,8 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
             "Intervals off target": self.dispatch_count - self.on_target_count,
         }
         warnings = [f"{label}: {count:,}." for label, count in counts.items() if count]
+        if (self.baseline_fall_mw or 0) > MAX_BASELINE_FALL_PER_HOME_MW * self.home_count:
+            warnings.append(f"Lower limits cut the baseline by {self.baseline_fall_mw:,.2f} MW.")
         if self.peak_loading and self.peak_loading > 1 + ratings.TOLERANCE:
             warnings.append(f"A branch reached {self.peak_loading:.1%} of its rating.")
         return warnings

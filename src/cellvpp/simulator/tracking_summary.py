@@ -1,6 +1,8 @@
 """The figures of `summary.json` that compare true power with the targets and the reports."""
 
+import math
 from collections.abc import Sequence
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -21,6 +23,8 @@ from cellvpp.audit.true_power import (
     compute_tolerance_w,
     list_true_intervals,
 )
+
+BASELINE_WINDOW_S: Final = 300.0
 
 
 class Statistics(msgspec.Struct, frozen=True):
@@ -61,6 +65,9 @@ class TrackingSummary(msgspec.Struct, frozen=True, kw_only=True):
     near_target_error_mw: float | None = None
     infeasible_count: int = 0
     feasible_delivered_fraction: float | None = None
+    # The following two are None in the output of 0.5.0.
+    delivered_fraction: float | None = None  # of every interval's target, feasible or not
+    baseline_fall_mw: float | None = None
     report_error_mw: Statistics | None = None
     expected_range_coverage: float | None = None
     expected_range_width_mw: float | None = None
@@ -91,6 +98,8 @@ def summarise_tracking(records: RunRecords) -> TrackingSummary:
         near_target_error_mw=near_w / 1e6,
         infeasible_count=infeasible_count,
         feasible_delivered_fraction=delivered_fraction,
+        delivered_fraction=_measure_delivered_fraction(intervals),
+        baseline_fall_mw=_measure_baseline_fall_mw(intervals, records.interval_s),
         report_error_mw=_compute_statistics(np.abs(expected_mw - true_mw)),
         expected_range_coverage=_compute_ratio(is_covered.sum(), len(intervals)),
         expected_range_width_mw=_compute_ratio((high_mw - low_mw).sum(), len(reported)),
@@ -138,6 +147,29 @@ def _measure_infeasible_targets(
             delivered_w += min(sign * interval.tracking.true_w, sign * feasible_w)
             total_w += sign * feasible_w
     return count, _compute_ratio(delivered_w, total_w)
+
+
+def _measure_delivered_fraction(intervals: Sequence[TrueInterval]) -> float | None:
+    """Feasible power follows the product's own limits, so this figure does not use it."""
+    powers_w = [(interval.target_w, interval.tracking.true_w) for interval in intervals]
+    target_w, true_w = np.array(powers_w).reshape(-1, 2).T
+    delivered_w = np.minimum(np.sign(target_w) * true_w, abs(target_w))
+    return _compute_ratio(delivered_w.sum(), abs(target_w).sum())
+
+
+def _measure_baseline_fall_mw(intervals: Sequence[TrueInterval], interval_s: float) -> float:
+    """Return the largest fall within `BASELINE_WINDOW_S` that sun, load and EVs do not explain."""
+    powers_w = np.zeros((2, len(intervals)))
+    for index, interval in enumerate(intervals):
+        devices = interval.devices
+        powers_w[:, index] = devices.net_export_w - interval.tracking.true_w
+        powers_w[1, index] -= devices.solar_available_w - devices.load_w + devices.ev_charger_w
+    # Row 1 alone also falls when the sun returns to homes that are at their limits.
+    falls_w = (
+        (powers_w[:, :-lag] - powers_w[:, lag:]).min(axis=0).max(initial=0)
+        for lag in range(1, math.ceil(BASELINE_WINDOW_S / interval_s) + 1)
+    )
+    return round(float(max(falls_w)) / 1e6, 6)
 
 
 def _compute_ratio(numerator: float, denominator: float) -> float | None:
