@@ -51,7 +51,7 @@ def measure_change(options: argparse.Namespace, directory: Path) -> dict[str, An
     command = [sys.executable, "-m", "cellvpp", *arguments]
     output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
     stage_start_s: dict[str, float] = {}
-    for time_s, stage in re.findall(r"([\d.]+) s  model version 2: (\w+)", output):
+    for time_s, stage in re.findall(r"([\d.]+) s  model version \d+: (\w+)", output):
         stage_start_s.setdefault(stage, round(float(time_s) - START_S, 1))
     summary = json.loads((output_directory / "summary.json").read_text())
     return {

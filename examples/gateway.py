@@ -263,7 +263,7 @@ class Shard:
         self._registers = {}  # by model version
         self._polled_version = None
         self._boot_id = secrets.randbits(63)
-        self._newest_lease_id = (0, 0)
+        self._newest_envelopes = self._newest_setpoints = (0, 0), 0  # an id and its checksum
         self._newest_sequence = 0
         self._pending_reading = None  # the time that it is due, and the call that sends it
         self._periodic_reading = None  # its period, and the call that sends it
@@ -325,7 +325,10 @@ class Shard:
         reply(
             "Telemetry",
             token=[self._boot_id, read_clock_s()],
-            lease_id=self._newest_lease_id,
+            lease_id=self._newest_envelopes[0],
+            lease_checksum=self._newest_envelopes[1],
+            setpoints_id=self._newest_setpoints[0],
+            setpoints_checksum=self._newest_setpoints[1],
             status=encode_array(UINT8, [home.get_status() for home in homes]),
             capabilities=encode_array(UINT8, capabilities),
             stored_wh=register.sum_by_cell(lambda home: home.stored_wh),
@@ -334,7 +337,8 @@ class Shard:
         )
 
     def _accept_envelopes(self, frame, register):
-        self._newest_lease_id = max(self._newest_lease_id, tuple(frame["lease_id"]))
+        received = tuple(frame["lease_id"]), frame.get("checksum", 0)
+        self._newest_envelopes = max(self._newest_envelopes, received)
         for index, home in enumerate(register.homes):
             limits_w = frame["export_limit_w"][index], frame["import_limit_w"][index]
             if limits_w[0] is None:
@@ -355,6 +359,7 @@ class Shard:
 
     def _accept_setpoints(self, frame, register, reply):
         lease_id = tuple(frame["lease_id"])
+        self._newest_setpoints = max(self._newest_setpoints, (lease_id, frame.get("checksum", 0)))
         if lease_id[1] > self._newest_sequence:
             if self._pending_reading:
                 self._send_pending_reading()

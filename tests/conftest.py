@@ -1,12 +1,14 @@
 """Hooks and fixtures for every test directory."""
 
 import asyncio
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from cellvpp.runtime.transport.sockets import reserve_port
 from cellvpp.simulator.live.compilation import compile_kernels
 from cellvpp.simulator.live.sizing import measure_machine
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.live_cluster import start_cluster, write_scenario
 
 
@@ -30,6 +32,20 @@ def running_cluster(tmp_path_factory):
     scenario = write_scenario(directory, start_time="12:00:30")
     with start_cluster(directory / "data", "--scenario", scenario) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def current_clock(monkeypatch):
+    """Give virtual clusters a right wall clock, from which the counters take their floors.
+
+    The default one is in 2000, so numbers stay small, and it steps back when a scenario starts.
+    """
+
+    def read_wall_clock(cluster):
+        elapsed = timedelta(seconds=cluster.scenario.start_time_s + cluster.loop.now_s)
+        return datetime(2030, 1, 1, tzinfo=UTC) + elapsed
+
+    monkeypatch.setattr(VirtualCluster, "read_wall_clock", read_wall_clock)
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ server holds all that was committed in earlier terms.
 import heapq
 import itertools
 from collections import Counter, defaultdict
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 from random import Random
@@ -19,6 +20,7 @@ from cellvpp.consensus.messages import ConsensusMessage, is_bulk
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cluster.operations import ClusterOperations
 from cellvpp.control.cluster.placement import place_groups
+from cellvpp.control.cluster.recovery import force_recovery
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.timing import Timing
@@ -129,6 +131,7 @@ class Process:
             consensus_timing=cluster.timing,
         )  # fmt: skip
         self.operations = ClusterOperations(settings, self.host)
+        self.force_recovery = partial(force_recovery, self.host, now=settings.read_wall_clock())
 
 
 class Cluster:

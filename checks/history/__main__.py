@@ -91,7 +91,7 @@ class HistoryCheck:
         path = self._cluster.path / "settings.toml"
         path.write_text("[planning]\ndefault_export_kw = 1.0\n")
         assert self._cluster.run_command("model", "apply", "--settings", path, "--yes") == 0
-        assert self._cluster.call_api(lambda client: client.get_model()).version == 2
+        assert self._cluster.call_api(lambda client: client.get_model()).version > 1
 
     def _replace_host(self):
         self._cluster.grow_cluster([self._cluster.create_host("host-3")])

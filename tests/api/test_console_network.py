@@ -133,13 +133,16 @@ def test_held_model_change_is_shown_confirmed_and_followed(page, data_directory,
         expect(page.locator("h1")).to_have_text(re.compile(f"Feeder 0 . Cell 0 . {name}"))
     result = run_command("model", "apply", tables, "--hold", "--yes", *options)
     assert result.returncode == 0, result.stderr
+    version = re.search(r"version (\d+): prepared", result.stdout)[1]
     banner = page.locator("#model-change")
-    expect(banner).to_contain_text("Model version 2 is prepared. It waits for an operator")
+    expect(banner).to_contain_text(f"Model version {version} is prepared. It waits for an operator")
     banner.get_by_role("link").click()
     expect(get_card(page, "Model")).to_contain_text("Version 1 is active")
     click_button(page, "Activate")
     click_button(page, "Confirm activation")
-    expect(get_card(page, "Model")).to_contain_text(re.compile("Version 2 is active.*119 homes"))
+    expect(get_card(page, "Model")).to_contain_text(
+        re.compile(f"Version {version} is active.*119 homes")
+    )
     expect(banner).to_be_hidden()
     page.go_back()
     expect(page.locator("h1")).to_have_text(re.compile("Feeder 1 . Cell 5 . home-1"))

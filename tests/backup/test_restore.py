@@ -58,7 +58,7 @@ def test_restored_cluster_has_the_records_and_reuses_no_number(tmp_path):
         assert cluster.run_command("drain", 0) == 0
         block_until(lambda: is_every_cell_tracking(cluster), 0.25)
         expected = cluster.call_api(read_records)
-        assert (expected["model_version"], len(expected["operations"])) == (2, 4)
+        assert expected["model_version"] > 1 and len(expected["operations"]) == 4
         samples = list_samples(cluster.operator.path)
         assert cluster.run_command("backup", "--output", backup_path) == 0
         cluster.stop_host(NODE_HOSTS[0])

@@ -77,7 +77,9 @@ def test_one_node_that_returns_with_the_output_of_restore_needs_no_recover(clust
         cluster.kill_node(node_id)
     deploy_copies(cluster, [2], index)
 
-    assert check_dispatch(cluster) == sequence + 1
+    assert check_dispatch(cluster) > sequence
+    reports = cluster.send_request(ListReports(), ReportPage).dispatches
+    assert sequence in [report.sequence for report in reports]
 
 
 def test_output_of_restore_that_is_deployed_again_on_every_node_reuses_no_sequence(cluster):
@@ -112,7 +114,6 @@ def test_restore_after_a_recovery_starts_above_its_model_version(cluster):
     check_dispatch(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="`recover` skips more ids than the clock adds in 28 hours")
 def test_restore_after_a_recovery_starts_above_its_ids(cluster):
     def get_next_home_id():
         digest = get_model(cluster).digest

@@ -27,7 +27,8 @@ def test_exported_tables_are_edited_compared_held_and_applied(running_cluster, t
     assert "Switch the network now" in run_model("apply", tables, "--yes", "--hold")
     assert "Switch the network now" in run_model("apply", tables, "--yes", "--hold")
     assert "Version 1 is active" in run_model("status")
-    assert "version 2: active" in run_model("confirm")
+    version = call_api(running_cluster, "/v1/model")["next_version"]
+    assert f"version {version}: active" in run_model("confirm")
     assert "no model change is in progress" in run_model("abort", exit_code=2)
     found = call_api(running_cluster, "/v1/homes?name=12%20mill%20lane")
     assert found == {"homes": [{"id": 3000, "name": "12 Mill Lane"}]}

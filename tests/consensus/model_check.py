@@ -94,6 +94,13 @@ class NullMachine(msgspec.Struct, frozen=True):
     apply = start_leading = stop_leading = ignore_call
 
 
+class NullHighWater(msgspec.Struct, frozen=True):
+    def return_zero(self, *arguments):
+        return 0
+
+    get_forced_term = read_term_floor = record_reformation = return_zero
+
+
 class Process:
     def __init__(self, identity, disk, boot_id=0):
         self.identity = identity
@@ -101,7 +108,7 @@ class Process:
         disk.high_water_marks = None  # which only the host reads
         self.outbox = Outbox(identity, boot_id)
         stored = clone_value(disk.groups.get(0, StoredGroup()), {})
-        self.replica = Replica(0, stored, NullMachine(), self.outbox)
+        self.replica = Replica(0, stored, NullMachine(), self.outbox, NullHighWater())
 
     def receive_message(self, sender, message):
         self.replica.handle_message(sender, message)

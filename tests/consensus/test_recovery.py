@@ -10,8 +10,7 @@ from cellvpp.consensus.membership import Membership
 from cellvpp.errors import InputError
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from checks.harness.consensus import start_cluster
-from tests.known_issues import mark_known_issue
+from checks.harness.consensus import create_node_info, start_cluster
 
 LEASE_EXPIRY_S = Timing().lease_expiry_s
 
@@ -21,7 +20,7 @@ def describe_group(cluster, node):
 
 
 def force_recovery(cluster, node, lost_nodes):
-    return cluster.processes[node].operations.force_recovery(lost_nodes)
+    return cluster.processes[node].force_recovery(lost_nodes)
 
 
 def lose_majority_after_a_move():
@@ -406,7 +405,7 @@ def upgrade_after_a_move(is_outdated=False):
 @pytest.mark.parametrize("node", [0, 2])
 def test_recovery_is_refused_while_tombstones_show_a_move_to_unknown_nodes(node, is_outdated):
     cluster = upgrade_after_a_move(is_outdated)
-    for named_nodes in ([], [3], [3, 3, 3]):
+    for named_nodes in ([], [3], [3, 3, 3], [3, 4, 5]):
         with pytest.raises(InputError, match="added nodes that have not connected"):
             force_recovery(cluster, node, named_nodes)
     cluster.run_for(2 * LEASE_EXPIRY_S)
@@ -416,10 +415,19 @@ def test_recovery_is_refused_while_tombstones_show_a_move_to_unknown_nodes(node,
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
 
 
-def test_unknown_nodes_can_be_named_as_lost_if_tombstones_show_a_move():
+def test_added_nodes_can_be_named_as_lost_once_the_cluster_file_lists_them():
     cluster = upgrade_after_a_move()
     cluster.checks_safety = False
+    cluster.infos += [create_node_info(node, 1) for node in range(3, 6)]
+    cluster.restart_node(0)
+    cluster.run_for(LEASE_EXPIRY_S + 2)
+    with pytest.raises(InputError, match="there is no node 6"):
+        force_recovery(cluster, 0, [6, 7, 8])
+    with pytest.raises(InputError, match=r"nodes \[5\] are unreachable"):
+        force_recovery(cluster, 0, [3, 4])
     force_recovery(cluster, 0, [3, 4, 5])
+    for node in range(3, 6):
+        cluster.restart_node(node, VirtualDisk())
     assert cluster.run_until(cluster.list_servers, 2 * LEASE_EXPIRY_S, 0.1) > LEASE_EXPIRY_S - 1
 
 
@@ -453,7 +461,6 @@ def test_isolated_replacement_does_not_restart_an_empty_group_alone(rank):
     cluster.run_until(cluster.is_healthy)
 
 
-@mark_known_issue("tombstones give the number of unknown nodes, but not their ids")
 def test_recovery_after_an_upgrade_is_refused_if_it_names_other_ids_than_the_added_nodes():
     cluster = upgrade_after_a_move()
     with contextlib.suppress(InputError):
@@ -488,4 +495,4 @@ def test_tombstone_on_an_old_disk_does_not_count_as_an_unknown_node():
         cluster.restart_node(node, disk)
     cluster.run_for(LEASE_EXPIRY_S + 2)
 
-    assert cluster.get_host(second).recovery.count_unknown_replicas(0) == 0
+    assert not cluster.get_host(second).recovery.has_unknown_replicas(0)

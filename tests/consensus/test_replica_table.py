@@ -9,7 +9,9 @@ from cellvpp.consensus.storage import RecoveredState
 
 def test_burst_of_arriving_groups_creates_one_replica_per_tick():
     placement = dict.fromkeys(range(3), (0, 1, 2))
-    table = ReplicaTable(placement, RecoveredState(), lambda _: Mock(), Outbox(Member(3, 1)))
+    table = ReplicaTable(
+        placement, RecoveredState(), lambda _: Mock(), Outbox(Member(3, 1)), Mock()
+    )
     for expected_count in (1, 2, 3):
         for group in placement:
             table.find_receiver(Append(group, 1, 0, 0, (), 0))

@@ -105,7 +105,7 @@ def test_group_that_waits_for_a_dead_leader_after_a_long_pause_can_be_recovered(
     cluster.kill_node(leader)
     lease_expiry_s = cluster.get_host(other).recovery.lease_expiry_s
     cluster.run_for(lease_expiry_s + 2.0)
-    assert 0 in cluster.processes[other].operations.force_recovery([leader])
+    assert 0 in cluster.processes[other].force_recovery([leader])
     cluster.run_until(cluster.is_served, timeout_s=lease_expiry_s + 2.0)
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
 

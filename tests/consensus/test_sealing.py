@@ -47,7 +47,7 @@ def test_demoted_node_cannot_replace_a_voter_of_a_sealed_group():
     health = cluster.get_host(leader).describe_cluster().groups[0]
     assert f"start or reconnect node {follower};" in health.detail
     cluster.run_for(20.0 + EXTENSION_S)
-    cluster.processes[leader].operations.force_recovery([follower])
+    cluster.processes[leader].force_recovery([follower])
     cluster.run_for(Timing().lease_expiry_s)
     assert not cluster.list_servers()
     cluster.run_until(cluster.is_served, 1.0)

@@ -8,6 +8,7 @@ A later model may have raised defaults or lengthened leases, so no timeout bound
 Each home is charged its devices' ratings until it acknowledges a lease, which replaces both.
 """
 
+import math
 import os
 import secrets
 import shutil
@@ -19,6 +20,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp import counters
 from cellvpp.backup.credentials import copy_credentials, create_credentials
 from cellvpp.backup.layout import BackupDirectory, create_output_directory
 from cellvpp.consensus.log import Log
@@ -48,9 +50,9 @@ from cellvpp.history.spool import get_sample_directory
 from cellvpp.history.writer import list_row_directories
 from cellvpp.leases.image import LedgerImage
 from cellvpp.model.bundle import load_grid
-from cellvpp.model.counters import CounterBounds
 from cellvpp.model.index import ModelIndex, load_index, save_index
 from cellvpp.model.register import get_register
+from cellvpp.model.renumbering import renumber_index
 from cellvpp.model.store import ModelStore
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 from cellvpp.protocol.model_change import ModelId
@@ -72,6 +74,8 @@ def restore_cluster(
     created_at = backup.verify_files().created_at
     if now <= created_at:
         raise InputError(f"the backup is from {created_at}, but this machine's clock says {now}")
+    if counters.count_clock_seconds(now) > counters.MAX_CLOCK_EPOCH:
+        raise InputError(f"this machine's clock says {now}, which leaves no epochs or ids")
     with create_output_directory(output_path) as staging_path:
         operator = ClusterDirectory(staging_path)
         _copy_private_files(backup.operator.path, staging_path)
@@ -154,11 +158,16 @@ def restore_logs(
 
     Gateways cache registers by model version, and refuse a lower version for a home that has moved.
     """
-    bounds = CounterBounds(created_at, now)
+    floor, age_s = counters.compute_epoch_floor(now), math.ceil((now - created_at).total_seconds())
+
+    def advance_counter(value: int, rate_per_s: int = 1) -> int:
+        """A counter that was ahead of the clock at the backup may have stayed ahead."""
+        return max(value + rate_per_s * age_s + 1, rate_per_s * floor)
+
     dispatcher = _restore_dispatcher(read_checkpoint(DISPATCHER_GROUP), created_at, now)
     index = load_index(store, dispatcher.model.active.digest or first_digest)
-    version, next_ids = bounds.compute_model_version(index.version), bounds.compute_next_ids(index)
-    index = replace(index, version=version, next_ids=next_ids, previous_digest=index.digest)
+    version = advance_counter(index.version)
+    index = renumber_index(index, version, floor)
     dispatcher.model = dispatcher.model._replace(active=ModelId(version, save_index(store, index)))
     terms, recoveries, drain_counts = {}, {}, {}
     for group in range(Topology(index).group_count):
@@ -175,9 +184,11 @@ def restore_logs(
                 _write_records(log, generate_checkpoint(group, stored.term, snapshot))
             else:  # the group's first nodes must not form it a second time
                 _write_records(log, [TombstoneRecord(group, stored.term, stored.log.base)])
-        terms[group] = bounds.compute_epoch(group, stored.term)
-        recoveries[group] = RecoveryDecision(1, terms[group], stored.log.base)
-    sequence = bounds.compute_sequence(dispatcher.last_sequence)
+        terms[group] = advance_counter(stored.term)
+        recoveries[group] = RecoveryDecision(
+            1, terms[group], stored.log.base, has_skipped_terms=True
+        )
+    sequence = advance_counter(dispatcher.last_sequence, counters.SEQUENCES_PER_EPOCH)
     for log in logs.values():
         _write_records(
             log, [DrainRecord(drain_counts), HighWaterMarks(terms, sequence, recoveries)]

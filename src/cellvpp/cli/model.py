@@ -191,7 +191,8 @@ def _compile_model(
     directory = ClusterDirectory(data_directory)
     provisioned = directory.load_config().gateways if directory.cluster_file.exists() else ()
     gateways = [*active.gateways, *provisioned[len(active.gateways) :]]
-    return proposal.compile_proposal(active, changes, gateways, store)
+    version = run_with_client(data_directory, Client.get_model).next_version
+    return proposal.compile_proposal(active, changes, gateways, store, version)
 
 
 def _print_diff(

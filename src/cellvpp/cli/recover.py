@@ -70,11 +70,6 @@ async def _start_recovery(
     running_ids = await asyncio.gather(*(_probe_node(client, url) for url in urls))
     if named_ids := sorted(set(node_ids).intersection(running_ids)):
         raise InputError(f"nodes {named_ids} answer this client, so they cannot be declared lost")
-    try:
-        return await client.recover_groups(node_ids)
-    except ApiError as error:  # it accepts unknown ids only if a group has moved to unknown nodes
-        if error.reason != "not_found" or not unknown_ids:
-            raise
     return await client.recover_groups([node for node in node_ids if node not in unknown_ids])
 
 

@@ -158,7 +158,7 @@ def _describe_loss(
     blank_logs = recovery.find_blank_logs(group, membership)
     if empty_nodes := [node for node, blank_log in blank_logs.items() if blank_log.last == ORIGIN]:
         cause = f"{_format_nodes(empty_nodes)} came back without its log, so entries may be lost"
-    elif blank_logs:
+    elif blank_logs or is_behind:
         cause = "the logs may be old copies, because the cluster has used later epochs"
     return "waiting", _format_wait(cause, peers)
 

@@ -3,15 +3,18 @@
 Homes refuse an epoch below the one that they hold, and cells and clients ignore a sequence that
 they have seen. The marks travel with each announcement, so a node with an empty disk learns them
 before it campaigns.
+
+A re-formation skips to a term from the clock, above the marks of nodes that it cannot reach. A mark
+inside the skipped range therefore proves that the group has lost entries.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from typing import Final
 
 from msgspec.structs import replace
 
 from cellvpp.consensus.outbox import Outbox
-from cellvpp.consensus.storage import HighWaterMarks, RecoveryDecision
+from cellvpp.consensus.storage import HighWaterMarks, RecoveryDecision, Reformation
 
 _SEQUENCES_PER_WRITE: Final = 1000
 
@@ -19,9 +22,45 @@ _SEQUENCES_PER_WRITE: Final = 1000
 class HighWaterTracker:
     """`marks` only rises. The stored sequence trails it by less than `_SEQUENCES_PER_WRITE`."""
 
-    def __init__(self, outbox: Outbox, marks: HighWaterMarks) -> None:
+    def __init__(
+        self, outbox: Outbox, marks: HighWaterMarks, read_term_floor: Callable[[], int] = lambda: 0
+    ) -> None:
         self.marks = self._written = marks
+        self.read_term_floor = read_term_floor
         self._outbox = outbox
+
+    def get_reformation(self, group: int) -> Reformation:
+        return self.marks.reformations.get(group, Reformation())
+
+    def get_forced_term(self, group: int) -> int:
+        return self.get_reformation(group).forced_term
+
+    def record_reformation(
+        self, group: int, previous_term: int, term: int, is_forced: bool
+    ) -> None:
+        """Record a unanimous election that this node has won with a log of `previous_term`."""
+        if is_forced:
+            self.merge_reformations({group: Reformation(term, term, term)})
+        else:
+            self.merge_reformations({group: Reformation(term, previous_term)})
+        self.write_changes()
+
+    def merge_reformations(self, reformations: Mapping[int, Reformation]) -> None:
+        known, newer = self.marks.reformations, {}
+        for group, reformation in reformations.items():
+            own = self.get_reformation(group)
+            forced_term = max(own.forced_term, reformation.forced_term)
+            if (merged := max(own, reformation)._replace(forced_term=forced_term)) != own:
+                newer[group] = merged
+        if newer:
+            self.marks = replace(self.marks, reformations=known | newer)
+
+    def has_skipped_term(self, served_terms: Mapping[int, int]) -> bool:
+        """Return whether a re-formation has skipped one of `served_terms`."""
+        return any(
+            reformation.previous_term < served_terms.get(group, 0) < reformation.term
+            for group, reformation in self.marks.reformations.items()
+        )
 
     def merge_terms(self, terms: Mapping[int, int]) -> dict[int, int]:
         """Return the items of `terms` that were above the marks."""
@@ -64,6 +103,7 @@ class HighWaterTracker:
         if (
             marks.terms is not written.terms
             or marks.recoveries is not written.recoveries
+            or marks.reformations is not written.reformations
             or marks.added_nodes is not written.added_nodes
             or marks.model_version > written.model_version
             or marks.sequence >= next_sequence

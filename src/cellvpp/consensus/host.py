@@ -31,13 +31,13 @@ from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.pauses import PauseGuard
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.recovery import Recovery
-from cellvpp.consensus.replica import RECOVERY_TERM_STEP
 from cellvpp.consensus.replica_table import ReplicaTable
 from cellvpp.consensus.storage import (
     DrainRecord,
     HighWaterMarks,
     Record,
     RecoveredState,
+    Reformation,
     WriteBatch,
     generate_checkpoint,
 )
@@ -45,6 +45,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
 
 MAX_TAKEOVER_S: Final = 1.5  # for all of a node's new heads together
+_STOP_TERM_MARGIN: Final = 4  # for elections that end before their nodes learn of a loss
 
 
 class Ready(msgspec.Struct, frozen=True, gc=False):
@@ -62,6 +63,7 @@ class ReplicaHost:
 
     `lease_expiry_s` is how long the effects of an entry can last if the entry is lost.
     `estimate_takeover_s(group)` bounds how long the start of its head can stall the process.
+    `read_term_floor()` is the lowest term of a re-formation, by this node's clock.
     """
 
     def __init__(
@@ -76,6 +78,7 @@ class ReplicaHost:
         now_s: float,
         lease_expiry_s: float = 0.0,
         estimate_takeover_s: Callable[[int], float] = lambda _: 0.0,
+        read_term_floor: Callable[[], int] = lambda: 0,
     ) -> None:
         self._estimate_takeover_s = estimate_takeover_s
         self._node_id = node_id
@@ -87,10 +90,10 @@ class ReplicaHost:
         incarnation = boot_id if recovered.incarnation is None else recovered.incarnation
         self._outbox = outbox = Outbox(Member(node_id, incarnation), boot_id)
         self._group_commit = GroupCommit()
-        self._table = ReplicaTable(placement, recovered, create_machine, outbox)
-        self.replicas = replicas = self._table.replicas
-        self.peers = peers = Peers(outbox, timing, recovered)
+        self.peers = peers = Peers(outbox, timing, recovered, read_term_floor)
         self.high_water = peers.high_water
+        self._table = ReplicaTable(placement, recovered, create_machine, outbox, self.high_water)
+        self.replicas = replicas = self._table.replicas
         self._batch_drain_counts = peers.drain_counts  # as of the newest write batch
         self._first_nodes = {node for nodes in placement.values() for node in nodes}
         for node in sorted(self._first_nodes | self.high_water.marks.added_nodes):
@@ -242,9 +245,12 @@ class ReplicaHost:
 
     def report_lost_logs(self, used_term: int) -> None:
         """Stop every group until an operator accepts that logs up to `used_term` are lost."""
-        marks = self.high_water.marks
-        term = max([used_term, *marks.terms.values()]) + RECOVERY_TERM_STEP
-        self._merge_marks(HighWaterMarks(dict.fromkeys(self._directory.claims, term), 0))
+        marks, groups = self.high_water.marks, self._directory.claims
+        reformed_terms = (reformation.term for reformation in marks.reformations.values())
+        term = max([used_term, *marks.terms.values(), *reformed_terms]) + _STOP_TERM_MARGIN
+        # These skip no term, so the evidence of this loss cannot stop the groups a second time.
+        self.high_water.merge_reformations(dict.fromkeys(groups, Reformation(term, term)))
+        self._merge_marks(HighWaterMarks(dict.fromkeys(groups, term), 0))
         self.peers.is_announcement_stale = True
 
     def _get_serving_leader(self, group: int) -> Leader:
@@ -273,7 +279,10 @@ class ReplicaHost:
         self._is_checkpointer_due = True
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
-        if announcement := self.peers.handle_heartbeat(sender, heartbeat):
+        announcement = self.peers.handle_heartbeat(sender, heartbeat)
+        if marks := heartbeat.high_water_marks:
+            self._merge_marks(marks)
+        if announcement:
             for claim in announcement.claims:
                 self._remember_nodes(claim.membership.nodes)
                 self._table.handle_claim(claim)
@@ -283,8 +292,6 @@ class ReplicaHost:
             claimant = Member(sender, heartbeat.incarnation)
             for group in self._directory.replace_claims(claimant, announcement.claims):
                 self._elections.watch_group(group)
-        if marks := heartbeat.high_water_marks:
-            self._merge_marks(marks)
         self._handle_peer_changes()
 
     def _remember_nodes(self, nodes: Iterable[int]) -> None:
@@ -299,9 +306,15 @@ class ReplicaHost:
         self.high_water.merge_sequence(marks.sequence)
         self.high_water.merge_model_version(marks.model_version)
         self.peers.announce_recoveries(marks.recoveries)
+        self.high_water.merge_reformations(marks.reformations)
+        is_lost = any(
+            map(self.high_water.has_skipped_term, (marks.terms, self.high_water.marks.terms))
+        )
         for group, term in self.high_water.merge_terms(marks.terms).items():
             if replica := self.replicas.get(group):
                 replica.observe_term(term)
+        if is_lost:
+            self.report_lost_logs(0)
 
     def _handle_pre_vote(self, sender: int, request: VoteRequest) -> None:
         if self._elections.admit_pre_vote(sender, request) and (

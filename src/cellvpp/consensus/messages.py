@@ -73,6 +73,7 @@ class VoteGranted(GroupMessage, frozen=True):
     candidate_boot_id: int
     is_pre_vote: bool
     is_blank: bool  # as `Replica.is_blank`
+    term_floor: int = 0  # by the voter's clock
 
 
 class TimeoutNow(GroupMessage, frozen=True):

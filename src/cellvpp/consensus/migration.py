@@ -1,12 +1,12 @@
-"""Completes the logs that the `restore` of 0.4.0 wrote."""
+"""Completes the high-water marks of earlier releases."""
 
 from msgspec.structs import replace
 
-from cellvpp.consensus.storage import RecoveredState, RecoveryDecision
+from cellvpp.consensus.storage import RecoveredState, RecoveryDecision, Reformation
 
 
 def add_restore_decisions(recovered: RecoveredState) -> None:
-    """Add the recovery decisions that such a log lacks, if no group has had an election since.
+    """Add the recovery decisions that the `restore` of 0.4.0 omitted, if no election followed.
 
     Only `restore` leaves every replica's term below its mark: a node that learns of a higher mark
     stores that term first.
@@ -22,7 +22,24 @@ def add_restore_decisions(recovered: RecoveredState) -> None:
         )
     ):
         recoveries = {
-            group: RecoveryDecision(1, marks.terms[group], max(stored.log.last, stored.vote_floor))
+            group: RecoveryDecision(
+                1,
+                marks.terms[group],
+                max(stored.log.last, stored.vote_floor),
+                has_skipped_terms=True,
+            )
             for group, stored in groups.items()
         }
         recovered.high_water_marks = replace(marks, recoveries=recoveries)
+
+
+def add_forced_terms(recovered: RecoveredState) -> None:
+    """Record the recoveries that have ended. Releases up to 0.5.0 marked them only by a gap."""
+    marks = recovered.high_water_marks
+    reformations = {
+        group: Reformation(*[decision.served_term + 1] * 3)
+        for group, decision in marks.recoveries.items()
+        if 0 < decision.served_term < marks.terms.get(group, 0)
+    }
+    if not marks.reformations:
+        recovered.high_water_marks = replace(marks, reformations=reformations)

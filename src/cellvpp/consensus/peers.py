@@ -1,7 +1,7 @@
 """The failure detector: one heartbeat per peer, which also carries the node's announcement."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -68,7 +68,13 @@ class Peer:
 class Peers:
     """The other nodes as this one sees them. Queries about this node itself are valid too."""
 
-    def __init__(self, outbox: Outbox, timing: ConsensusTiming, recovered: RecoveredState) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        timing: ConsensusTiming,
+        recovered: RecoveredState,
+        read_term_floor: Callable[[], int] = lambda: 0,
+    ) -> None:
         self.identity = outbox.identity
         self.by_node: dict[int, Peer] = {}
         self.neighbours: set[int] = set()  # the nodes that share a group with this one
@@ -79,7 +85,7 @@ class Peers:
         self.now_s = -math.inf
         self.takeover_ticks = 0  # what remains of this node's time to start its new heads
         self.drain_counts = self._stored_drain_counts = recovered.drain_counts
-        self.high_water = HighWaterTracker(outbox, recovered.high_water_marks)
+        self.high_water = HighWaterTracker(outbox, recovered.high_water_marks, read_term_floor)
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
         self.head_ranks: dict[int, HeadRank] = {}

@@ -126,23 +126,21 @@ class Recovery:
         logs = [survey.logs[group] for _, survey in self._list_surveys() if group in survey.logs]
         return max(logs, key=lambda log: log.last, default=None)
 
-    def count_unknown_replicas(self, group: int) -> int:
-        """Return how many replicas of `group`, at least, are on nodes that this one does not know.
+    def has_unknown_replicas(self, group: int) -> bool:
+        """Return whether `group` must have a replica on a node that this one does not know.
 
         A tombstone beyond every reachable log shows a configuration that no such log names. Nodes
         with such tombstones are not in it; an older one may be on an old disk of a member.
         Releases up to 0.4.0 stored no list of the added nodes.
         """
-        log, surveys = self.find_best_log(group), self._list_surveys()
-        removals = [
-            removal
-            for _, survey in surveys
-            if (removal := survey.removals.get(group)) and not (log and log.last >= removal)
-        ]
-        if not removals:
-            return 0
-        candidate_count = 1 + len(self._peers.by_node) - len(removals)
-        return max(len(self._directory.get_first_membership(group).nodes) - candidate_count, 0)
+        log = self.find_best_log(group)
+        removal_count = sum(
+            group in survey.removals and not (log and log.last >= survey.removals[group])
+            for _, survey in self._list_surveys()
+        )
+        candidate_count = 1 + len(self._peers.by_node) - removal_count
+        replica_count = len(self._directory.get_first_membership(group).nodes)
+        return removal_count > 0 and candidate_count < replica_count
 
     def can_elect(self, group: int, membership: Membership) -> bool:
         """Return whether a quorum of `membership` is live, and not suspended after a pause."""

@@ -7,11 +7,13 @@ A campaign names the incarnations whose votes it needs: the voters in the candid
 re-form a group whose majority has restarted, the present incarnations of `reformation_nodes`.
 """
 
+import statistics
 from dataclasses import dataclass, field
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.log import ORIGIN, Log
 from cellvpp.consensus.machine import StateMachine
@@ -33,9 +35,7 @@ from cellvpp.consensus.messages import (
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.snapshots import ChunkAssembler, ChunkReader, Snapshot
 from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, StoredGroup, TermRecord
-
-# Lost replicas may have used terms that no survivor has seen.
-RECOVERY_TERM_STEP: Final = 1000
+from cellvpp.counters import EPOCH_SKIP, advance_counter
 
 
 class _Candidate(NamedTuple):
@@ -53,6 +53,7 @@ class Campaign:
     is_forced: bool  # an operator has accepted the loss of committed entries
     votes: set[int] = field(default_factory=set)
     blank_voters: set[int] = field(default_factory=set)  # of a pre-vote
+    term_floors: dict[int, int] = field(default_factory=dict)  # by voter, of a pre-vote
 
     def may_lose_entries(self, last_term: int) -> bool:
         """Return whether a winner whose log ends in `last_term` may lack committed entries."""
@@ -65,7 +66,12 @@ class Replica:
     """A leader applies entries as they commit. A follower's host calls `apply_entries` later."""
 
     def __init__(
-        self, group: int, stored: StoredGroup, machine: StateMachine, outbox: Outbox
+        self,
+        group: int,
+        stored: StoredGroup,
+        machine: StateMachine,
+        outbox: Outbox,
+        high_water: HighWaterTracker,
     ) -> None:
         self.group = group
         self.term = stored.term
@@ -78,6 +84,7 @@ class Replica:
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
         self._outbox = outbox
+        self._high_water = high_water
         self._identity = outbox.identity
         # Votes go to one boot. A campaign starts before its term is durable, so after a crash the
         # same incarnation can campaign in that term again, with a shorter log.
@@ -95,7 +102,7 @@ class Replica:
         It may then have lost any entry. A host's directory from `restore` can be copied again.
         """
         last = max(self.log.last, self.vote_floor)
-        return last == ORIGIN or last.term + RECOVERY_TERM_STEP <= self.term
+        return last == ORIGIN or last.term < self._high_water.get_forced_term(self.group)
 
     def handle_message(self, sender: int, message: ReplicaMessage) -> None:
         if message.term < self.term:
@@ -280,7 +287,10 @@ class Replica:
             self._grant_vote(candidate, request.is_pre_vote)
 
     def _grant_vote(self, candidate: _Candidate, is_pre_vote: bool) -> None:
-        vote = VoteGranted(self.group, self.term, candidate.boot_id, is_pre_vote, self.is_blank)
+        floor = self._high_water.read_term_floor()
+        vote = VoteGranted(
+            self.group, self.term, candidate.boot_id, is_pre_vote, self.is_blank, floor
+        )
         if is_pre_vote:
             self._outbox.send_message(candidate.node, vote)
             return
@@ -299,19 +309,34 @@ class Replica:
         ):
             return
         campaign.votes.add(sender)
+        campaign.term_floors[sender] = vote.term_floor
         if vote.is_pre_vote and vote.is_blank:
             campaign.blank_voters.add(sender)
         membership = campaign.membership
         if len(campaign.votes) < membership.quorum_size:
             return
         if campaign.is_pre_vote:
-            if campaign.is_forced:
-                self.observe_term(max(self.term, campaign.served_term) + RECOVERY_TERM_STEP)
-            elif campaign.may_lose_entries(self.log.last.term):
+            if not campaign.is_forced and campaign.may_lose_entries(self.log.last.term):
                 return  # the group waits for an operator
+            if membership.is_unanimous:
+                self.observe_term(self._choose_term(campaign) - 1)
             self.start_campaign(membership, is_pre_vote=False, is_forced=campaign.is_forced)
         else:
             self.campaign, self.is_suspended = None, False
+            if membership.is_unanimous:
+                self._high_water.record_reformation(
+                    self.group, self.log.last.term, self.term, campaign.is_forced
+                )
             self.leader = Leader(
                 self.group, self.term, membership, self.log, self._outbox, self.create_snapshot
             )
+
+    def _choose_term(self, campaign: Campaign) -> int:
+        """Return the term of a re-formation. One wrong clock does not move the median."""
+        floor, skip = statistics.median_low(campaign.term_floors.values()), 1
+        if (
+            campaign.is_forced
+            and not self._high_water.marks.recoveries[self.group].has_skipped_terms
+        ):
+            skip += EPOCH_SKIP
+        return advance_counter(max(self.term, campaign.served_term), floor, skip)

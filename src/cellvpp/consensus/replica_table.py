@@ -3,11 +3,12 @@
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Final
 
+from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.machine import StateMachine
 from cellvpp.consensus.messages import Claim, CreatingMessage, ReplicaMessage, VoteRequest
 from cellvpp.consensus.outbox import Outbox
-from cellvpp.consensus.replica import RECOVERY_TERM_STEP, Replica
+from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.storage import RecoveredState, StoredGroup, TombstoneRecord
 from cellvpp.errors import ProtocolError
 
@@ -24,6 +25,7 @@ class ReplicaTable:
         recovered: RecoveredState,
         create_machine: Callable[[int], StateMachine],
         outbox: Outbox,
+        high_water: HighWaterTracker,
     ) -> None:
         self.replicas: dict[int, Replica] = {}
         self.tombstones: dict[int, TombstoneRecord] = {}
@@ -31,6 +33,7 @@ class ReplicaTable:
         self._placement = placement
         self._create_machine = create_machine
         self._outbox = outbox
+        self._high_water = high_water
         self._removed_groups: list[int] = []
         self._creation_count = 0  # in this tick
         for group, nodes in placement.items():
@@ -79,7 +82,8 @@ class ReplicaTable:
         removed_at = Position(claim.term, claim.membership_index)
         if replica is None:
             tombstone = self.tombstones.get(claim.group)
-            if not tombstone or tombstone.vote_floor.term + RECOVERY_TERM_STEP <= claim.term:
+            forced_term = self._high_water.get_forced_term(claim.group)
+            if not tombstone or tombstone.vote_floor.term < forced_term <= claim.term:
                 term = max(claim.term, tombstone.term if tombstone else 0)
                 self._write_tombstone(TombstoneRecord(claim.group, term, removed_at))
         elif replica.log.last < removed_at:  # otherwise the node has been added again since
@@ -115,7 +119,8 @@ class ReplicaTable:
             raise ProtocolError(f"there is no group {group}")
 
     def _create_replica(self, group: int, stored: StoredGroup) -> Replica:
-        self.replicas[group] = Replica(group, stored, self._create_machine(group), self._outbox)
+        machine = self._create_machine(group)
+        self.replicas[group] = Replica(group, stored, machine, self._outbox, self._high_water)
         return self.replicas[group]
 
     def _write_tombstone(self, tombstone: TombstoneRecord) -> None:

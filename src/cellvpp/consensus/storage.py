@@ -67,6 +67,7 @@ class RecoveryDecision(NamedTuple):
     last: Position
     lost_nodes: tuple[int, ...] = ()
     restart_nodes: tuple[int, ...] = ()  # replace the first placement if no log has survived
+    has_skipped_terms: bool = False  # `restore` has put `served_term` above every lost term
 
     def may_omit_nodes(self, nodes: set[int], membership: Membership) -> bool:
         """Return whether `membership` may re-form without `nodes`.
@@ -78,6 +79,14 @@ class RecoveryDecision(NamedTuple):
         return nodes.issubset(self.lost_nodes) and (has_majority or self.last != ORIGIN)
 
 
+class Reformation(NamedTuple):
+    """A group's newest unanimous election. No term between the first two fields has served."""
+
+    term: int = 0
+    previous_term: int = 0
+    forced_term: int = 0  # of the newest election in which an operator had accepted a loss
+
+
 class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
     """The highest term in which each group has served, and the highest dispatch sequence."""
 
@@ -86,6 +95,7 @@ class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
     recoveries: dict[int, RecoveryDecision] = {}  # by group
     model_version: int = 0  # the highest that may have been activated
     added_nodes: frozenset[int] = frozenset()  # have held a replica, but not in the first placement
+    reformations: dict[int, Reformation] = {}  # by group
 
 
 Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord | HighWaterMarks

@@ -19,7 +19,6 @@ from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.cluster.directory import Cluster
-from cellvpp.control.cluster.gateway_evidence import GatewayEvidence
 from cellvpp.control.cluster.model_activation import ModelActivator
 from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
@@ -40,6 +39,7 @@ from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.host.token_refresh import schedule_token_refresh
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.counters import compute_epoch_floor
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.model.index import ModelIndex
@@ -69,8 +69,6 @@ from cellvpp.protocol.messages import (
     RoleMessage,
     SampleReceipt,
     Shares,
-    WitnessNotice,
-    WitnessQuery,
 )
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import (
@@ -150,16 +148,16 @@ class ControlNode:
             now_s,
             settings.timing.lease_expiry_s,
             self._estimate_takeover_s,
+            lambda: compute_epoch_floor(settings.read_wall_clock()),
         )
         self.cluster = Cluster(settings, self.replicas, self._scheduler)
         self._connectivity = Connectivity(settings, self.replicas, self._scheduler)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
-        self._evidence = GatewayEvidence(
+        self._recovery = RecoveryGuard(
             self.replicas, self.role_replicas, self._scheduler, self._outbox, lambda: self.settings
         )
-        self._recovery = RecoveryGuard(self.replicas, self.role_replicas, self._evidence)
         self._router = Router(settings, self._scheduler, self._outbox)
         self._clock = LogClock(settings, self._scheduler, self._outbox, self.role_replicas)
         self.frame_queue = FrameQueue(self._scheduler)
@@ -192,8 +190,6 @@ class ControlNode:
                 self.replicas.high_water.merge_sequence(message.last_sequence)
             case ClockQuery() | LogClockQuery() | LogClockReply():
                 self._clock.handle_message(sender, message)
-            case WitnessQuery() | WitnessNotice():
-                self._evidence.handle_message(sender, message)
             case HeadroomRecord() | HistorySample():
                 self._store_record(sender, message)
             case ModelMessage():
@@ -322,9 +318,9 @@ class ControlNode:
         if isinstance(head, CellHead):
             head.handle_frame(frame.gateway, frame)
             if isinstance(frame, Telemetry):
-                self._evidence.verify_cell_log(head.context, frame)
+                self._recovery.verify_cell_log(head.context, frame)
         if isinstance(frame, Telemetry):
-            self._evidence.record_version(frame)
+            self._recovery.record_version(frame)
             head = self.get_head(DISPATCHER_GROUP)
             if isinstance(head, DispatcherHead):
                 head.lease_probe.handle_telemetry(shard, frame.gateway, frame)
@@ -381,8 +377,6 @@ class ControlNode:
 
     def _handle_call(self, call: Call) -> None:
         if isinstance(call.request, PostTarget):
-            if not self._recovery.admit_target():
-                return  # the caller's router sends it again
             self._rebalancing.record_target(call.request.request_id, self._scheduler.now_s)
             self._scheduler.pause_tasks()
         key, reads = (call.caller, call.call_id), self._reads
@@ -447,7 +441,8 @@ class ControlNode:
         active = state.model.active
         index = self.catalog.poll_index(active)
         has_time = self._step_takeover_s < _MAX_STEP_TAKEOVER_S or get_role(group) != "cell"
-        if not (index and has_time and self.activator.may_start_head(group, active)):
+        may_start = has_time and self.activator.may_start_head(group, active)
+        if not (index and may_start and self._recovery.prepare_epoch(epoch, state)):
             self.activator.request_review()
             return None
         self._step_takeover_s += self._estimate_takeover_s(group)
@@ -474,7 +469,7 @@ class ControlNode:
             return self._roles.feeder(context, state, model)
         self._scheduler.urgent_groups.add(group)  # a dispatch may be waiting for its first offers
         self._scheduler.record_head_start(group, context.timing.renewal_s)
-        self._evidence.start_cell_epoch(context, state)
+        self._recovery.start_cell_epoch(context, state)
         return self._roles.cell(context, state, model)
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:

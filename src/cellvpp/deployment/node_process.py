@@ -15,7 +15,7 @@ from typing import Any
 
 import uvloop
 
-from cellvpp.consensus.migration import add_restore_decisions
+from cellvpp.consensus.migration import add_forced_terms, add_restore_decisions
 from cellvpp.consensus.rollback import RollbackError
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control.cluster.operations import REVOKED_DRAIN_COUNT
@@ -93,6 +93,7 @@ async def _serve_node(
         recovered.incarnation = store.marker.choose_incarnation(settings.boot_id)
         _drain_revoked_nodes(recovered, config)
         add_restore_decisions(recovered)
+        add_forced_terms(recovered)
         store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})

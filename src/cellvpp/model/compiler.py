@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp.counters import compute_id_floor
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import ABSENT, AXES, create_ids
 from cellvpp.grid.model import Grid, Layout, accumulate_starts
@@ -87,15 +88,16 @@ def compile_next_version(
     store: ModelStore,
     *,
     map_jobs: JobMapper = map,
+    version: int = 0,
 ) -> ModelIndex:
-    """Return the version after `previous`, whose bundles `store` must have.
+    """Return the version after `previous`, at least `version`. `store` must have its bundles.
 
     Without a `source`, the grid stays that of the stored bundles, whichever release compiled them.
     """
     timing.check_minimums()
     index = replace(
         previous,
-        version=previous.version + 1,
+        version=max(version, previous.version + 1),
         previous_digest=previous.digest,
         earlier_defaults_kw=previous.largest_defaults_kw,
         planning=planning,
@@ -108,7 +110,8 @@ def compile_next_version(
     else:
         grid = source.build(range(len(source.layout.cell_start) - 1))
         previous_grid = load_whole_grid(previous, store)
-        ids, next_ids = match_ids(grid, previous_grid, previous.next_ids)
+        first_ids = NextIds(*(max(each, compute_id_floor(version)) for each in previous.next_ids))
+        ids, next_ids = match_ids(grid, previous_grid, first_ids)
         grid = grid._replace(ids=ids)
         feeders_by_shard = assign_feeders(grid, previous)
         grids = [select_feeders(grid, feeders) for feeders in feeders_by_shard]

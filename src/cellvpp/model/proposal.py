@@ -84,7 +84,11 @@ def read_proposal(network: Path | None, settings: ModelSettings) -> Proposal:
 
 
 def compile_proposal(
-    active: ModelIndex, proposal: Proposal, gateways: Sequence[GatewayRange], store: ModelStore
+    active: ModelIndex,
+    proposal: Proposal,
+    gateways: Sequence[GatewayRange],
+    store: ModelStore,
+    version: int = 0,
 ) -> ModelIndex:
     source, settings = proposal.source, proposal.settings
     if settings.timing.renewal_s != active.timing.renewal_s:
@@ -102,7 +106,14 @@ def compile_proposal(
     is_on_disk = not isinstance(store, MemoryStore)
     map_jobs = choose_job_mapper(active.layout, phase_count) if is_on_disk else map
     return compile_next_version(
-        active, source, settings.planning, settings.timing, gateways, store, map_jobs=map_jobs
+        active,
+        source,
+        settings.planning,
+        settings.timing,
+        gateways,
+        store,
+        map_jobs=map_jobs,
+        version=version,
     )
 
 

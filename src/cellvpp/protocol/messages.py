@@ -207,14 +207,6 @@ class BlockOrder(HeadMessage, frozen=True):
     periods: tuple[BlockPeriod, ...]  # of each part
 
 
-class WitnessQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    """From a re-formed dispatcher to every node, until it gets a `WitnessNotice`."""
-
-
-class WitnessNotice(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    """Says that a gateway has reported to the sender, and knew of no entry that its log lacks."""
-
-
 class ClockQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
     """From the head of `group`, which expires an operator limit or dates history samples."""
 
@@ -340,8 +332,6 @@ NodeMessage = (
     | ClockQuery
     | LogClockQuery
     | LogClockReply
-    | WitnessQuery
-    | WitnessNotice
     | HeadroomRecord
     | HistorySample
     | consensus.ConsensusMessage
@@ -356,8 +346,6 @@ def is_bulk(message: NodeMessage | HistoryMessage) -> bool:
         | ClockQuery
         | LogClockQuery
         | LogClockReply
-        | WitnessQuery
-        | WitnessNotice
         | ModelMessage
         | FileRequest
         | FileChunk

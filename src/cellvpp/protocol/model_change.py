@@ -85,3 +85,4 @@ class ModelView(View, frozen=True, kw_only=True):
     cell_count: int
     home_count: int
     change: ChangeView | None
+    next_version: int = 0  # that a new model must have; it jumps after a restart of the cluster

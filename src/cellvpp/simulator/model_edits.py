@@ -20,7 +20,7 @@ ADDED_SOLAR_KW: Final = 5.0
 
 
 def compile_event(
-    event: ApplyModelEvent, active: ModelIndex, store: ModelStore, seed: int
+    event: ApplyModelEvent, active: ModelIndex, store: ModelStore, seed: int, version: int = 0
 ) -> ModelIndex:
     network = Path(event.network) if event.network else None
     values = proposal.read_settings_file(None, network)
@@ -31,7 +31,7 @@ def compile_event(
     tables = edit_tables(tabulate_grid(grid), event, seed, active.version + 1)
     changed = changed._replace(source=StoredGrid(assemble_grid(tables)))
     del grid, tables  # with three phases, they take 500 bytes a home
-    return proposal.compile_proposal(active, changed, active.gateways, store)
+    return proposal.compile_proposal(active, changed, active.gateways, store, version)
 
 
 def edit_tables(

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.cell.state import CellState
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE, Telemetry
@@ -19,15 +18,21 @@ from tests.control.cell.test_validation import (
 )
 from tests.control.cluster.test_recovery import accept_lost_disks, lose_disks, start_all_nodes
 from tests.control.support import restart_every_node
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID
 
-FALSE_ID = LeaseId(9, 900)
+pytestmark = pytest.mark.usefixtures("current_clock")
 
 
-def report_false_id(cluster, name):
-    alter_frames(cluster, Telemetry, lambda frame: replace(frame, **{name: FALSE_ID}))
-    cluster.run_for(8)
+def falsify_id(cluster, name, epoch_offset=0, **fields):
+    """Make gateway 0 report an id of the present epoch, or a later one, that was never issued."""
+    false_id = LeaseId(cluster.get_status().groups[CELL_GROUP].epoch + epoch_offset, 2**31 - 1)
+    if name == "setpoints_id":
+        false_id = false_id._replace(sequence=2**52)
+    alter_frames(cluster, Telemetry, lambda frame: replace(frame, **{name: false_id}, **fields))
+    return false_id
+
+
+NO_CHECKSUMS = {"lease_checksum": 0, "setpoints_checksum": 0}
 
 
 def lose_next_dispatch(cluster):
@@ -51,54 +56,53 @@ def test_only_an_online_home_shows_that_a_new_cluster_has_lost_its_logs(status, 
 
 
 @pytest.mark.parametrize("name", ["setpoints_id", "lease_id"])
-def test_id_that_was_false_before_a_restart_does_not_stop_the_cluster(name):
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_id_that_was_false_before_a_restart_does_not_stop_the_cluster(name, has_checksums):
     cluster = start_cluster()
     sequence = cluster.post_target(TARGET_MW).sequence
-    report_false_id(cluster, name)
-    assert list_alarms(cluster)[0].startswith(f"gateway 0 reports {name} = [9, 900]")
-    for restart_count in (1, 2):
+    options = {} if has_checksums else {"epoch_offset": 10**6, **NO_CHECKSUMS}
+    false_id = falsify_id(cluster, name, **options)
+    cluster.run_for(8)
+    assert list_alarms(cluster)[0].startswith(f"gateway 0 reports {name} = {list(false_id)}")
+    for _ in range(2):
         restart_every_node(cluster)
-        assert cluster.post_target(TARGET_MW).sequence == sequence + restart_count
+        assert sequence < (sequence := cluster.post_target(TARGET_MW).sequence)
+    assert cluster.get_status().groups[CELL_GROUP].epoch < false_id.epoch + 100 * has_checksums
+
+
+@pytest.mark.parametrize("name", ["setpoints_id", "lease_id"])
+def test_id_that_is_first_false_after_a_restart_does_not_stop_the_cluster(name):
+    cluster = start_cluster()
+    falsify_id(cluster, name)
+    for node in cluster.nodes:
+        node.kill(False)
+    start_all_nodes(cluster)
+    cluster.run_for(30)
+    assert {group.state for group in cluster.get_status().groups} == {"healthy"}
 
 
 def test_other_gateways_show_old_disks_beside_one_with_false_ids():
     cluster = start_cluster()
-    report_false_id(cluster, "setpoints_id")
+    falsify_id(cluster, "setpoints_id")
+    cluster.run_for(8)
+    lose_next_dispatch(cluster)
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
+
+
+def test_gateway_without_checksums_shows_old_disks():
+    cluster = start_cluster(gateway_count=1)
+    alter_frames(cluster, Telemetry, lambda frame: replace(frame, **NO_CHECKSUMS))
+    restart_every_node(cluster)
+    assert list_alarms(cluster) == []
     lose_next_dispatch(cluster)
     accept_lost_disks(cluster, DISPATCHER_GROUP)
 
 
 def test_gateway_with_false_ids_alone_cannot_cause_the_reuse_of_a_sequence():
     cluster = start_cluster(gateway_count=1)
-    report_false_id(cluster, "setpoints_id")
+    falsify_id(cluster, "setpoints_id")
+    cluster.run_for(8)
     lost_sequence = lose_next_dispatch(cluster)
-    cluster.run_for(cluster.settings.timing.envelope_lease_s + 10)
+    cluster.run_for(10)
     report = cluster.post_target(TARGET_MW)
     assert isinstance(report, Report) and report.sequence > lost_sequence
-
-
-def test_snapshot_names_a_gateway_with_false_ids_until_it_is_corrected():
-    cluster = start_cluster()
-
-    def load_false_fields():
-        (head,) = cluster.list_heads(CELL_GROUP)
-        state = CellState(head.model.shard)
-        state.restore_snapshot(head.state.create_snapshot())
-        return state.false_ids.fields
-
-    report_false_id(cluster, "setpoints_id")
-    assert load_false_fields() == ((0, "setpoints_id"),)
-    cluster.network.drop_rules.clear()
-    cluster.run_for(20)
-    assert load_false_fields() == ()
-
-
-@mark_known_issue("it equals the proof of a real loss")
-def test_id_that_is_first_false_after_a_restart_does_not_stop_the_cluster():
-    cluster = start_cluster()
-    for node in cluster.nodes:
-        node.kill(False)
-    alter_frames(cluster, Telemetry, lambda frame: replace(frame, setpoints_id=FALSE_ID))
-    start_all_nodes(cluster)
-    cluster.run_for(30)
-    assert "waiting" not in {group.state for group in cluster.get_status().groups}

@@ -85,7 +85,7 @@ def test_forced_recovery_serves_from_one_survivor_and_overrides_the_others(were_
         cluster.kill_node(2)
     cluster.start_load(0.5)
     cluster.run_for(30.0 + EXTENSION_S)
-    assert cluster.processes[0].operations.force_recovery([1, 2]) == [0, 1, 2]
+    assert cluster.processes[0].force_recovery([1, 2]) == [0, 1, 2]
     cluster.run_for(Timing().lease_expiry_s)
     assert cluster.get_machine(0).term is None
     cluster.run_for(1.0)
@@ -109,14 +109,14 @@ def test_unsafe_commands_are_refused():
     with pytest.raises(InputError, match="leave 2 reachable nodes for 3 replicas"):
         operations.set_drained(1, True)
     with pytest.raises(InputError, match="node 1 is reachable"):
-        operations.force_recovery([1])
+        cluster.processes[0].force_recovery([1])
     cluster.kill_node(1)
     cluster.run_for(5.0)
     with pytest.raises(InputError, match="its leases may be live"):
-        operations.force_recovery([1])
+        cluster.processes[0].force_recovery([1])
     cluster.run_for(25.0 + EXTENSION_S)
     with pytest.raises(InputError, match="no group"):
-        operations.force_recovery([1])
+        cluster.processes[0].force_recovery([1])
 
 
 def test_node_that_restarts_in_a_loop_is_replaced():
@@ -220,7 +220,7 @@ def test_moved_group_starts_empty_after_it_loses_every_replica():
     for node in lost_nodes:
         cluster.kill_node(node)
     cluster.run_for(Timing().lease_expiry_s + 2)
-    cluster.processes[survivor].operations.force_recovery(lost_nodes)
+    cluster.processes[survivor].force_recovery(lost_nodes)
     cluster.run_for(1.0)
     for node in lost_nodes:
         cluster.restart_node(node, VirtualDisk())

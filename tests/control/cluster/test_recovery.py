@@ -1,21 +1,20 @@
 """A cluster that has lost committed entries reuses no epoch and no sequence."""
 
-from datetime import UTC, datetime
 from functools import partial
 
 import pytest
 
 from cellvpp.control.cluster.operations import REVOKED_DRAIN_COUNT
-from cellvpp.control.cluster.recovery import RECOVERY_SEQUENCE_STEP
 from cellvpp.leases.terms import NO_LEASE_ID
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import LEASED, GatewayFrame
 from cellvpp.protocol.requests import DrainNode, ListReports, RecoverGroups, Refusal
 from cellvpp.protocol.views import Report, ReportPage, Status
-from cellvpp.simulator.virtual import cluster as cluster_module
 from tests.control.support import hold_messages, restart_every_node, start_cluster
 from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S, hold_packets
+
+pytestmark = pytest.mark.usefixtures("current_clock")
 
 
 def restart_in_turn(cluster):
@@ -39,6 +38,13 @@ def lose_disks(cluster, lost_nodes, disk="empty"):
 def start_all_nodes(cluster):
     for node in cluster.nodes:
         node.start()
+
+
+def forget_gateway_ids(cluster):
+    """Leave the gateways as after their restart."""
+    for simulation in cluster.fleet.machine.simulations.values():
+        for gateway in simulation.gateways.members.values():
+            gateway.telemetry._envelope_id = gateway.telemetry._setpoints_id = NO_LEASE_ID
 
 
 def isolate_nodes(cluster, node_ids):
@@ -120,7 +126,7 @@ def test_group_that_formed_out_of_reach_of_the_survivors_catches_up_with_them():
 @pytest.mark.parametrize("is_forced", [True, False], ids=["recover", "empty-disks"])
 def test_cursor_skips_no_report_after_a_recovery_from_a_lagging_replica(is_forced):
     cluster = start_cluster()
-    cluster.post_target(-0.1)
+    first_sequence = cluster.post_target(-0.1).sequence
     isolate_nodes(cluster, [0])
     cursor = max(cluster.post_target(-0.1, node_id=1).sequence for _ in range(20))
     lose_disks(cluster, [1, 2])
@@ -136,7 +142,7 @@ def test_cursor_skips_no_report_after_a_recovery_from_a_lagging_replica(is_force
     report = post_and_verify_target(cluster)
     assert cluster.send_request(ListReports(cursor=cursor), ReportPage).dispatches == [report]
     stored = cluster.send_request(ListReports(), ReportPage).dispatches
-    assert [stored_report.sequence for stored_report in stored] == [1, report.sequence]
+    assert [stored_report.sequence for stored_report in stored] == [first_sequence, report.sequence]
 
 
 @pytest.mark.parametrize("disk", ["empty", "stale"])
@@ -151,12 +157,21 @@ def test_homes_accept_leases_after_every_disk_is_lost(disk):
     post_and_verify_target(cluster)
 
 
-def test_restarts_without_a_loss_skip_no_sequence():
+def test_rolling_restart_skips_no_sequence():
     cluster = start_cluster()
+    sequence = cluster.post_target(-0.1).sequence
     restart_in_turn(cluster)
+    assert cluster.post_target(-0.1).sequence == sequence + 4
+
+
+def test_restart_with_one_empty_disk_needs_no_recover():
+    cluster = start_cluster()
+    sequence = cluster.post_target(-0.1).sequence
     lose_disks(cluster, [1])
     start_all_nodes(cluster)
-    assert cluster.post_target(-0.1).sequence == 4
+    report = cluster.post_target(-0.1)
+    stored = cluster.send_request(ListReports(), ReportPage).dispatches
+    assert [each.sequence for each in stored] == [sequence, report.sequence]
 
 
 def test_confirmed_drain_survives_the_loss_of_the_answering_node():
@@ -252,8 +267,9 @@ def test_cluster_with_empty_disks_reuses_no_sequence_before_a_gateway_reports():
 @pytest.mark.parametrize("restart_count", [0, 1])
 def test_old_copies_on_every_disk_wait_for_recover(lost_entry, restart_count):
     cluster = start_cluster()
+    lost_sequence = 0
     if lost_entry == "dispatch":
-        cluster.post_target(-0.1)
+        lost_sequence = cluster.post_target(-0.1).sequence
     else:
         cluster.run_for(2 * cluster.settings.timing.renewal_s)
     hold_messages(cluster, GatewayFrame)
@@ -266,17 +282,14 @@ def test_old_copies_on_every_disk_wait_for_recover(lost_entry, restart_count):
 
     accept_lost_disks(cluster, DISPATCHER_GROUP)
     cluster.run_for(15)
-    assert post_and_verify_target(cluster).sequence > RECOVERY_SEQUENCE_STEP
+    assert post_and_verify_target(cluster).sequence > lost_sequence
 
 
-@mark_known_issue("every process is in the state of an ordinary restart")
 def test_old_disks_with_restarted_gateways_reuse_no_sequence():
     cluster = start_cluster()
     cursor = cluster.post_target(-0.1).sequence
     lose_disks(cluster, range(3), "stale")
-    for simulation in cluster.fleet.machine.simulations.values():
-        for gateway in simulation.gateways.members.values():
-            gateway.telemetry._envelope_id = gateway.telemetry._setpoints_id = NO_LEASE_ID
+    forget_gateway_ids(cluster)
     start_all_nodes(cluster)
     cluster.run_for(10)
     response = cluster.post_target(-0.2)
@@ -296,8 +309,7 @@ def test_restart_after_an_accepted_loss_needs_no_second_recover():
 
 
 @pytest.mark.parametrize("disk", ["empty", "stale", "intact"])
-def test_sequences_rise_after_each_start_that_no_gateway_witnesses(disk, monkeypatch):
-    monkeypatch.setattr(cluster_module, "_START_DATE", datetime(2030, 1, 1, tzinfo=UTC))
+def test_sequences_rise_after_each_start_that_no_gateway_witnesses(disk):
     cluster = start_cluster()
     sequences = [cluster.post_target(-0.1).sequence]
     hold_messages(cluster, GatewayFrame)
@@ -310,7 +322,7 @@ def test_sequences_rise_after_each_start_that_no_gateway_witnesses(disk, monkeyp
     assert sequences == sorted(set(sequences))
 
 
-def test_restart_with_late_gateways_skips_no_sequence():
+def test_restart_with_late_gateways_needs_no_recover():
     cluster = start_cluster()
     sequence = cluster.post_target(-0.1).sequence
     hold_messages(cluster, GatewayFrame)
@@ -319,7 +331,7 @@ def test_restart_with_late_gateways_skips_no_sequence():
     cluster.network.drop_rules.clear()
     cluster.run_for(5)
 
-    assert cluster.post_target(-0.1).sequence == sequence + 1
+    assert post_and_verify_target(cluster).sequence > sequence
 
 
 def test_revoked_node_stays_drained():

@@ -2,7 +2,6 @@
 
 import pytest
 
-from cellvpp.consensus.replica import RECOVERY_TERM_STEP
 from cellvpp.control.limits.recovery import find_lost_limits
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -14,12 +13,15 @@ STORM = OperatorLimit(name="storm", feeders=(1,), export_limit_mw=0)
 
 
 def lose_dispatcher_table(cluster):
-    """Start a head without a table, in an epoch like that of a recovery."""
+    """Start a head without a table, as after a recovery."""
     [head] = cluster.list_heads(DISPATCHER_GROUP)
     for node in cluster.nodes:
         node.process.machine.role_replicas[DISPATCHER_GROUP].state.limit_table = LimitTable()
     replicas = cluster.nodes[cluster.find_head_node(DISPATCHER_GROUP)].process.machine.replicas
-    replicas.step_down(DISPATCHER_GROUP, head.context.epoch + RECOVERY_TERM_STEP)
+    for node in cluster.nodes:
+        high_water = node.process.machine.replicas.high_water
+        high_water.record_reformation(DISPATCHER_GROUP, 0, head.context.epoch + 1, is_forced=True)
+    replicas.step_down(DISPATCHER_GROUP, head.context.epoch)
     while not cluster.list_heads(DISPATCHER_GROUP):
         cluster.run_for(0.001)
 
@@ -63,14 +65,14 @@ def test_shards_that_answer_late_block_no_command_and_keep_their_limits():
     assert list_names_by_group(cluster) == {("other",)}
 
 
-def test_limit_counts_as_lost_only_after_a_recovery_and_if_no_later_command_covers_it():
+def test_limit_counts_as_lost_only_by_a_newer_table_and_if_no_later_command_covers_it():
     earlier, key, later = (LeaseId(1, number).pack() for number in (1, 2, 3))
-    recovered, older = LeaseId(1 + RECOVERY_TERM_STEP, 1).pack(), LimitTable(key, {key: STORM})
+    recovered, older = LeaseId(2, 1).pack(), LimitTable(key, {key: STORM})
 
     assert find_lost_limits(older, LimitTable(recovered)) == {key: STORM}
     assert find_lost_limits(older, LimitTable(recovered, {earlier: STORM})) == {key: STORM}
     for newer in (
-        LimitTable(later),
+        LimitTable(earlier),
         LimitTable(recovered, {key: STORM}),
         LimitTable(recovered, {recovered: STORM}),
         LimitTable(recovered, {earlier: STORM}, repeat_versions={earlier: recovered}),

@@ -42,9 +42,9 @@ def get_model(cluster):
 
 
 def compile_change(cluster, **edits):
-    store = cluster.settings.store
-    active = load_index(store, get_model(cluster).digest)
-    return compile_event(ApplyModelEvent(at_s=0, **edits), active, store, seed=0)
+    store, view = cluster.settings.store, get_model(cluster)
+    event, active = ApplyModelEvent(at_s=0, **edits), load_index(store, view.digest)
+    return compile_event(event, active, store, seed=0, version=view.next_version)
 
 
 def compile_tables(cluster, planning=None, **expressions):

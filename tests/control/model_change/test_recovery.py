@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.control.cluster.recovery import RECOVERY_SEQUENCE_STEP
+from cellvpp.counters import SEQUENCE_SKIP
 from cellvpp.model.index import load_index
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import OFFLINE
@@ -94,7 +94,7 @@ def test_lease_that_a_missed_change_lengthened_stays_charged(is_survivor_empty):
     assert old_lease_count > 0
     report = cluster.post_target(-0.01)
     assert report.unavailable_cell_count == 2
-    assert report.sequence > RECOVERY_SEQUENCE_STEP
+    assert report.sequence > SEQUENCE_SKIP
 
 
 def recover_during_held_change(is_confirmed):

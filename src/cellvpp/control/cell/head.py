@@ -5,7 +5,6 @@ import numpy as np
 from cellvpp.control.cell.anomalies.listing import list_anomalies
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
-from cellvpp.control.cell.false_ids import FalseIdMonitor
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
@@ -126,7 +125,6 @@ class CellHead:
         )
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
-        self._false_ids = FalseIdMonitor(context, state, alarms)
         self._poller.needs_home_readings = True
         self._poller.is_assessment_due = self._needs_home_readings
         self._poller.needs_device_readings |= self.envelopes.offering.polled is not None
@@ -228,7 +226,6 @@ class CellHead:
 
     def _handle_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         issuer = self.envelopes.issuer
-        self._false_ids.record_telemetry(gateway, frame)
         self.telemetry.store(gateway, frame, self.context.now_s)
         issuer.record_telemetry(gateway)
         refusing_homes = gateway.home_indices[issuer.find_alarm_homes(gateway)]

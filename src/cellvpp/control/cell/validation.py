@@ -48,6 +48,7 @@ from cellvpp.numerics.arrays import (
 )
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.vectorisation import narrow_int32
+from cellvpp.protocol.checksums import list_false_ids
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
@@ -144,6 +145,9 @@ class FrameValidator:
         # As unsigned, the id of a negative epoch or sequence exceeds every issued one.
         is_issued = settled_ids.view(np.uint64) <= newest_id.pack()
         epoch, sequence = frame.settled_epoch, frame.settled_sequence
+        for name in list_false_ids(frame, newest_id.epoch):
+            text = f"reports {name} = {list(getattr(frame, name))}, which was never issued"
+            self._alarms.set_gateway_alarm(gateway, name, text)
         if frame.lease_id > newest_id:
             is_issued[:] = False
             self._alarms.set_gateway_alarm(

@@ -4,6 +4,7 @@ from cellvpp.consensus.health import NodeHealth
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cluster.drains import PendingDrain
 from cellvpp.control.cluster.operations import ClusterOperations, UnknownNodeError
+from cellvpp.control.cluster.recovery import force_recovery
 from cellvpp.control.host.context import Respond
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
@@ -39,7 +40,7 @@ class Cluster:
                         self._settings.timing.request_timeout_s,
                     ).start_request()
                 case RecoverGroups(lost_nodes):
-                    self.operations.force_recovery(list(lost_nodes))
+                    force_recovery(self._replicas, lost_nodes, self._settings.read_wall_clock())
                     respond(self.get_status())
         except UnknownNodeError as error:
             respond(Refusal("not_found", str(error)))

@@ -268,7 +268,7 @@ class ModelActivator:
             if reserved := _get_arrivals(state, self.newest):
                 arrivals = reserved
             elif model := self._catalog.poll_shard(self.newest, get_shard_id(group)):
-                arrivals, assumed_charges = assume_arrivals(old, model)
+                arrivals, assumed_charges = assume_arrivals(old, new, model)
             else:
                 return None
         elif isinstance(feeder_state := self._role_replicas[group].state, FeederState):

@@ -1,4 +1,4 @@
-"""Changes to the set of nodes: growth, draining, replacement and recovery.
+"""Changes to the set of nodes: growth, draining and replacement.
 
 Every node computes the same target placement from the nodes that may hold replicas, and moves the
 groups that it leads towards it. No operation needs a quorum to start.
@@ -7,21 +7,25 @@ groups that it leads towards it. No operation needs a quorum to start.
 from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.consensus.peers import Peers
 from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group
 from cellvpp.control.cluster.restart_loops import RestartLoops
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.errors import InputError
-from cellvpp.model.counters import compute_version_bound
 from cellvpp.model.topology import DISPATCHER_GROUP
 
 REVIEW_INTERVAL_S: Final = 1.0
-# The lost nodes may have activated models that no survivor has heard of, but gateways have.
-RECOVERY_VERSION_STEP: Final = 1000
 REVOKED_DRAIN_COUNT: Final = 2**62 - 1  # odd, and above any count that `set_drained` takes
 
 
 class UnknownNodeError(InputError):
     """A command names a node that the cluster does not have."""
+
+
+def check_node(peers: Peers, node: int) -> None:
+    nodes = sorted([peers.identity.node, *peers.by_node])
+    if node not in nodes:
+        raise UnknownNodeError(f"there is no node {node}: the nodes are {nodes}")
 
 
 class ClusterOperations:
@@ -74,7 +78,7 @@ class ClusterOperations:
         """Move every replica off `node`, or let it hold replicas again."""
         if not is_drained and self._peers.drain_counts.get(node) == REVOKED_DRAIN_COUNT:
             raise InputError(f"node {node} is revoked, so it cannot hold replicas again")
-        self._check_node(node)
+        check_node(self._peers, node)
         if is_drained and (shortage := self.describe_node_shortage(node)):
             raise InputError(shortage)
         self._replicas.set_drained(node, is_drained)
@@ -121,75 +125,6 @@ class ClusterOperations:
     def is_drain_flag_durable(self, node: int) -> bool:
         """Return whether the drain flag of `node` is on as many disks as a committed entry."""
         return 2 * self._peers.count_drain_copies(node) > self._replica_count
-
-    def force_recovery(self, lost_nodes: list[int]) -> list[int]:
-        """Let each waiting group continue from its most advanced log, and return those groups.
-
-        Entries that only lost nodes or disks held are gone. Those can include lease rounds, so the
-        groups first wait, from now on, until every such lease has expired.
-        """
-        peers, recovery = self._peers, self._replicas.recovery
-        groups = {
-            group: health
-            for group, health in self._replicas.describe_cluster().groups.items()
-            if health.state in ("waiting", "recovering")
-        }
-        unknown_count = max(map(recovery.count_unknown_replicas, groups), default=0)
-        for node in lost_nodes:
-            if not unknown_count:
-                self._check_node(node)
-            self._check_lost_node(node)
-        if not groups:
-            raise InputError("no group waits for a lost node or a lost log")
-        members = {node for health in groups.values() for node in health.replicas}
-        if not all(health.epoch for health in groups.values()):
-            members.update(peers.by_node)  # the group may be on any node, even a drained one
-        if unnamed_nodes := sorted(
-            node
-            for node in (members | peers.by_node.keys()).difference(lost_nodes)
-            if not peers.is_reachable(node) and (node in members or not peers.is_drained(node))
-        ):
-            raise InputError(
-                f"nodes {unnamed_nodes} are unreachable, and may have more complete logs; "
-                "start them, or name them as lost too"
-            )
-        if not recovery.has_every_survey():
-            raise InputError("a node that has just connected has not reported its logs; try again")
-        if len(set(lost_nodes).difference(peers.by_node)) < unknown_count:
-            raise InputError(
-                f"a group has moved to at least {unknown_count} added nodes that have not "
-                "connected since this node started, and they may have more complete logs; "
-                "start them, or name them as lost too, by their ids in cluster.toml"
-            )
-        if DISPATCHER_GROUP in groups:
-            self._skip_model_versions()
-        recovery.accept_loss(groups, lost_nodes)
-        return list(groups)
-
-    def _skip_model_versions(self) -> None:
-        """Stop at the clock's bound, which no lost version has reached and a restore starts at."""
-        high_water = self._replicas.high_water
-        version = high_water.marks.model_version
-        bound = compute_version_bound(self._settings.read_wall_clock())
-        next_version = version + RECOVERY_VERSION_STEP
-        high_water.merge_model_version(bound if version <= bound < next_version else next_version)
-
-    def _check_lost_node(self, node: int) -> None:
-        peers, recovery = self._peers, self._replicas.recovery
-        if peers.is_reachable(node):
-            raise InputError(f"node {node} is reachable, so it cannot be declared lost")
-        if (down_s := peers.get_state_age_s(node)) < recovery.lease_expiry_s:
-            raise InputError(
-                f"node {node} has been unreachable for {down_s:.0f} s, and its leases may be "
-                f"live for {recovery.lease_expiry_s:.0f} s; try again after that"
-            )
-        if (witness := recovery.find_witness(node)) is not None:
-            raise InputError(f"node {witness} hears node {node}, so it cannot be declared lost")
-
-    def _check_node(self, node: int) -> None:
-        nodes = sorted([self._peers.identity.node, *self._peers.by_node])
-        if node not in nodes:
-            raise UnknownNodeError(f"there is no node {node}: the nodes are {nodes}")
 
     def _list_remaining_nodes(self, drained_node: int) -> list[int]:
         nodes = filter(self._peers.is_reachable, self._list_eligible_nodes())

@@ -20,8 +20,8 @@ from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
 from cellvpp.control.limits.recovery import find_lost_limits, lift_limits, may_precede_loss
 from cellvpp.control.limits.scope import Division, divide_limit
+from cellvpp.counters import compute_first_version
 from cellvpp.grid.ids import ABSENT, AXES
-from cellvpp.leases.terms import LeaseId
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.limits import (
@@ -49,7 +49,7 @@ class LimitCoordinator:
         self._next_usage = NextLimitUsage(context, state)
         self._comparison_deadline_s = context.now_s + context.timing.renewal_s
         self._uncompared_ids: set[int] = set()  # of the shards that may have a newer table
-        if may_precede_loss(state.limit_table, context.epoch):
+        if may_precede_loss(state.limit_table.version, context):
             self._uncompared_ids = {shard.id for shard in context.topology.shards}
             self._send_table()
         context.call_later(context.timing.retry_s, self._review_table)
@@ -142,7 +142,7 @@ class LimitCoordinator:
         return self._proposed.repeat_versions.get(version, version) > read_version
 
     def _compute_next_version(self) -> int:
-        return max(self._proposed.version, LeaseId(self._context.epoch, 0).pack()) + 1
+        return max(self._proposed.version, compute_first_version(self._context.epoch)) + 1
 
     def _find_refusal(self, limit: OperatorLimit, others: list[OperatorLimit]) -> Refusal | None:
         for axis in AXES:

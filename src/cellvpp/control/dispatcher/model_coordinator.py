@@ -14,14 +14,15 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp import counters
 from cellvpp.consensus.storage import HighWaterMarks
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
-from cellvpp.grid.ids import ABSENT, AXES
-from cellvpp.leases.terms import LeaseId
-from cellvpp.model.index import ModelIndex, NextIds, save_index
+from cellvpp.grid.ids import ABSENT
+from cellvpp.model.index import ModelIndex, save_index
+from cellvpp.model.renumbering import renumber_index
 from cellvpp.protocol.entries import ModelChange
 from cellvpp.protocol.messages import (
     AbortCommand,
@@ -47,7 +48,6 @@ _UNREADY_VALIDITY_S: Final = 2.0  # of a node's word that a gateway lacks the mo
 DISTRIBUTION_TIMEOUT_S: Final = 120.0
 # Enough for the old leases to expire after each of two failovers, and for new defaults to settle.
 _PREPARATION_LEASE_COUNT: Final = 4
-_RECOVERY_ID_STEP: Final = 100_000  # beyond as many new elements as the model has
 
 
 class ChangeCoordinator:
@@ -57,7 +57,11 @@ class ChangeCoordinator:
         self._context = context
         self._state = state
         self._market = market
-        self._change_numbers = itertools.count(1)
+        newest_id = max(
+            counters.compute_first_version(context.epoch), *state.change_ids.values(), 0
+        )
+        self._change_ids = itertools.count(newest_id + 1)
+        self._max_change_id = max(counters.compute_first_version(context.epoch + 1), newest_id)
         self._is_committing = self._is_polling = False
         self._stage_started_s = context.now_s
         self._ready_since: tuple[float, int] | None = None  # with the last reported sequence
@@ -99,7 +103,7 @@ class ChangeCoordinator:
         context, change = self._context, self._state.change
         if change and change.id == progress.change_id and change.stage != "aborted":
             self._progress[progress.shard] = progress
-        elif LeaseId.unpack(progress.change_id).epoch <= context.epoch:
+        elif progress.change_id <= self._max_change_id:  # otherwise this head is deposed
             group = context.topology.shards[progress.shard].cell_group
             context.send_to_head(AbortCommand(group, progress.change_id))
 
@@ -139,16 +143,23 @@ class ChangeCoordinator:
             )
             respond(Refusal("conflict", message))
         else:
-            model = ModelId(active.version + 1, request.digest)
+            model = ModelId(self._compute_next_version(), request.digest)
             change = self._create_change(request.request_id, model, request.options)
             self._commit_change(change, lambda: respond(self._describe_model()))
+
+    def _compute_next_version(self) -> int:
+        """An open change keeps its version, so that a repeated command compiles the same files."""
+        context, change = self._context, self._state.change
+        floor = counters.get_clock_floor(context.high_water.get_reformation(context.group).term)
+        if change and change.is_open and not change.is_decided:
+            floor = change.model.version
+        return max(context.topology.index.version + 1, floor)
 
     def _create_change(
         self, request_id: str, model: ModelId, options: ChangeOptions
     ) -> ModelChange:
-        change_id = LeaseId(self._context.epoch, next(self._change_numbers)).pack()
         self._loaded_groups, self._progress, self._ready_since = {}, {}, None
-        return ModelChange(change_id, request_id, model, options)
+        return ModelChange(next(self._change_ids), request_id, model, options)
 
     def _poll_lost_versions(self) -> None:
         """After a recovery, activate the same model above every version that a gateway can have."""
@@ -156,7 +167,7 @@ class ChangeCoordinator:
         context.call_later(context.timing.renewal_s, self._poll_lost_versions)
         active, version = context.topology.index, context.high_water.marks.model_version
         if active.version < version and not (self._is_committing or (change and change.is_open)):
-            index = _renumber_index(active, version)
+            index = renumber_index(active, version, context.epoch)
             model = ModelId(version, save_index(context.settings.store, index))
             options = ChangeOptions("at_once")
             self._commit_change(self._create_change(f"recovery-{version}", model, options))
@@ -348,6 +359,7 @@ class ChangeCoordinator:
         index, change = self._context.topology.index, self._state.change
         return ModelView(
             version=index.version,
+            next_version=self._compute_next_version(),
             digest=index.digest,
             shard_count=len(index.shards),
             feeder_count=len(index.ids.feeders),
@@ -381,16 +393,6 @@ def find_change_before_loss(state: DispatcherState, marks: HighWaterMarks) -> Mo
     return change if change.model.version < marks.model_version else None
 
 
-def _renumber_index(active: ModelIndex, version: int) -> ModelIndex:
-    """Also skip the ids that the lost versions can have given to new elements."""
-    next_ids = (
-        min(next_id + len(getattr(active.ids, axis)) + _RECOVERY_ID_STEP, np.iinfo(np.int32).max)
-        for axis, next_id in zip(AXES, active.next_ids, strict=True)
-    )
-    index = replace(active, version=version, next_ids=NextIds(*next_ids))
-    return replace(index, previous_digest=active.digest, split_feeder_ids=())
-
-
 def _ends_hold(change: ModelChange, options: ChangeOptions) -> bool:
     """Only a confirmation or `at_once` says that the network has been switched."""
     return change.options.activation == "on_confirmation" and options.activation == "when_prepared"
@@ -406,8 +408,10 @@ def _can_join(change: ModelChange, options: ChangeOptions) -> bool:
 
 def _find_mismatch(active: ModelIndex, index: ModelIndex, model: ModelId) -> str | None:
     """Return why `index` cannot follow `active`, if it cannot."""
-    if index.previous_digest != active.digest or index.version != model.version:
+    if index.previous_digest != active.digest:
         return f"it was not compiled against the active version {active.version}"
+    if index.version != model.version:
+        return f"it has version {index.version}, but the next is {model.version}; apply it again"
     if len(index.shards) != len(active.shards):
         return f"it has {len(index.shards)} shards, not {len(active.shards)}"
     return None

@@ -3,7 +3,10 @@
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 
-from cellvpp.protocol.gateway_frames import HeadFrame
+from msgspec.structs import replace
+
+from cellvpp.protocol.checksums import compute_checksum
+from cellvpp.protocol.gateway_frames import Envelopes, HeadFrame, Setpoints
 from cellvpp.protocol.history import HistorySample
 from cellvpp.protocol.messages import Call, HeadToken, NodeMessage, RoleMessage
 from cellvpp.protocol.records import HeadroomRecord
@@ -46,6 +49,9 @@ class Outbox:
             self.send_to_node(node_id, message)
 
     def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
+        if isinstance(frame, Envelopes | Setpoints):
+            checksum = compute_checksum(type(frame), frame.shard, frame.lease_id)
+            frame = replace(frame, checksum=checksum)
         self.gateway_frames.append((gateway_id, frame))
 
     def publish(self, group: int, record: HeadroomRecord | HistorySample) -> None:

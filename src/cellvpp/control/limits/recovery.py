@@ -2,20 +2,21 @@
 
 from msgspec.structs import replace
 
-from cellvpp.consensus.replica import RECOVERY_TERM_STEP
-from cellvpp.leases.terms import LeaseId
+from cellvpp.control.host.context import HeadContext
+from cellvpp.counters import compute_first_version
+from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.limits import MAX_LIMIT_COUNT, OperatorLimit
 
 
-def may_precede_loss(table: LimitTable, epoch: int) -> bool:
-    """Return whether the dispatcher can have been recovered between `table` and `epoch`."""
-    return LeaseId.unpack(table.version).epoch + RECOVERY_TERM_STEP <= epoch
+def may_precede_loss(version: int, context: HeadContext) -> bool:
+    """Return whether the dispatcher was recovered or restored after it issued `version`."""
+    return version < compute_first_version(context.high_water.get_forced_term(DISPATCHER_GROUP))
 
 
 def find_lost_limits(older: LimitTable, newer: LimitTable) -> dict[int, OperatorLimit]:
     """Return the limits of `older` that `newer` lacks, although nobody lifted or replaced them."""
-    if not may_precede_loss(older, LeaseId.unpack(newer.version).epoch):
+    if newer.version <= older.version:
         return {}
     versions = newer.lift_versions | {
         each.name: newer.repeat_versions.get(key, key) for key, each in newer.limits.items()

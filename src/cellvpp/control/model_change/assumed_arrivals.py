@@ -12,16 +12,19 @@ from cellvpp.control.model_change.state import find_old_positions
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.grid.ids import ABSENT
 from cellvpp.model.index import ModelIndex
+from cellvpp.model.renumbering import may_skip_versions
 from cellvpp.protocol.model_change import NO_MOVED_HOMES, AssumedCharges, MovedHomes
 
 # No lease exceeds its home's request, which is its devices' ratings plus a margin for solar.
 _MAX_LEASE_PER_INSTALLED_W: Final = 1.05
 
 
-def assume_arrivals(old: ModelIndex, model: ShardModel) -> tuple[MovedHomes, AssumedCharges | None]:
+def assume_arrivals(
+    old: ModelIndex, new: ModelIndex, model: ShardModel
+) -> tuple[MovedHomes, AssumedCharges | None]:
     """Return the limits that the first round may renew, and the charges of the unknown ones."""
     ids = np.asarray(model.shard.homes)
-    if model.version > old.version + 1:
+    if may_skip_versions(old, new):
         # A recovery has skipped versions, whose leases and defaults no log holds. No timeout bounds
         # them, so each home is charged its devices' ratings as a default, as after a restore.
         installed_w = model.register.installed_w

@@ -106,7 +106,7 @@ class ShardGateway:
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
         end_s = frame.token.time_s + float(frame.duration_s[self._scope.cells].min())
-        self.telemetry.observe_envelopes(frame.lease_id, end_s)
+        self.telemetry.observe_envelopes(frame, end_s)
         newest = self.polled_envelopes
         if frame.polled_duration_s is not None and not (
             newest and newest.lease_id > frame.lease_id
@@ -172,7 +172,7 @@ class ShardGateway:
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if self._dispatch and self._dispatch.is_delivering(node_id, frame):
             return
-        self.telemetry.observe_setpoints(frame.lease_id)
+        self.telemetry.observe_setpoints(frame)
         if not frame.revision:
             self._scheduler.pause_tasks()
         is_addressed = self._every_home

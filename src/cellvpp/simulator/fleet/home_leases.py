@@ -39,7 +39,7 @@ from cellvpp.simulator.fleet.absorption import Absorption
 from cellvpp.simulator.fleet.settling import Settling, settle_homes
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
-_PACKED_SEQUENCE_COUNT: Final = 1 << 32
+_PACKED_SEQUENCE_COUNT: Final = (1 << 32) // REVISION_COUNT
 _DRIFT_SHARE: Final = 0.99
 _BLOCK_LENGTH: Final = 256
 
@@ -81,7 +81,7 @@ class HomeLeases:
             np.full(count, -np.inf),
         )
         self._envelopes, self._setpoints = create_holders(count), create_holders(count)
-        # A packed id has 32 bits for a dispatch's sequence, which it counts from `_base_sequence`.
+        # A packed id has 28 bits for a dispatch's sequence, which it counts from `_base_sequence`.
         self._base_sequence, self._newest_setpoint_id = 0, LeaseId(0, 0)
         if settle_delay_s is None:
             settle_delay_s = generator.random(count, np.float32) * np.float32(
@@ -209,7 +209,7 @@ class HomeLeases:
 
     def _pack_setpoint_id(self, lease_id: LeaseId) -> int:
         offset = min(max(lease_id.sequence - self._base_sequence, 0), _PACKED_SEQUENCE_COUNT - 1)
-        return LeaseId(lease_id.epoch, offset).pack()
+        return lease_id.epoch * _PACKED_SEQUENCE_COUNT + offset
 
     def _offer_lease(
         self,

@@ -9,14 +9,16 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
+from cellvpp.leases.terms import NO_LEASE_ID, Token
 from cellvpp.numerics.arrays import BoolArray, Selection
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     OFFLINE,
     REACTIVE_CONTROL,
     VOLT_VAR_DISABLED,
+    Envelopes,
     Poll,
+    Setpoints,
     Telemetry,
 )
 from cellvpp.simulator.fleet.answers import (
@@ -49,6 +51,7 @@ class TelemetryCollector:
         self._needs_device_readings = self._needs_home_readings = False
         self._homes, self._link = homes, link
         self._envelope_id = self._setpoints_id = NO_LEASE_ID
+        self._checksums: dict[str, int] = {}  # by field of `Telemetry`
         self._lease_end_s: float | None = None
         self._polls: list[_Poll] = []
         self._received: TelemetryArrays = {}  # each home's newest answer, while the link has delay
@@ -57,12 +60,15 @@ class TelemetryCollector:
         self._is_online = np.zeros(len(homes.leases.state.is_leased), np.bool_)
         self.is_awaited = ~self._is_online  # online in the last telemetry, if there was one
 
-    def observe_envelopes(self, lease_id: LeaseId, end_s: float) -> None:
-        if lease_id > self._envelope_id:
-            self._envelope_id, self._lease_end_s = lease_id, end_s
+    def observe_envelopes(self, frame: Envelopes, end_s: float) -> None:
+        if frame.lease_id > self._envelope_id:
+            self._envelope_id, self._lease_end_s = frame.lease_id, end_s
+            self._checksums["lease_checksum"] = frame.checksum
 
-    def observe_setpoints(self, lease_id: LeaseId) -> None:
-        self._setpoints_id = max(lease_id, self._setpoints_id)
+    def observe_setpoints(self, frame: Setpoints) -> None:
+        if frame.lease_id > self._setpoints_id:
+            self._setpoints_id = frame.lease_id
+            self._checksums["setpoints_checksum"] = frame.checksum
 
     def select_readings(self, poll: Poll) -> None:
         needs = poll.needs_device_readings, poll.needs_home_readings
@@ -120,7 +126,7 @@ class TelemetryCollector:
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
-        fields: dict[str, Any] = {**arrays, "setpoints_id": self._setpoints_id}
+        fields: dict[str, Any] = {**arrays, **self._checksums, "setpoints_id": self._setpoints_id}
         return Telemetry(*header, token, self._envelope_id, lease_end_s=self._lease_end_s, **fields)
 
     def _receive_answers(self, now_s: float) -> None:

@@ -32,9 +32,10 @@ async def play_model_events(
         await sleep_until(clock, origin_s + event.at_s)
         with local_store.open_overlay() as store:
             active = await retry_request(partial(model_changes.fetch_model, client, store))
+            version = (await retry_request(client.get_model)).next_version
             # The desk shares this event loop, so another process compiles.
             pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
-            job = pool.submit(_compile_event, event, active.digest, store, scenario.seed)
+            job = pool.submit(_compile_event, event, active.digest, store, scenario.seed, version)
             pool.shutdown(wait=False)
             try:
                 index = load_index(store, await asyncio.wrap_future(job))
@@ -50,11 +51,15 @@ async def play_model_events(
             report_line(f"{change.error}. {model_changes.format_blocking_homes(change)}")
 
 
-def _compile_event(event: ApplyModelEvent, digest: str, store: DirectoryStore, seed: int) -> str:
+def _compile_event(
+    event: ApplyModelEvent, digest: str, store: DirectoryStore, seed: int, version: int
+) -> str:
     # Imported here so that only the compiling process loads Numba and Polars.
     from cellvpp.simulator.model_edits import compile_event
 
     try:
-        return save_index(store, compile_event(event, load_index(store, digest), store, seed))
+        return save_index(
+            store, compile_event(event, load_index(store, digest), store, seed, version)
+        )
     except InputError as error:
         raise InputError(str(error)) from None  # a subclass may not survive the process boundary

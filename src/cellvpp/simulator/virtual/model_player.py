@@ -64,7 +64,11 @@ class ModelPlayer:
         cluster, event, store = self._cluster, self._events[0], self._cluster.settings.store
         try:
             index = compile_event(
-                event, load_index(store, view.digest), store, cluster.scenario.seed
+                event,
+                load_index(store, view.digest),
+                store,
+                cluster.scenario.seed,
+                view.next_version,
             )
         except InputError as error:
             self._finish_change(view, "refused", str(error))

@@ -1,0 +1,30 @@
+"""The version that follows a restore or a recovery: the same model, above every lost number."""
+
+from msgspec.structs import replace
+
+from cellvpp.counters import ID_SKIP, MAX_ID, advance_counter, get_clock_floor
+from cellvpp.model.index import ModelIndex, NextIds
+
+
+def renumber_index(index: ModelIndex, version: int, epoch: int) -> ModelIndex:
+    """Return `index` as `version`. `epoch` is from after the loss."""
+    next_ids = (
+        min(advance_counter(next_id, get_clock_floor(epoch), len(ids) + ID_SKIP), MAX_ID)
+        for ids, next_id in zip(index.ids, index.next_ids, strict=True)
+    )
+    return replace(
+        index,
+        version=version,
+        next_ids=NextIds(*next_ids),
+        previous_digest=index.digest,
+        split_feeder_ids=(),
+    )
+
+
+def may_skip_versions(old: ModelIndex, new: ModelIndex) -> bool:
+    """Return whether homes may have held another version in between.
+
+    The number of a change also jumps after a restart, but `renumber_index` changes nothing else.
+    """
+    is_renumbered = (new.shards, new.planning, new.timing) == (old.shards, old.planning, old.timing)
+    return new.version > old.version + 1 and (is_renumbered or new.previous_digest != old.digest)
