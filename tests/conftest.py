@@ -1,7 +1,6 @@
 """Hooks and fixtures for every test directory."""
 
 import asyncio
-from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -36,16 +35,8 @@ def running_cluster(tmp_path_factory):
 
 @pytest.fixture
 def current_clock(monkeypatch):
-    """Give virtual clusters a right wall clock, from which the counters take their floors.
-
-    The default one is in 2000, so numbers stay small, and it steps back when a scenario starts.
-    """
-
-    def read_wall_clock(cluster):
-        elapsed = timedelta(seconds=cluster.scenario.start_time_s + cluster.loop.now_s)
-        return datetime(2030, 1, 1, tzinfo=UTC) + elapsed
-
-    monkeypatch.setattr(VirtualCluster, "read_wall_clock", read_wall_clock)
+    """Give every virtual cluster a right wall clock, from which the counters take their floors."""
+    monkeypatch.setattr(VirtualCluster, "read_wall_clock", VirtualCluster.read_current_clock)
 
 
 @pytest.fixture

@@ -44,6 +44,7 @@ _View = TypeVar("_View", bound=View)
 _WAIT_TIMEOUT_S: Final = 120.0
 _READY_POLL_S: Final = 0.25
 _START_DATE: Final = datetime(2000, 1, 1, tzinfo=UTC)
+_CURRENT_DATE: Final = datetime(2030, 1, 1, tzinfo=UTC)
 
 
 class VirtualCluster:
@@ -57,7 +58,9 @@ class VirtualCluster:
         physics_step_s: float = FleetSettings.physics_step_s,
         shard_count: int | None = None,
         gateway_count: int = 1,
+        has_current_clock: bool = False,
     ) -> None:
+        self._has_current_clock = has_current_clock
         self.settings = _create_settings(
             scenario, consensus_timing or ConsensusTiming(), shard_count, gateway_count
         )
@@ -152,8 +155,15 @@ class VirtualCluster:
         )
 
     def read_wall_clock(self) -> datetime:
+        """By default it is in 2000, so counters stay small. It steps back as a scenario starts."""
+        if self._has_current_clock:
+            return self.read_current_clock()
         solar_time_s = self.scenario.start_time_s + self.loop.now_s - self.origin_s
         return _START_DATE + timedelta(seconds=solar_time_s)
+
+    def read_current_clock(self) -> datetime:
+        """Return a right time, from which the counters take their floors."""
+        return _CURRENT_DATE + timedelta(seconds=self.scenario.start_time_s + self.loop.now_s)
 
     def create_target(self, export_change_mw: float, client_id: str = "desk") -> PostTarget:
         number = next(self._request_numbers)

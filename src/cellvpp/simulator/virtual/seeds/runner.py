@@ -54,7 +54,7 @@ def run_seed(
         scenario = replace(scenario, planning=planning)
     try:
         cluster = VirtualCluster(
-            scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count
+            scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count, not is_basic
         )
     except InputError as error:
         return SeedResult(seed, [f"its grid was refused: {error}"], Counter())
