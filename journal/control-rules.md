@@ -146,7 +146,7 @@ other than those of the first, the active and the proposed version are deleted o
 ## What a node sheds
 
 Heartbeats and dispatches run when their message arrives. Other work runs in short slices by priority, and pauses
-around each dispatch. One slice in 16 goes to a lower priority, so nothing starves.
+around each dispatch. One slice in 16 went to a lower priority, so nothing starves; it is [now one in 8](overload-growth.md).
 
 For each row below, a node measures its *scheduling delay*: the time for which that or more urgent work was due and
 not yet done. If that exceeds 80% of a 4 s window, it sheds the rows above, and in the next window that row. Below 50%

@@ -112,6 +112,28 @@ def test_twice_the_capacity_costs_no_lease_and_no_report(part, field_model):
     check_recovery(cluster)
 
 
+def create_three_phase_cluster():
+    grid = GridSpec(homes=1200, cells=24, feeders=12, phases=3)
+    return VirtualCluster(Scenario(grid=grid, field=FieldSettings("realistic")), shard_count=12)
+
+
+def test_cluster_that_starts_overloaded_raises_its_limits():
+    reference, cluster = create_three_phase_cluster(), create_three_phase_cluster()
+    reference.wait_until_ready()
+    reference.run_for(30)
+    reference.start_scenario()
+    set_load(reference, [node.process for node in reference.nodes], 3.0)
+    expected_mw = reference.send_request(GetCapacity(), Capacity).baseline_mw
+    cluster.run_for(0.5)
+    for node, reference_node in zip(cluster.nodes, reference.nodes, strict=True):
+        node.process.pass_duration_s = reference_node.process.pass_duration_s
+
+    cluster.run_for(180)
+
+    assert cluster.send_request(GetCapacity(), Capacity).baseline_mw > 0.75 * expected_mw > 0
+    assert not any(record.unforced_count for record in list_faults(cluster, Lapses))
+
+
 def test_twice_the_capacity_leaves_no_gap_in_history():
     cluster, samples = start_twelve_shards("realistic"), []
     set_load(cluster, [node.process for node in cluster.nodes], 2.0)

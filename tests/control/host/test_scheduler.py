@@ -43,18 +43,18 @@ def test_urgent_task_runs_first_for_half_a_second():
 def test_tasks_run_in_the_order_of_their_priorities():
     scheduler, slices = Scheduler(0.0), []
     for priority in reversed(Priority):
-        scheduler.start_task(1, map(slices.append, [priority] * 2), priority)
+        scheduler.start_task(1, map(slices.append, [priority]), priority)
     scheduler.finish_tasks()
-    assert slices == sorted([*Priority] * 2)
+    assert slices == sorted(Priority)
 
 
-def test_lowest_priority_gets_one_slice_in_16_beside_endless_renewals():
+def test_lowest_priority_gets_one_slice_in_8_beside_endless_renewals():
     scheduler, slices = Scheduler(0.0), []
     for priority in (Priority.RENEWAL, Priority.HISTORY_AND_VIEWS):
         scheduler.start_task(1, map(slices.append, [priority] * 1000), priority)
     for _ in range(160):
         scheduler.run_slice()
-    assert slices.count(Priority.HISTORY_AND_VIEWS) == 10
+    assert slices.count(Priority.HISTORY_AND_VIEWS) == 20
 
 
 def test_cancelled_group_loses_only_its_own_timers_and_tasks():

@@ -25,8 +25,9 @@ _PAUSE_LEAD_S: Final = 0.03
 _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
 _MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
-# One slice in this many goes to a lower priority, so that no task starves.
-_FAIR_SLICE_PERIOD: Final = 16
+# One slice in this many goes to a lower priority, so that no task starves. Limits grow only after
+# several plans, so plans need this share however late renewals are. See journal/overload-growth.md.
+_FAIR_SLICE_PERIOD: Final = 8
 
 
 class Stage(IntEnum):
