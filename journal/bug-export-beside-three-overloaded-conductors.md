@@ -1,6 +1,6 @@
 # Export on one phase deepens the worst of three conductor overloads
 
-**Open.** The change below has had no test on real processes, so it is not in 0.5.0.
+**Fixed** by the second change below.
 
 **Found by** seed 17004810, in a run of 5,000 fresh seeds.
 
@@ -24,4 +24,4 @@ Nearly equal conductors may make the marked phase alternate between rounds, whic
 
 **Cost** of the candidate. In the failing round, phase B's reach is 0 kW instead of 4.6. The feeder's export reach is 17.1 kW instead of 21.8.
 
-**Test.** `test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors`, an expected failure. It passes with the candidate.
+**Test.** `test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors`.

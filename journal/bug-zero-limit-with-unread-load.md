@@ -1,6 +1,6 @@
 # A zero export limit counts as no power while a home's load is unread
 
-**Open.** The change below has had no test on real processes, so it is not in 0.5.0.
+**Fixed** by the second change below, with a mask of the homes whose load is read.
 
 **Found by** seed 17002437, in a run of 5,000 fresh seeds.
 
@@ -34,4 +34,4 @@ inside its limit. Counting a bound of the unread load in the reach would, and wa
 **Cost** of the candidate. Beside an overvoltage, a home cannot supply its own load until that is read. In this seed, that withholds two leases of
 0 W, under which the homes supplied 3.2 kW. The cost for homes that never report a load was not measured.
 
-**Test.** `test_home_with_an_unread_load_does_not_take_a_bus_beyond_its_limit`, an expected failure. It passes with the candidate.
+**Test.** `test_home_with_an_unread_load_does_not_take_a_bus_beyond_its_limit`.

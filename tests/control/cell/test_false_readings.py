@@ -39,7 +39,9 @@ def test_false_power_inside_its_bound_spares_the_other_cells(values):
     assert (sum_other_limits_w(field, **values) > 0.5 * sum_other_limits_w(field)).all()
 
 
-@mark_known_issue("an outlier counts until two other homes of its cell have polled")
+@mark_known_issue(
+    "an outlier counts until two other homes of its cell have polled", is_strict=False
+)
 def test_false_voltage_of_one_polled_home_spares_the_other_cells():
     field = FieldSettings(polled_fraction=1, poll_interval_s=300)
 

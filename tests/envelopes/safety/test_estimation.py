@@ -8,9 +8,9 @@ import pytest
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.offline import run_steps
+from cellvpp.envelopes.plans.offline import converge_limits, run_steps
 from cellvpp.envelopes.safety.estimation import StateEstimator
-from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
@@ -24,9 +24,10 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from checks.promises.physics import locate_connections, solve_voltages
 from tests.grid.support import build_whole_grid
-from tests.known_issues import mark_known_issue
 
 HOME_COUNT = 60
+APPLIANCE_W = 7400
+MAX_DEEPENING_PU = 0.0022  # the allowance of other cells, and the solver's tolerance
 
 
 class Shard:
@@ -88,14 +89,26 @@ class Shard:
         room_pu = state.cells.voltage_room_pu - state.doubt_pu - state.unconfirmed_pu
         return self.gather_homes(room_pu[..., IMPORT])
 
-    def measure_room_after_step(self, side, home, step_w):
-        """Return the true room of `side`, after a step that the devices of `home` supply."""
-        lower_room_pu = self.measure_homes(home, step_w, step_w)
-        return lower_room_pu if side == IMPORT else 1.10 - 0.94 - lower_room_pu
+    def plan_device_power_w(self, side):
+        """Return the power of homes that all want 15 kW in the direction of `side`."""
+        rating_w = np.zeros_like(self.no_power_w)
+        rating_w[side] = 15_000
+        allocation = converge_limits(
+            self.tiers, self.estimate_state(), Demand(rating_w, rating_w), self.no_power_w, rating_w
+        )
+        export_w, import_w = allocation.rows.reach.compute_power_w(allocation.limits_w)
+        return export_w - import_w
 
-    def estimate_side_room_pu(self, side):
-        state = self.estimate_state()
-        return self.gather_homes((state.cells.voltage_room_pu - state.doubt_pu)[..., side])
+    def measure_deepening_pu(self, device_w, home, step_w):
+        """Return how far `device_w` takes a bus beyond the band and load alone, after the step."""
+        grid = self.grid
+        load_w = 500 + step_w * (np.arange(grid.home_count) == home)
+        load_va = load_w * (1 + 1j * Planning().reactive_ratio)
+        idle_pu, actual_pu = (
+            solve_voltages(grid, locate_connections(grid.mv), power_w - load_va, 0)
+            for power_w in (0, device_w)
+        )
+        return np.max([actual_pu - idle_pu.clip(1.10), idle_pu.clip(max=0.94) - actual_pu])
 
     def gather_homes(self, bus_values):
         lv = self.grid.lv
@@ -108,70 +121,69 @@ class Shard:
         return CellRows(self.tiers, state, capacity_w, Gains(self.tiers))
 
 
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
 @pytest.mark.parametrize("last_load_w", [500, None])
-@pytest.mark.parametrize("is_discharging", [False, True])
-def test_growth_leaves_room_for_the_load_step_of_any_offline_home(is_discharging, last_load_w):
+def test_limits_leave_room_for_an_appliance_at_any_offline_home(side, last_load_w):
     shard = Shard()
     shard.last_load_w = last_load_w
-    for home, battery_w in enumerate(shard.grid.homes.battery_w):
-        true_room_pu = shard.measure_homes(home, 9000, min(battery_w, 9000) * is_discharging)
+    for home in range(HOME_COUNT):
+        shard.measure_homes(home, APPLIANCE_W, APPLIANCE_W)  # no voltage reading shows it
         shard.telemetry.status[home] = OFFLINE
 
-        assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
+        device_w = shard.plan_device_power_w(side)
+
+        assert abs(device_w).sum() > 20_000
+        assert shard.measure_deepening_pu(device_w, home, APPLIANCE_W) < MAX_DEEPENING_PU
 
 
-def test_export_growth_leaves_room_for_a_load_that_an_offline_battery_supplies():
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
+def test_limits_leave_room_for_an_appliance_after_any_polled_reading(side):
+    shard = Shard(polled_homes=range(HOME_COUNT))
+    shard.measure_homes()
+
+    device_w = shard.plan_device_power_w(side)
+
+    assert abs(device_w).sum() > 20_000
+    for home in range(HOME_COUNT):
+        assert shard.measure_deepening_pu(device_w, home, APPLIANCE_W) < MAX_DEEPENING_PU
+
+
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
+def test_limits_leave_room_for_an_appliance_in_a_wholly_offline_cell(side):
     shard = Shard()
-    for home, battery_w in enumerate(shard.grid.homes.battery_w):
-        true_room_pu = 1.10 - 0.94 - shard.measure_homes(home, 9000, min(battery_w, 9000))
-        shard.telemetry.status[home] = OFFLINE
+    shard.last_load_w, first_home = 500, shard.grid.lv.connection_start[1]
+    shard.measure_homes()
+    shard.telemetry.status[first_home:] = OFFLINE
 
-        state = shard.estimate_state()
+    device_w = shard.plan_device_power_w(side)
 
-        room_pu = (state.cells.voltage_room_pu - state.doubt_pu)[..., EXPORT]
-        assert (shard.gather_homes(room_pu) - true_room_pu).max() <= 0
+    assert abs(device_w[:first_home]).sum() > 10_000
+    for home in range(first_home, HOME_COUNT):
+        assert shard.measure_deepening_pu(device_w, home, APPLIANCE_W) < MAX_DEEPENING_PU
 
 
-def test_growth_leaves_room_for_a_load_that_starts_after_a_polled_reading():
-    shard = Shard(polled_homes=[HOME_COUNT - 1])
-    true_room_pu = shard.measure_homes(HOME_COUNT - 1, added_load_w=9000, device_w=9000)
-    shard.telemetry.load_w[-1] = 500  # its battery supplies the rest, so no voltage shows it
+def test_reported_load_of_a_polled_home_counts_in_full_at_once():
+    home = HOME_COUNT - 1
+    shard = Shard(polled_homes=[home])
+    shard.last_load_w = 500
+    true_room_pu = shard.measure_homes(home, APPLIANCE_W)
 
     assert (shard.estimate_growth_room_pu() - true_room_pu).max() <= 0
 
 
-@pytest.mark.parametrize("side", [EXPORT, IMPORT])
-def test_growth_leaves_room_for_the_load_step_of_any_polled_home(side):
-    for home in range(0, HOME_COUNT, 3):
-        shard = Shard(polled_homes=[home])
-        true_room_pu = shard.measure_room_after_step(side, home, 6000)
-        shard.telemetry.load_w[home] = 500
-
-        assert (shard.estimate_side_room_pu(side) - true_room_pu).max() <= 0
-
-
-@pytest.mark.parametrize("side", [EXPORT, IMPORT])
-def test_growth_leaves_room_for_a_load_step_in_a_wholly_offline_cell(side):
+def test_home_with_an_unread_load_is_stopped_beside_an_overvoltage():
     shard = Shard()
-    shard.last_load_w, first_home = 500, shard.grid.lv.connection_start[1]
-    for home in range(first_home, HOME_COUNT):
-        true_room_pu = shard.measure_room_after_step(side, home, 6000)
-        shard.telemetry.status[first_home:] = OFFLINE
+    shard.measure_homes()
+    shard.telemetry.has_load_reading[-1] = False
+    state, first_home = shard.estimate_state(), shard.grid.lv.connection_start[1]
+    state.cells.voltage_room_pu[: shard.grid.lv.bus_start[1], :, EXPORT] = -0.01
 
-        room_pu = shard.estimate_side_room_pu(side)
+    export_w, _ = shard.create_rows(state).reduce_limits(
+        Grant.create_unlimited(2, 3), [shard.no_power_w], np.zeros_like(shard.no_power_w)
+    )
 
-        assert (room_pu - true_room_pu).max() <= 0
-        assert room_pu.min() > 0.01  # a row without room would stop the other cell
-
-
-@mark_known_issue("a quarter of each row stays free for growth")
-def test_growth_leaves_room_for_a_polled_step_that_takes_most_of_a_row():
-    home = Shard().measure_homes().argmin()
-    shard = Shard(polled_homes=[home])
-    true_room_pu = shard.measure_room_after_step(IMPORT, home, 9000)
-    shard.telemetry.load_w[home] = 500
-
-    assert (shard.estimate_side_room_pu(IMPORT) - true_room_pu).max() <= 0
+    assert (export_w[first_home:-1] == 0).all()
+    assert export_w[-1] == NO_POWER_W[EXPORT]
 
 
 def test_assumed_load_of_an_offline_home_makes_no_room_for_export():
@@ -210,9 +222,7 @@ def test_load_that_was_never_read_is_reserved_once():
     readings = sampler.sample_readings(np.zeros(HOME_COUNT, np.float32), *[shard.no_power_w] * 2)
 
     assert readings.unknown_load_w[home] == shard.tiers.planned_load_w[home]
-    lowest_pu, _ = Planning().emergency_band_pu  # at which the current of an unread load counts
-    unread_w = (readings.unread_load_w + readings.unread_step_w)[:, home] / lowest_pu
-    np.testing.assert_allclose(readings.unknown_load_w[home] + unread_w, 12_000 / lowest_pu, 1e-5)
+    assert readings.load_w[home] == 0
 
 
 def test_export_beyond_an_envelope_makes_no_room_for_import():

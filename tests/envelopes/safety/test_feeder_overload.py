@@ -29,6 +29,7 @@ from tests.grid.support import build_whole_grid
         pytest.param([0.9, 1.45, 0.7], [False, True, False], id="two-conductors"),
         pytest.param([0.5, 1.2, 0.3], [True, True, True], id="no-conductor"),
         pytest.param([1.1, 1.1, 1.1], [True, True, True], id="every-conductor"),
+        pytest.param([1.8, 1.2, 1.3], [True, False, True], id="worst-of-three-conductors"),
     ],
 )
 def test_export_has_no_room_on_a_phase_that_relieves_no_overload(loadings, expected):

@@ -86,11 +86,9 @@ def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():
     assert list_safety_failures(35100148) == []
 
 
-@mark_known_issue("a zero export limit counts as no power beside an unread load", is_strict=False)
 def test_home_with_an_unread_load_does_not_take_a_bus_beyond_its_limit():
     assert list_safety_failures(17002437) == []
 
 
-@mark_known_issue("no phase is stopped if all three conductors are overloaded", is_strict=False)
 def test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors():
     assert list_safety_failures(17004810) == []

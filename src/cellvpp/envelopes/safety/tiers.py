@@ -192,14 +192,14 @@ class Tiers:
         self.feeder_change += bound_load_effect(feeders, port_step_w.clip(max=step_w[0]), True)
         source_step_pu = self._tap_step_pu.clip(change.source_step_pu)[:, None, None]
         self.feeder_change[VOLTAGE] += source_step_pu + self._feeder_unmetered_pu
-        self.cell_step = bound_load_effect(cells, step_w, True)
-        self.cell_drift = bound_load_effect(cells, drift_w, False)
+        self.cell_change = bound_load_effect(cells, drift_w, False)
+        # Load can drift down as well.
+        self.cell_change[FLOW, ..., EXPORT] = self.cell_change[FLOW, ..., IMPORT] / 4
+        self.cell_change += bound_load_effect(cells, step_w, True)
         terminal_pu = self.refer_to_cells(self.feeder_change[VOLTAGE])
-        self.cell_drift[VOLTAGE] += cells.expand_to_buses(terminal_pu) + self.cell_unmetered_pu
+        self.cell_change[VOLTAGE] += cells.expand_to_buses(terminal_pu) + self.cell_unmetered_pu
         home_counts = compute_usage(cells, np.ones((2, len(step_w)), np.float32))[FLOW, ..., IMPORT]
         self.planned_flow_w = self.planning.compute_load_bound_w(home_counts).astype(np.float32)
-        # Load can drift down as well.
-        self.cell_drift[FLOW, ..., EXPORT] = self.cell_drift[FLOW, ..., IMPORT] / 4
 
     def _choose_absorbing_cells(self) -> None:
         """A three-phase cell absorbs if its solar reaches the upper limit well before a rating."""

@@ -19,6 +19,7 @@ from cellvpp.protocol.gateway_frames import (
     HomeRegister,
     Poll,
     RegisterRequest,
+    Telemetry,
     check_lengths,
     iterate_arrays,
 )
@@ -43,7 +44,7 @@ class GatewayGroup:
     ) -> None:
         table = homes.equipment.table
         self._home_start, self._send = table.home_start, send
-        self._home_ids = shard.homes
+        self._home_ids, self._reported_loads = shard.homes, homes.audit.network.reported_loads
         cell_count = len(shard.cells)
         self._lengths = {"cells": cell_count, "homes": len(shard.homes), "devices": len(table.home)}
         self.scopes = locate_gateways(
@@ -116,6 +117,8 @@ class GatewayGroup:
         return impairments._replace(is_offline=impairments.is_offline | is_foreign)
 
     def _send_part(self, scope: GatewayScope, node_id: int, frame: FieldFrame) -> None:
+        if isinstance(frame, Telemetry):
+            self._reported_loads.record_loads(frame, scope.home_indices)
         arrays = {
             name: values[getattr(scope, axis)] for name, axis, values in iterate_arrays(frame)
         }

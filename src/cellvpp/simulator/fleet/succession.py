@@ -46,6 +46,9 @@ class ShardSuccession:
             copier.copy_object(old.homes, new.homes)
             homes, old_history = copier.matches["homes"], old.homes.audit.network.history
             history.inherit_loads(old_history, homes.find_new_positions())
+            new.homes.audit.network.reported_loads.inherit_loads(
+                old.homes.audit.network.reported_loads, homes.find_new_positions()
+            )
             for gateway_id, gateway in new.gateways.members.items():
                 if old_gateway := old.gateways.members.get(gateway_id):
                     copier.copy_object(old_gateway.telemetry, gateway.telemetry)

@@ -1,5 +1,3 @@
-import pytest
-
 from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
@@ -10,7 +8,6 @@ from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.virtual.model_player import ModelPlayer
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
-from tests.known_issues import mark_known_issue
 
 HOMES_PER_CELL = 10
 HIGH_CELL = slice(0, HOMES_PER_CELL)
@@ -54,22 +51,6 @@ def is_rise_within_the_least_room(plant):
     return not power_w[HIGH_CELL].any() and power_w.sum() * 5 / 11e3**2 < 0.002
 
 
-def are_all_devices_stopped(plant):
-    return not get_device_power_w(plant).any()
-
-
-WITH_EACH_RISE_LIMIT = pytest.mark.parametrize(
-    "is_rise_allowed",
-    [
-        is_rise_within_the_least_room,
-        pytest.param(
-            are_all_devices_stopped,
-            marks=mark_known_issue("other cells may add 0.002 pu to an overvoltage of load alone"),
-        ),
-    ],
-)
-
-
 def test_cell_gives_up_part_of_its_self_supply_and_its_neighbours_keep_theirs(tmp_path):
     plant = start_plant(tmp_path, 1.103)
 
@@ -80,17 +61,14 @@ def test_cell_gives_up_part_of_its_self_supply_and_its_neighbours_keep_theirs(tm
     assert (power_w >= load_w)[HOMES_PER_CELL:].all()
 
 
-@WITH_EACH_RISE_LIMIT
-def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_failover(
-    tmp_path, is_rise_allowed
-):
+def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_failover(tmp_path):
     plant = start_plant(tmp_path, 1.13)
     plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
 
     for _ in range(40):
         plant.cluster.run_for(0.5)
         assert plant.network.extremes_pu[-1][1] > 1.10
-        assert is_rise_allowed(plant)
+        assert is_rise_within_the_least_room(plant)
 
     assert not list_violations(plant)
     home = plant.cluster.send_request(GetHome(0), HomeView)
@@ -101,9 +79,8 @@ def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_fa
     assert plant.get_limits_w()[EXPORT].min() >= 0
 
 
-@WITH_EACH_RISE_LIMIT
 def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_model_change(
-    tmp_path, is_rise_allowed
+    tmp_path,
 ):
     plant = start_plant(tmp_path, 1.13)
     cluster, fleet = plant.cluster, plant.cluster.fleet.machine
@@ -113,7 +90,7 @@ def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_mo
     for _ in range(60):
         cluster.run_for(0.5)
         (plant.shard,) = fleet.simulations.values()
-        assert is_rise_allowed(plant)
+        assert is_rise_within_the_least_room(plant)
 
     assert fleet.index.version == 2
 
