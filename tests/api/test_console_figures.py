@@ -18,6 +18,7 @@ CREATE_STORE = """(reports) => {
         ...{ target_net_export_mw: null, baseline_mw: 50, shortfall_mw: 0, overshoot_mw: 0 },
     }));
     reports.forEach((values, index) => (store.reports[index].capped_mw = values[4] ?? 0));
+    for (const report of store.reports) report.committed_until = "1970-01-01T01:00:00Z";
     store.getActiveReport = () => store.reports.at(-1);
     return store;
 }"""
@@ -110,7 +111,7 @@ def test_stop_is_never_shown_as_complete_beside_another_target(page):
     assert describe_stop(unsettled, ("other", -6, -6, 0)) == "Not stopped"
 
 
-def test_stop_is_pending_while_polled_homes_have_caps(page):
+def test_stop_is_pending_while_polled_homes_hold_a_cancelled_block(page):
     def describe_stop(*reports):
         script = f"""async (reports) => {{
             const {{ StopProgress }} = await import("/console/desk/stop.js");

@@ -65,9 +65,9 @@ MUTANTS = {
     ),
     "rule-3-cell-chooses-token-after-commit": Mutant(
         "control.cell.leasing.issuer",
-        "context.send_to_gateway(gateway.id, frame)",
+        "context.send_to_gateway(gateway.id, completed)",
         "from msgspec.structs import replace; "
-        "context.send_to_gateway(gateway.id, replace(frame, token=gateway.request.token))",
+        "context.send_to_gateway(gateway.id, replace(completed, token=gateway.request.token))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
     ),
     "rule-3-cell-chooses-token-after-planning": Mutant(

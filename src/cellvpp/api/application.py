@@ -33,6 +33,7 @@ from cellvpp.api.routes import (
     operations,
     operator_log,
     rankings,
+    schedules,
     unresponsive,
 )
 from cellvpp.api.schemas import ErrorBody
@@ -50,6 +51,7 @@ ENDPOINTS: Final = (
     *operator_log.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
+    *schedules.ENDPOINTS,
     *unresponsive.ENDPOINTS,
     *history.ENDPOINTS,
     *anomalies.ENDPOINTS,

@@ -5,12 +5,13 @@ import contextlib
 import itertools
 import operator
 import secrets
-from collections.abc import AsyncGenerator, AsyncIterator, Collection
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Iterable
 from datetime import UTC, datetime
 from typing import Any, Final, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
+from msgspec.structs import asdict
 
 from cellvpp.api import schemas
 from cellvpp.api.errors import ApiError, NodeConnectionError
@@ -23,6 +24,7 @@ from cellvpp.protocol.history import RepairStatus
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.operator_log import Operation, OperationPage
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
@@ -53,6 +55,11 @@ def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
 
 def _format_limit_path(name: str) -> str:
     return f"/v1/limits/{quote(_validate_input(schemas.LimitParameters, name=name).name)}"
+
+
+def _format_schedule_path(resource: str) -> str:
+    name = _validate_input(schemas.ResourceParameters, name=resource).name
+    return f"/v1/resources/{quote(name, safe='')}/schedule"
 
 
 def _check_stream_errors(errors: Collection[ApiError], node_count: int) -> None:
@@ -185,6 +192,28 @@ class Client:
                 errors_by_url[url] = error
                 _check_stream_errors(errors_by_url.values(), len(set(urls)))
             await asyncio.sleep(RETRY_DELAY_S)
+
+    async def get_schedule(self, resource: str = DEFAULT_RESOURCE) -> views.ScheduleView:
+        return await self._get(_format_schedule_path(resource), views.ScheduleView)
+
+    async def set_schedule(
+        self,
+        blocks: Iterable[Block],
+        resource: str = DEFAULT_RESOURCE,
+        *,
+        read_version: int | None = None,
+    ) -> views.ScheduleView:
+        """Replace all blocks. If this request is delayed, it cannot undo a later one.
+
+        It is a conflict unless the schedule has `read_version`, by default the present one.
+        """
+        terms = [_validate_input(schemas.BlockTerms, **asdict(block)) for block in blocks]
+        body = _validate_input(schemas.ScheduleTerms, blocks=terms)
+        return await self._change_schedule("PUT", resource, "", body, read_version)
+
+    async def cancel_block(self, resource: str = DEFAULT_RESOURCE) -> views.ScheduleView:
+        """Remove the running block. Polled homes may follow it until `committed_until`."""
+        return await self._change_schedule("POST", resource, "/cancel", schemas.Input(), None)
 
     async def get_capacity(self, horizon_s: float = 0.0) -> views.Capacity:
         query = f"?{urlencode({'horizon_s': horizon_s})}" if horizon_s else ""
@@ -324,7 +353,7 @@ class Client:
     async def start_model_change(
         self, digest: str, request_id: str, options: ChangeOptions
     ) -> ModelView:
-        fields = {"digest": digest, "request_id": request_id, **msgspec.structs.asdict(options)}
+        fields = {"digest": digest, "request_id": request_id, **asdict(options)}
         body = msgspec.json.encode(_validate_input(schemas.NewChange, **fields))
         return await self._change_model("/v1/model/changes", body)
 
@@ -353,6 +382,15 @@ class Client:
                 is_named = any(each.name == name for each in (*previous.limits, *table.limits))
                 if table.version == previous.version or is_named:
                     raise
+
+    async def _change_schedule(
+        self, method: str, resource: str, suffix: str, body: schemas.Input, version: int | None
+    ) -> views.ScheduleView:
+        if version is None:
+            version = (await self.get_schedule(resource)).version
+        path = f"{_format_schedule_path(resource)}{suffix}?read_version={version:d}"
+        content = await self._session.send_once(method, path, msgspec.json.encode(body))
+        return msgspec.json.decode(content, type=views.ScheduleView)
 
     async def _change_model(self, path: str, body: bytes) -> ModelView:
         return msgspec.json.decode(await self._session.send_request(path, body), type=ModelView)

@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from cellvpp.market.offers import HORIZONS_S
 from cellvpp.protocol.model_change import Activation
+from cellvpp.protocol.schedule import MAX_BLOCK_COUNT, MAX_SCHEDULE_HORIZON_S, MIN_BLOCK_DURATION_S
 
 MAX_TARGET_MW: Final = 1e6
 _MIN_TIMESTAMP: Final = datetime.min.replace(tzinfo=UTC)
@@ -39,6 +40,41 @@ class Target(Input, frozen=True):
     def __post_init__(self) -> None:
         if (self.export_change_mw is None) == (self.net_export_mw is None):
             raise ValueError("exactly one of `export_change_mw` and `net_export_mw` is required")
+
+
+class BlockTerms(Input, frozen=True):
+    """A power for a period. Its ramp starts from the adjacent block, or else from the baseline."""
+
+    starts_at: Timestamp
+    duration_s: Annotated[float, Meta(ge=MIN_BLOCK_DURATION_S, le=MAX_SCHEDULE_HORIZON_S)]
+    ramp_s: Annotated[float, Meta(ge=0)] = 0.0
+    export_change_mw: TargetMw | None = None
+    net_export_mw: TargetMw | None = None
+
+    def __post_init__(self) -> None:
+        if (self.export_change_mw is None) == (self.net_export_mw is None):
+            raise ValueError("exactly one of `export_change_mw` and `net_export_mw` is required")
+        if self.ramp_s > self.duration_s:
+            raise ValueError(f"`ramp_s` = {self.ramp_s:g} exceeds `duration_s`")
+        if not _MIN_TIMESTAMP.year < self.starts_at.year < _MAX_TIMESTAMP.year:
+            raise ValueError(f"`starts_at` = {self.starts_at} is outside the years 2 to 9998")
+
+
+class ScheduleTerms(Input, frozen=True):
+    """Blocks that do not overlap, and end within 48 hours."""
+
+    blocks: Annotated[tuple[BlockTerms, ...], Meta(max_length=MAX_BLOCK_COUNT)]
+
+
+class ResourceParameters(Input, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=64)]
+
+
+class ScheduleParameters(ResourceParameters, frozen=True):
+    read_version: Annotated[
+        Annotated[int, Meta(ge=0, le=2**63 - 1)] | None,
+        Meta(description="The schedule's version as last read. 409 if it has changed since"),
+    ] = None
 
 
 class CapacityParameters(Input, frozen=True):

@@ -82,6 +82,13 @@ class LeaseChecker:
                 self._keep_lowered(direction, homes, old_w, now_s)
         _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
         self._envelopes_live_until_s = self._permissions.deadline_s.min()
+        for end_ms in (frame.block_end_ms, frame.next_block_end_ms):
+            if end_ms is not None:  # a polled home's setpoints end with its block and its lease
+                end_s = frame.token.time_s + end_ms.clip(0) / 1000 / self._slowest_rate
+                end_s = np.minimum(end_s, permissions.deadline_s)
+                homes = np.flatnonzero(is_accepted & (end_ms != UNKNOWN))
+                permissions.setpoint_deadline_s[homes] = end_s[homes]
+                self._setpoints_live_until_s = -np.inf
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:
         """Return the number of homes that accepted `frame` after a higher sequence."""

@@ -62,9 +62,14 @@ def _check_scenario(scenario: Scenario, records: RunRecords) -> None:
     for post in records.desk:
         target = targets.get(post.index)
         at_s = post.scheduled_s - records.origin_s
+        # A record of a scenario with blocks has the sum of the post and the block.
+        is_changed = target and scenario.desk.blocks and not target.is_absolute
         if (
             not target
-            or (target.power_mw, target.is_absolute) != (post.target_mw, post.is_absolute)
+            or not (
+                is_changed
+                or (target.power_mw, target.is_absolute) == (post.target_mw, post.is_absolute)
+            )
             or abs(target.at_s - at_s) > 1e-3
         ):
             raise InputError(

@@ -19,6 +19,7 @@ COMMAND_SUMMARIES: Final = {
     "simulate": "Play a scenario on a cluster and a simulated fleet, and audit it.",
     "up": "Run a cluster and a simulated fleet until interrupted.",
     "dispatch": "Post a target to a running cluster and print the report.",
+    "schedule": "Set, show and cancel blocks of power that run without a desk.",
     "status": "Print the nodes, groups and capacity of a running cluster.",
     "limit": "Set, list and lift limits on the export or import of a region.",
     "export": "Write a running cluster's reports to a CSV file.",

@@ -31,7 +31,7 @@ from cellvpp.protocol.model_change import (
 )
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, BlockPart, Commitment
 from cellvpp.protocol.views import Report
 
 HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
@@ -154,6 +154,15 @@ class Derate(Entry, frozen=True, tag=3):
     rating_version: int  # the entry changes nothing unless the feeder still has this version
 
 
+class PlanOrigin(NamedTuple):
+    """What a plan's target consists of."""
+
+    posted: PostTarget | None = None  # the desk's target
+    is_scheduled: bool = False  # the dispatcher made the plan without a new post
+    block: Block | None = None
+    committed_until: datetime | None = None  # see `Report`
+
+
 class Plan(Entry, frozen=True, tag=4):
     """A target, its sequence number and its division among the feeders."""
 
@@ -169,6 +178,10 @@ class Plan(Entry, frozen=True, tag=4):
     resource: str = DEFAULT_RESOURCE
     logged_at: LogTime | None = None  # 0.5.0 stored none
     duration_s: float = 0.0  # from then to the expiry of the target
+    origin: PlanOrigin | None = None  # None if `request` is only a post
+
+    def get_origin(self) -> PlanOrigin:
+        return self.origin or PlanOrigin(self.request)
 
 
 class Schedule(Entry, frozen=True, tag=80):
@@ -177,6 +190,25 @@ class Schedule(Entry, frozen=True, tag=80):
     resource: str
     version: int
     blocks: tuple[Block, ...]  # disjoint, in the order of their starts
+    request_id: str = ""  # of the change
+    confirmed_version: int = 0  # the newest that a desk has set as a whole
+    commitment: Commitment | None = None
+
+
+class HeldBlocks(NamedTuple):
+    """The block terms that a shard's polled homes hold, as sums by cell."""
+
+    logged_at: LogTime
+    duration_s: float  # from then to the mean end of the running terms
+    change_w: Int32Array  # (cells,) that those make
+    committed_w: Int32Array  # (cells,) see `Offers`
+
+
+class AcceptedBlocks(Entry, frozen=True, tag=81):
+    """The parts of blocks for a shard's polled homes. No lease has them before this commits."""
+
+    parts: tuple[BlockPart, ...]
+    held: HeldBlocks | None
 
 
 class Reported(Entry, frozen=True, tag=5):
@@ -352,6 +384,7 @@ CellEntry = (
     | TrackingEntry
     | HomeDigest
     | HomeEvidence
+    | AcceptedBlocks
 )
 FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells | ChildEvidence
 DispatcherEntry = (
@@ -365,6 +398,7 @@ DispatcherEntry = (
     | EpochStart
     | ChildEvidence
     | LoggedOperation
+    | Schedule
 )
 
 
@@ -389,6 +423,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     false_ids: FalseIds = FalseIds()
     commands: list[tuple[CommandTerms, Int32Array]] | None = None  # None from 0.5.0 and earlier
     homes: HomeEvidence | None = None
+    blocks: AcceptedBlocks | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):
@@ -426,3 +461,5 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     previous_client_sequence: int = 0
     unmetered_sequences: list[int] | None = None  # None from 0.4.0 and earlier
     feeders: ChildEvidence | None = None
+    schedules: dict[str, Schedule] = {}  # by resource
+    last_post: tuple[str, int] | None = None  # its client and sequence; None from 0.5.0 and earlier

@@ -27,6 +27,18 @@ class Block(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     def ends_at(self) -> datetime:
         return self.starts_at + timedelta(seconds=self.duration_s)
 
+    def compute_progress(self, now: datetime, step_s: float) -> float:
+        """Return the fraction of the ramp at the end of the `step_s` that contains `now`."""
+        step_count = (now - self.starts_at).total_seconds() // step_s + 1
+        return min(step_count * step_s / self.ramp_s, 1.0) if self.ramp_s else 1.0
+
+
+class Commitment(NamedTuple):
+    """The period in which polled homes may follow blocks that have been removed."""
+
+    starts_at: datetime
+    ends_at: datetime
+
 
 class BlockPart(NamedTuple):
     """What polled homes contribute to `block`. Both fractions are negative for less export."""

@@ -16,6 +16,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.options import ALL_OTHERS, TableOptions
 from cellvpp.grid.series.readings import MIN_UNIX_TIME_S, SeriesFile
+from cellvpp.protocol.schedule import MAX_SCHEDULE_HORIZON_S, MIN_BLOCK_DURATION_S
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Seconds
 from cellvpp.simulator.regulation_signal import generate_regulation_signal
@@ -45,6 +46,26 @@ class Target(Table, frozen=True):
         return self.export_change_mw or self.net_export_mw or 0.0
 
 
+class ScenarioBlock(Target, frozen=True, kw_only=True):
+    """A block of the schedule, which the desk sets with its first post."""
+
+    duration_s: Annotated[float, msgspec.Meta(ge=MIN_BLOCK_DURATION_S)] = MIN_BLOCK_DURATION_S
+    ramp_s: Seconds = 0.0
+    cancel_at_s: Seconds | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        name = f"the block with at_s = {self.at_s:g}"
+        if self.ramp_s > self.duration_s or self.end_s > MAX_SCHEDULE_HORIZON_S:
+            raise InputError(f"{name} needs ramp_s <= duration_s, and an end within 48 hours")
+        if self.cancel_at_s is not None and not self.at_s < self.cancel_at_s < self.end_s:
+            raise InputError(f"{name} is not running at cancel_at_s = {self.cancel_at_s:g}")
+
+    @property
+    def end_s(self) -> float:
+        return self.at_s + self.duration_s
+
+
 class DeskTable(Table, frozen=True):
     """Each target is posted every `interval_s` until the next. Before the first, it is zero."""
 
@@ -52,6 +73,7 @@ class DeskTable(Table, frozen=True):
     targets: tuple[Target, ...] = ()
     targets_file: str | None = None  # `load_scenario` moves its rows into `targets`
     regulation_mw: TargetMw = 0.0  # the amplitude of a generated signal, added to every target
+    blocks: tuple[ScenarioBlock, ...] = ()  # a change among the targets is added to them
 
     def __post_init__(self) -> None:
         if self.targets and self.targets_file:
@@ -61,6 +83,12 @@ class DeskTable(Table, frozen=True):
                 raise InputError(
                     f"targets must have increasing at_s, but {target.at_s:g} "
                     f"follows {previous.at_s:g}"
+                )
+        for block, following in pairwise(self.blocks):
+            if following.at_s < block.end_s:
+                raise InputError(
+                    f"the block with at_s = {following.at_s:g} starts before {block.end_s:g}, "
+                    "when the previous one ends"
                 )
 
     def lets_targets_lapse(self, timing: Timing) -> bool:
@@ -89,7 +117,7 @@ class DeskTable(Table, frozen=True):
         file = read_series(path, (), _OPTIONS, quantities=_QUANTITIES, is_relative=True)
         try:
             targets = msgspec.convert(_list_target_rows(file), tuple[Target, ...])
-            return DeskTable(self.interval_s, targets, regulation_mw=self.regulation_mw)
+            return DeskTable(self.interval_s, targets, None, self.regulation_mw, self.blocks)
         except (msgspec.ValidationError, InputError) as error:
             raise InputError(f"{path}: {error}") from error
 

@@ -450,7 +450,7 @@ class DispatchLoop:
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
         self._tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
         if offering.polled:
-            offering.polled.add_estimate(estimate)
+            offering.polled.add_estimate(estimate, end_s)
         has_failed = (answers.reachable_count == 0) & (self._telemetry.home_counts > 0)
         delivery = create_delivery(len(has_failed))._replace(
             accepted_w=active.shares.share_w.astype(np.int64),

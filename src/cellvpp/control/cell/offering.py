@@ -7,6 +7,7 @@ from cellvpp.control.cell.evidence.estimator import HomeEstimator
 from cellvpp.control.cell.evidence.memory import EvidenceMemory
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
 from cellvpp.control.cell.polled.estimator import PolledEstimator
+from cellvpp.control.cell.polled.issuer import BlockIssuer
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
@@ -37,12 +38,12 @@ class CellOffering:
         self.record = EvidenceRecord(context, model, telemetry)
         self.memory = EvidenceMemory(context, state, model, self.record)
         self.estimator = HomeEstimator(self.record, telemetry, register.is_polled, context.timing)
-        terms = context.timing.polled
-        self.polled = (
-            PolledEstimator(self.record, telemetry, register, terms)
-            if terms and register.is_polled.any()
-            else None
-        )
+        self.polled: PolledEstimator | None = None
+        self.blocks: BlockIssuer | None = None
+        if (terms := context.timing.polled) and register.is_polled.any():
+            held = state.blocks.held if state.blocks else None
+            self.polled = PolledEstimator(context, self.record, telemetry, register, terms, held)
+            self.blocks = BlockIssuer(context, state, model, telemetry, self.polled)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.limit_steps = LimitSteps(~register.is_polled, context.timing.renewal_s)
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
@@ -88,17 +89,22 @@ class CellOffering:
                 offers.storable_wh[gateway.cells] += gateway.storable_wh
         has_no_lease = offers.leased_home_count == 0
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
-        if self.polled:
-            self.polled.update_offers(limits, flexibility, offers, now_s)
+        if self.polled and self.blocks:
+            self.polled.update_offers(limits, flexibility, self.compliance.counts.sum(), offers)
+            self.blocks.update_offers(
+                leases.limits_w, limits.is_offering, self.is_withdrawn, offers
+            )
         self.forecast = self.estimator.complete_offers(offers, now_s)
+        if self.polled:
+            self.polled.add_blocks(offers, self.forecast)
         self._estimate_lost_offers()
         self._estimate_lease_age()
         self.memory.commit_round(flexibility.lapse_change_w)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
-        """Return the change that setpoints, if they are in force, ask of each device."""
+        """Return the change that setpoints, if they are in force, or a block ask of each device."""
         setpoints_w: Int32Array = self.setpoints_w[devices] * has_setpoints
-        return setpoints_w
+        return setpoints_w + self.polled.device_changes_w[devices] if self.polled else setpoints_w
 
     def withdraw_unresponsive(self) -> None:
         powers = self._telemetry.powers

@@ -30,6 +30,7 @@ from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
+    AcceptedBlocks,
     AcceptedRevision,
     AcceptedShares,
     ActivateModel,
@@ -39,6 +40,7 @@ from cellvpp.protocol.entries import (
     EnergyDigest,
     FalseIds,
     FrozenReadings,
+    HeldBlocks,
     HomeEvidence,
     LeaseRound,
     LimitTable,
@@ -65,6 +67,7 @@ class CellState:
         self.peak_sunlight = 0.0  # of the newest round
         self.sent_id: LeaseId | None = NO_LEASE_ID  # of the newest envelopes; 0.4.0 stored none
         self.shares: AcceptedShares | None = None  # the newest
+        self.blocks: AcceptedBlocks | None = None
         self.commands: LoggedCommands = []
         self.homes = HomeTable()
         self.limit_table = LimitTable()
@@ -87,7 +90,7 @@ class CellState:
             case LeaseRound(change, peak_sunlight=peak_sunlight, sent_id=sent_id):
                 self.ledger, self.peak_sunlight = apply_change(self.ledger, change), peak_sunlight
                 self.sent_id = self.sent_id if sent_id == NO_LEASE_ID else sent_id
-            case HomeEvidence() | CurtailmentDigest() | EnergyDigest() as digest:
+            case HomeEvidence() | CurtailmentDigest() | EnergyDigest() | AcceptedBlocks() as digest:
                 self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
@@ -128,6 +131,7 @@ class CellState:
             sample_time=self.sample_time,
             frozen_readings=self.frozen_readings,
             false_ids=self.false_ids,
+            blocks=self.blocks,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -141,6 +145,7 @@ class CellState:
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings, self.false_ids = snapshot.frozen_readings, snapshot.false_ids
+        self.blocks = snapshot.blocks
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
         self.commands, self.homes = snapshot.commands or [], HomeTable()
         if self.shares and snapshot.commands is None:
@@ -157,7 +162,9 @@ class CellState:
             case FalseIds():
                 self.false_ids = record
 
-    def _apply_digest(self, digest: HomeEvidence | CurtailmentDigest | EnergyDigest) -> None:
+    def _apply_digest(
+        self, digest: HomeEvidence | CurtailmentDigest | EnergyDigest | AcceptedBlocks
+    ) -> None:
         match digest:
             case HomeEvidence():
                 self.homes.apply_entry(digest)
@@ -165,6 +172,8 @@ class CellState:
                 self.curtailment = digest
             case EnergyDigest():
                 self.energy = digest
+            case AcceptedBlocks():
+                self.blocks = digest
 
     def _apply_tracking_entry(self, entry: TrackingEntry) -> None:
         match entry:
@@ -202,5 +211,10 @@ class CellState:
             )
             for terms, band_w in self.commands
         ]
+        if self.blocks and (held := self.blocks.held):
+            sums_w = (remap_array(each, cells) for each in (held.change_w, held.committed_w))
+            self.blocks = replace(
+                self.blocks, held=HeldBlocks(held.logged_at, held.duration_s, *sums_w)
+            )
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")

@@ -18,7 +18,13 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, COUNTER_FIELDS, OFFLINE, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    ARRAY_AXES,
+    BLOCK_FIELDS,
+    COUNTER_FIELDS,
+    OFFLINE,
+    Telemetry,
+)
 
 _ABSENT_VALUES: Final = {
     "reading_age_ms": UNKNOWN,
@@ -77,6 +83,8 @@ class TelemetryStore:
         self.net_export_ws, self.change_ws, self.curtailed_dispatch_ws = self.counters[:-1]
         self.counter_epoch = self.counters[-1]
         self.is_solar_hidden = np.zeros(home_count, np.bool_)
+        # (blocks, terms, homes) as `BLOCK_FIELDS`, with times on this clock and NaN for `UNKNOWN`.
+        self.fetched_blocks: Float64Array | None = None  # until a home has fetched any
         self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
 
     # The lease that each polled home fetched last. A shard of direct homes allocates none of these.
@@ -196,6 +204,21 @@ class TelemetryStore:
             duration_ms != 0, expiry_s, np.minimum(self.fetched_expiry_s[homes], expiry_s)
         )
         self.fetched_limits_w[:, homes] = terms_w
+        self._store_blocks(frame, known, homes, now_s)
+
+    def _store_blocks(
+        self, frame: Telemetry, known: Int64Array, homes: Int64Array, now_s: float
+    ) -> None:
+        """Store the elements `known` of `frame`, which belong to `homes`."""
+        if self.fetched_blocks is None:
+            if frame.block_end_ms is None and frame.next_block_end_ms is None:
+                return
+            self.fetched_blocks = np.full((*np.shape(BLOCK_FIELDS), len(self.status)), np.nan)
+        for rows, names in zip(self.fetched_blocks, BLOCK_FIELDS, strict=True):
+            for row, name in zip(rows, names, strict=True):
+                values = UNKNOWN if (array := getattr(frame, name)) is None else array[known]
+                values = np.where(values == UNKNOWN, np.nan, values)
+                row[homes] = now_s + values / 1000 if name.endswith("_ms") else values
 
     def _store_optional_readings(self, gateway: Gateway, frame: Telemetry) -> None:
         for name, absent_value in _ABSENT_VALUES.items():

@@ -11,12 +11,16 @@ from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import MeteringLog
 from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
+from cellvpp.control.dispatcher.schedule.polled_parts import PartPlanner
+from cellvpp.control.dispatcher.schedule.store import ScheduleStore
+from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.protocol.entries import LoggedOperation
 from cellvpp.protocol.messages import (
     Beacon,
+    BlockRequest,
     Call,
     ClockReading,
     LimitProgress,
@@ -40,6 +44,7 @@ from cellvpp.protocol.requests import (
     ModelRequest,
     PostTarget,
     Refusal,
+    ScheduleRequest,
 )
 from cellvpp.protocol.views import Report, View
 
@@ -60,7 +65,14 @@ class DispatcherHead:
             offers.inherit_shares(plan.share_w.astype(np.int64), age.total_seconds(), context.now_s)
         self.lease_probe = LeaseProbe(context, offers)
         self._metering = MeteringLog(context, state, self.market)
-        self.sequencer = Sequencer(context, state, self.market, self._metering.handle_report)
+        self._schedules = ScheduleStore(context, state, lambda: self.sequencer.submit_scheduled())
+        combiner = TargetCombiner(
+            context, self._schedules, self.market, state.open_plan or state.reported_plan
+        )
+        self._parts = PartPlanner(context, self._schedules, combiner, self.market)
+        self.sequencer: Sequencer = Sequencer(
+            context, state, self.market, combiner, self._metering.handle_report
+        )
         self.changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
         self._deferred_reads: list[Callable[[], None]] | None = []  # None once offers are complete
@@ -73,22 +85,18 @@ class DispatcherHead:
             case Outcome() if execution:
                 execution.handle_outcome(message)
             case Summary():
-                is_new_head = message.epoch > self.market.links[message.shard].epoch
-                self.market.store_summary(message)
-                if self.sequencer.corrector:
-                    self.sequencer.corrector.handle_new_offers()
-                if is_new_head and execution:
-                    execution.send_shares(message.shard)
-                elif is_new_head:
-                    self.sequencer.start_next()
-                if is_new_head and self.market.has_heard_from_all():
-                    self._resume_reads()
+                self._handle_summary(message)
             case ModelLoaded():
                 self.changes.handle_loaded(message)
             case ShardProgress():
                 self.changes.handle_progress(message)
-            case LimitProgress() | ClockReading():
+            case LimitProgress():
                 self._limits.handle_message(message)
+            case ClockReading():
+                self._limits.handle_message(message)
+                self._schedules.clock.handle_reading(message)
+            case BlockRequest():
+                self._parts.handle_request(message)
             case MeteredBaseline():
                 self.market.store_baseline(message)
             case Metering():
@@ -121,6 +129,8 @@ class DispatcherHead:
                 self.changes.handle_request(request, respond)
             case request if isinstance(request, LimitRequest):
                 self._limits.handle_request(request, respond)
+            case request if isinstance(request, ScheduleRequest):
+                self._schedules.handle_request(request, respond)
 
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
@@ -136,6 +146,19 @@ class DispatcherHead:
             ):
                 offered_s = received_s - float(age_s)
                 self.market.offers.inherit_pending_lapses(feeders, bins_w, offered_s)
+
+    def _handle_summary(self, summary: Summary) -> None:
+        execution = self.sequencer.execution
+        is_new_head = summary.epoch > self.market.links[summary.shard].epoch
+        self.market.store_summary(summary)
+        if self.sequencer.corrector:
+            self.sequencer.corrector.handle_new_offers()
+        if is_new_head and execution:
+            execution.send_shares(summary.shard)
+        elif is_new_head:
+            self.sequencer.start_next()
+        if is_new_head and self.market.has_heard_from_all():
+            self._resume_reads()
 
     def _read_offers(self, respond: Respond, create_view: Callable[[], View]) -> None:
         """A new head answers once every shard has sent its offers, or has had the time to."""

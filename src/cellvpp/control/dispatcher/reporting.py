@@ -82,6 +82,7 @@ def build_report(
     added_w = _estimate_new_offers_w(market, offers, unavailable_count > 0)
     added_w = np.minimum(split_by_side(target_w - expected_w)[0], added_w)
     doubt_w = np.maximum(common_w, added_w) + other_w + estimate.bias_w + saturation_w
+    doubt_w += estimate.hidden_w
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     assumed_w = plan.offset_w + int(execution.share_w @ ~execution.has_answered)
     return Report(

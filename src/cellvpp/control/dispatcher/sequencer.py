@@ -2,6 +2,8 @@
 
     queued -> plan committed -> executing -> report committed -> answered
 
+`TargetCombiner` adds the running block to each, and says when a target is due without a post.
+
 A new head may inherit a plan without a report. It cannot tell how old that target is, so it sends
 the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
 
@@ -14,19 +16,23 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
+from msgspec.structs import replace
+
 from cellvpp.control.dispatcher.corrections import Corrector
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
+from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import Deadlines
-from cellvpp.protocol.entries import Plan, Reported
+from cellvpp.protocol.entries import Plan, PlanOrigin, Reported
 from cellvpp.protocol.messages import Call
 from cellvpp.protocol.requests import PostTarget, Refusal
 from cellvpp.protocol.views import Report
 
 MAX_QUEUED_TARGETS: Final = 16
+_TIMER_MARGIN_S: Final = 1e-3  # so that a timer for the start of a block runs inside that block
 
 
 @dataclass
@@ -36,6 +42,8 @@ class _Target:
     received_s: float
     callers: dict[tuple[int, int], Respond]
     report_due_s: float = math.inf  # a later report may miss the earliest call's timeout
+    is_scheduled: bool = False
+    expiry_s: float = math.inf  # of a post that a scheduled target repeats
 
     def respond(self, response: Report | Refusal) -> None:
         for respond in self.callers.values():
@@ -50,11 +58,13 @@ class Sequencer:
         context: HeadContext,
         state: DispatcherState,
         market: Market,
+        combiner: TargetCombiner,
         on_report: Callable[[int], None],
     ) -> None:
         self._context = context
         self._state = state
         self._market = market
+        self._combiner = combiner
         self._on_report = on_report
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
@@ -69,6 +79,7 @@ class Sequencer:
         self.corrector: Corrector | None = None
         for timeout_s in timeouts_s:
             context.call_later(timeout_s, self.start_next)
+        context.call_later(context.timing.retry_s, self._review_schedule)
 
     def submit(self, call: Call, request: PostTarget, respond: Respond) -> None:
         context = self._context
@@ -89,6 +100,23 @@ class Sequencer:
             context.call_later(due_s - context.timing.retry_s - context.now_s, self._resume_plan)
         self.start_next()
 
+    def submit_scheduled(self) -> float:
+        """Start a scheduled target if one is due and no other waits. Return the next due time."""
+        now_s, due_s, plan = (
+            self._context.now_s,
+            self._combiner.compute_due_s(),
+            self._state.open_plan,
+        )
+        # The desk may still retry an inherited plan.
+        is_idle = not (self._targets or (plan and not plan.get_origin().is_scheduled))
+        if is_idle and due_s <= now_s and not self._is_awaiting_offers():
+            request = self._combiner.create_request()
+            self._targets[request.request_id] = _Target(
+                request, now_s, now_s, {}, is_scheduled=True
+            )
+            self.start_next()
+        return due_s
+
     def start_next(self) -> None:
         """Start the oldest target that is still current, unless one is running."""
         now_s = self._context.now_s
@@ -99,6 +127,12 @@ class Sequencer:
             self._finish_inherited(plan)
         while self._targets and not self._is_busy:
             self._start_dispatch(next(iter(self._targets.values())))
+
+    def _review_schedule(self) -> None:
+        context, retry_s = self._context, self._context.timing.retry_s
+        delay_s = self.submit_scheduled() - context.now_s
+        delay_s = min(delay_s + _TIMER_MARGIN_S, retry_s) if delay_s > 0 else retry_s
+        context.call_later(delay_s, self._review_schedule)
 
     def _resume_plan(self) -> None:
         """An inherited plan needs no offers, so its report does not wait for the last of them."""
@@ -117,10 +151,14 @@ class Sequencer:
         """Return the answer to a request that does not need to wait for a dispatch."""
         report = self._state.archive.find(request.request_id)
         plan = self._state.open_plan
-        if report:
+        known: tuple[float, float | None]
+        if report and report.posted_change_mw is not None:
+            known = report.posted_change_mw, None
+        elif report:
             known = report.target_mw, report.target_net_export_mw
         elif plan and plan.request.request_id == request.request_id:
-            known = plan.request.export_change_mw or 0, plan.request.net_export_mw
+            posted = plan.get_origin().posted or plan.request
+            known = posted.export_change_mw or 0, posted.net_export_mw
         elif request.request_id not in self._targets and len(self._targets) >= MAX_QUEUED_TARGETS:
             return Refusal("overloaded", f"{MAX_QUEUED_TARGETS} targets are already waiting")
         else:
@@ -140,7 +178,7 @@ class Sequencer:
             self._is_busy = True
             if self.corrector:
                 self.corrector.stop()
-            plan = self._market.create_plan(self._state.last_sequence + 1, request)
+            plan = self._create_plan(target)
             started_s = self._context.now_s
 
             def execute_plan() -> None:
@@ -149,6 +187,19 @@ class Sequencer:
                 self._execute_plan(plan, target)
 
             self._context.commit(plan, execute_plan)
+
+    def _create_plan(self, target: _Target) -> Plan:
+        context = self._context
+        expiry_s = target.posted_s + context.timing.target_validity_s
+        request, origin, target.expiry_s = self._combiner.combine_target(
+            target.request, target.is_scheduled, expiry_s
+        )
+        return replace(
+            self._market.create_plan(self._state.last_sequence + 1, request),
+            logged_at=context.create_log_time(),
+            duration_s=target.expiry_s - context.now_s,
+            origin=None if origin == PlanOrigin(request) else origin,
+        )
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
         other_sequence = self._state.get_other_client_sequence(request.client_id)
@@ -171,7 +222,9 @@ class Sequencer:
         if retry and not self._is_expired(retry):
             self._execute_plan(plan, retry)
         else:
-            target = _Target(plan.request, now_s, now_s, {})
+            origin = plan.get_origin()
+            request = plan.request if origin.is_scheduled else origin.posted or plan.request
+            target = _Target(request, now_s, now_s, {})
             target = self._targets.setdefault(plan.request.request_id, target)
             self._create_execution(plan, target).finish()
 
@@ -183,7 +236,8 @@ class Sequencer:
         # After a failover, a full cutoff would end after the caller's timeout.
         remaining_s = max(target.report_due_s - context.now_s, timing.retry_s)
         cutoff_s = min(remaining_s, timing.report_cutoff_s)
-        deadlines = Deadlines(context.now_s + cutoff_s, target.posted_s + timing.target_validity_s)
+        expiry_s = min(target.posted_s + timing.target_validity_s, target.expiry_s)
+        deadlines = Deadlines(context.now_s + cutoff_s, expiry_s)
         return Execution(
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
@@ -193,9 +247,10 @@ class Sequencer:
         self.execution.start()
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
-        report = build_report(
-            self._context, self._market, execution, target.request, target.received_s
-        )
+        plan = execution.plan
+        request = replace(plan.request, issued_at=target.request.issued_at)
+        report = build_report(self._context, self._market, execution, request, target.received_s)
+        report = _add_origin(report, plan)
 
         def answer() -> None:
             self._targets.pop(report.request_id).respond(report)
@@ -216,3 +271,15 @@ def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | No
     if request.export_change_mw is None or net_export_mw is not None:
         return request.net_export_mw == net_export_mw
     return round(1e6 * request.export_change_mw) == round(1e6 * change_mw)
+
+
+def _add_origin(report: Report, plan: Plan) -> Report:
+    posted, is_scheduled, block, committed_until = plan.get_origin()
+    return replace(
+        report,
+        valid_for_s=round(plan.duration_s, 3) if is_scheduled else report.valid_for_s,
+        is_scheduled=is_scheduled,
+        block_starts_at=block.starts_at if block else None,
+        posted_change_mw=posted.export_change_mw if posted and block else None,
+        committed_until=committed_until,
+    )

@@ -30,6 +30,7 @@ from cellvpp.protocol.entries import (
     ModelState,
     Plan,
     Reported,
+    Schedule,
     UnreachableChildren,
 )
 from cellvpp.protocol.requests import ListReports
@@ -51,7 +52,9 @@ class DispatcherState:
         self.last_epoch = 0
         self.open_plan: Plan | None = None
         self.reported_plan: Plan | None = None  # the newest
-        self._previous_client_sequence = 0  # the newest whose client is not `reported_plan`'s
+        self._last_post = ("", 0)  # the client and the sequence of the newest reported post
+        self._previous_client_sequence = 0  # the newest post of another client
+        self.schedules: dict[str, Schedule] = {}  # by resource
         self.client_sequences = ClientSequences({}, [])
         self.unreachable_feeders: UnreachableChildren | None = None  # as of the newest report
         self.baselines_w: Int64Array | None = None
@@ -78,6 +81,8 @@ class DispatcherState:
                 self.operator_log.store_operation(operation)
             case LimitTable() as table:
                 self.limit_table = table
+            case Schedule() as schedule:
+                self.schedules[schedule.resource] = schedule
             case ModelChange() as change:
                 self.change, self.change_ids[change.request_id] = change, change.id
             case entry if isinstance(entry, ModelEntry):
@@ -91,10 +96,9 @@ class DispatcherState:
         return report is not None and report.metered_mw is None
 
     def get_other_client_sequence(self, client_id: str) -> int:
-        """Return the newest reported sequence of any client except `client_id`, or 0."""
-        if self.reported_plan and self.reported_plan.request.client_id != client_id:
-            return self.reported_plan.sequence
-        return self._previous_client_sequence
+        """Return the newest reported post's sequence of any client except `client_id`, or 0."""
+        last_client_id, sequence = self._last_post
+        return self._previous_client_sequence if last_client_id == client_id else sequence
 
     def create_snapshot(self) -> list[bytes]:
         client_segments = self.client_sequences.segments
@@ -114,6 +118,8 @@ class DispatcherState:
             operations=self.operator_log.operations,
             previous_client_sequence=self._previous_client_sequence,
             unmetered_sequences=sorted(self.unmetered_sequences),
+            schedules=self.schedules,
+            last_post=self._last_post,
         )
         return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
 
@@ -129,6 +135,9 @@ class DispatcherState:
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
         self._previous_client_sequence = header.previous_client_sequence
+        self.schedules, self._last_post = header.schedules, header.last_post or ("", 0)
+        if header.last_post is None and (plan := header.reported_plan):
+            self._last_post = plan.request.client_id, plan.sequence
         archive_start = 1 + header.client_segment_count
         self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
         self.unreachable_feeders, self.baselines_w = header.unreachable_feeders, header.baselines_w
@@ -150,8 +159,9 @@ class DispatcherState:
             self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)
 
     def _close_dispatch(self) -> None:
-        if plan := self.open_plan:
+        if (plan := self.open_plan) and not plan.get_origin().is_scheduled:
             self._previous_client_sequence = self.get_other_client_sequence(plan.request.client_id)
+            self._last_post = plan.request.client_id, plan.sequence
         self.reported_plan, self.open_plan = plan, None
 
     def _add_metered(self, entry: Metered) -> None:

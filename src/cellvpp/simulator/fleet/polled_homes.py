@@ -11,6 +11,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.simulator.fleet.block_terms import HeldBlockTerms
 
 _MAX_FETCH_AGE_S: Final = 86_400
 _TERMS: Final = ("export_limit_w", "import_limit_w")
@@ -30,6 +31,7 @@ class PolledHomes:
         self._terms_w = np.full((len(_TERMS), len(self.indices)), UNKNOWN, np.int32)
         self.fetched_s, self._expiry_s = np.full((2, len(self.indices)), -np.inf)
         self._missed_poll_counts = np.zeros(len(self.indices), np.int32)
+        self.blocks = HeldBlockTerms(self.indices)
 
     def pop_due_homes(self, is_own: BoolArray, now_s: float) -> BoolArray:
         """Mark those of one gateway's homes whose time to poll has come."""
@@ -52,6 +54,7 @@ class PolledHomes:
             self._terms_w[row, is_new] = UNKNOWN if values_w is None else values_w[homes]
         duration_s = frame.duration_s[home_start.searchsorted(homes, side="right") - 1]
         self._expiry_s[is_new] = frame.token.time_s + duration_s.astype(np.float64)
+        self.blocks.record_terms(frame, is_new)
 
     def record_missed_polls(self, is_due: BoolArray, is_served: BoolArray) -> BoolArray:
         """Return the homes whose report ends. Like the CSIP-AUS gateway, tolerate one miss."""
@@ -81,4 +84,5 @@ class PolledHomes:
         values[0, homes] = 1000 * (now_s - fetched_s)
         values[1, homes] = 1000 * (self._expiry_s[known] - fetched_s).clip(0)
         values[2:, homes] = self._terms_w[:, known]
-        return dict(zip(("fetch_age_ms", "fetched_duration_ms", *_TERMS), values, strict=True))
+        fields = dict(zip(("fetch_age_ms", "fetched_duration_ms", *_TERMS), values, strict=True))
+        return fields | self.blocks.report_terms(now_s, len(self.is_polled))

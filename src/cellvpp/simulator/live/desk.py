@@ -1,7 +1,9 @@
 """The wholesale desk: posts a scenario's targets on schedule, and records what it gets back."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
 from typing import Final
 
 import msgspec
@@ -11,6 +13,7 @@ from cellvpp.api.errors import ApiError
 from cellvpp.audit.run_records import DerateDelay, DeskRecord, LimitPeriod, NodeOutage
 from cellvpp.protocol.views import Report
 from cellvpp.runtime.records import RecordWriter
+from cellvpp.simulator.blocks import DeskSchedule
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import Target
@@ -46,13 +49,21 @@ class Desk:
         """Return at the end of the last interval. A slow report never delays the next post."""
         clock = self._writer.clock
         self._writer.append([RunStart(origin_s)])
+        schedule = DeskSchedule(scenario.desk.blocks, origin_s, scenario.timing.dispatch_interval_s)
+        player = asyncio.create_task(self._play_blocks(schedule, origin_s))
         async with asyncio.TaskGroup() as posts:
             for index, target in enumerate(scenario.list_dispatch_targets()):
                 scheduled_s = origin_s + target.at_s
                 await sleep_until(clock, scheduled_s)
-                posts.create_task(self._post_target(index, scheduled_s, target))
+                posts.create_task(self._post_target(index, scheduled_s, target, schedule))
         end_s = origin_s + scenario.dispatch_count * scenario.desk.interval_s
         await sleep_until(clock, end_s + METERING_DELAY_S)
+        player.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await player
+        if schedule.blocks:  # they must not outlast the run on a provisioned cluster
+            with contextlib.suppress(ApiError):
+                await self._client.set_schedule([])
 
     async def record_stored_reports(self, timeout_s: float) -> bool:
         """Read every report back. Return False if the cluster stays unavailable."""
@@ -66,7 +77,21 @@ class Desk:
     async def _list_reports(self) -> list[Report]:
         return [report async for report in self._client.iterate_reports()]
 
-    async def _post_target(self, index: int, scheduled_s: float, target: Target) -> None:
+    async def _play_blocks(self, schedule: DeskSchedule, origin_s: float) -> None:
+        clock = self._writer.clock
+        origin = datetime.now(UTC) + timedelta(seconds=origin_s - clock.read_s())
+        if blocks := schedule.list_blocks(origin):
+            await retry_request(lambda: self._client.set_schedule(blocks))
+            schedule.set_s = clock.read_s() - origin_s
+        for block in schedule.blocks:
+            if block.cancel_at_s:
+                await sleep_until(clock, origin_s + block.cancel_at_s)
+                await retry_request(self._client.cancel_block)
+                schedule.cancelled_s[block] = clock.read_s() - origin_s
+
+    async def _post_target(
+        self, index: int, scheduled_s: float, target: Target, schedule: DeskSchedule
+    ) -> None:
         report, failure = None, None
         try:
             report = await self._client.post_target(
@@ -78,5 +103,6 @@ class Desk:
         record = DeskRecord(
             index, scheduled_s, completed_s, target.power_mw, report, failure, target.is_absolute
         )
+        record = schedule.add_blocks(record)
         self._writer.append([record])
         self._on_dispatch(record)

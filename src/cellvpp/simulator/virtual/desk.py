@@ -1,6 +1,7 @@
 """A desk client in virtual time, which hedges and retries as the Python client does."""
 
 from collections.abc import Callable
+from datetime import timedelta
 from functools import partial
 
 import msgspec
@@ -8,9 +9,19 @@ from msgspec.structs import replace
 
 from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.protocol.requests import PostTarget, Refusal, Request, Response
-from cellvpp.protocol.views import Report
-from cellvpp.simulator.targets import Target
+from cellvpp.protocol.requests import (
+    CancelBlock,
+    GetSchedule,
+    PostTarget,
+    Refusal,
+    Request,
+    Response,
+    SetSchedule,
+)
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.views import Report, ScheduleView
+from cellvpp.simulator.blocks import DeskSchedule
+from cellvpp.simulator.targets import ScenarioBlock, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 
@@ -55,10 +66,13 @@ class VirtualDesk:
         self.records: list[DeskRecord] = []
         self.observers: list[Callable[[DeskRecord], None]] = [self.records.append]
         self.is_silent = False
+        self._schedule = DeskSchedule((), 0.0, 0.0)
 
     def schedule_targets(self) -> None:
         cluster = self._cluster
         targets = cluster.scenario.list_dispatch_targets()
+        if cluster.scenario.desk.blocks:
+            self._schedule_blocks()
         cluster.loop.call_at_each(
             [cluster.origin_s + target.at_s for target in targets],
             lambda index: self.post_target(index, targets[index]),
@@ -78,6 +92,53 @@ class VirtualDesk:
         else:
             send_hedged_request(self._cluster, request, respond)
 
+    def _schedule_blocks(self) -> None:
+        cluster, loop = self._cluster, self._cluster.loop
+        step_s = cluster.scenario.timing.dispatch_interval_s
+        schedule = self._schedule = DeskSchedule(
+            cluster.scenario.desk.blocks, cluster.origin_s, step_s
+        )
+        origin = cluster.read_wall_clock() + timedelta(seconds=cluster.origin_s - loop.now_s)
+
+        def record_answer(block: ScenarioBlock | None) -> None:
+            if block:
+                schedule.cancelled_s[block] = loop.now_s - cluster.origin_s
+            else:
+                schedule.set_s = loop.now_s - cluster.origin_s
+
+        create_request = partial(SetSchedule, DEFAULT_RESOURCE, schedule.list_blocks(origin))
+        self._change_schedule(create_request, "set", partial(record_answer, None))
+        for block in schedule.blocks:
+            if block.cancel_at_s:
+                loop.call_at(
+                    cluster.origin_s + block.cancel_at_s,
+                    self._change_schedule,
+                    *(partial(CancelBlock, DEFAULT_RESOURCE), f"cancel-{block.at_s}"),
+                    partial(record_answer, block),
+                )
+
+    def _change_schedule(
+        self,
+        create_request: Callable[[int, str], Request],
+        request_id: str,
+        on_answer: Callable[[], None],
+    ) -> None:
+        """Read the version and send the request, until that succeeds."""
+
+        def handle_response(is_read: bool, response: Response) -> None:
+            if isinstance(response, Refusal):
+                self._change_schedule(create_request, request_id, on_answer)
+            elif is_read:
+                version = msgspec.json.decode(response, type=ScheduleView).version
+                request = create_request(version, request_id)
+                send_hedged_request(self._cluster, request, partial(handle_response, False))
+            else:
+                on_answer()
+
+        send_hedged_request(
+            self._cluster, GetSchedule(DEFAULT_RESOURCE), partial(handle_response, True)
+        )
+
     def _record_response(
         self, index: int, scheduled_s: float, request: PostTarget, response: Response
     ) -> None:
@@ -92,5 +153,6 @@ class VirtualDesk:
             record = replace(record, error=f"{response.reason}: {response.message}")
         else:
             record = replace(record, report=msgspec.json.decode(response, type=Report))
+        record = self._schedule.add_blocks(record)
         for observe in self.observers:
             observe(record)

@@ -21,12 +21,12 @@ export class StopProgress {
   }
 
   /**
-   * The change of 0 MW is posted again while this is true. Only a report is metered, and direct
-   * homes offset the caps of polled homes only while a target is live.
+   * The change of 0 MW is posted again while this is true. Only a report is metered, and polled
+   * homes keep a cancelled block until they poll.
    */
   get isPending() {
-    const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
-    const elapsedMs = this.store.serverTimeMs - Date.parse((capped ?? this.report).issued_at);
+    const held = this.#listOwnReports().findLast((report) => this.#hasHeldBlock(report));
+    const elapsedMs = this.store.serverTimeMs - Date.parse((held ?? this.report).issued_at);
     return elapsedMs < METERING_TIMEOUT_MS && !this.#findSettledReport();
   }
 
@@ -52,9 +52,9 @@ export class StopProgress {
       return [`Stopping, unless ${getClientName(replacedReport)} posts again.`, "warning"];
     }
     const newest = this.#listOwnReports().at(-1);
-    if (newest && this.#hasCaps(newest)) {
-      const caps = formatMw(newest.capped_mw);
-      return [`Stopping: polled homes keep caps of ${caps} until their next poll.`, "warning"];
+    if (newest && this.#hasHeldBlock(newest)) {
+      const power = formatMw(newest.capped_mw);
+      return [`Stopping: polled homes keep a block of ${power} until their next poll.`, "warning"];
     }
     const metered = settled ?? this.#listMeteredReports().at(-1);
     const reading = metered
@@ -68,8 +68,8 @@ export class StopProgress {
     return this.store.reports.filter(({ sequence }) => sequence >= this.report.sequence);
   }
 
-  #isForeign({ client_id }) {
-    return client_id !== this.report.client_id;
+  #isForeign({ client_id, is_scheduled }) {
+    return !is_scheduled && client_id !== this.report.client_id;
   }
 
   #listOwnReports() {
@@ -80,19 +80,21 @@ export class StopProgress {
     return this.#listOwnReports().filter((report) => getMeteredMw(report) !== null);
   }
 
-  #hasCaps(report) {
+  #hasHeldBlock(report) {
+    // Without a commitment, held terms are those of a later block.
+    if (!report.committed_until) return false;
     return Math.abs(report.capped_mw) > computeToleranceMw(report, this.store.capacity);
   }
 
   /**
-   * Return the first report whose metered change is zero. A reading can be older than a cap, so
-   * the report must also have no overshoot and no caps.
+   * Return the first report whose metered change is zero. A reading can be older than a block, so
+   * the report must also have no overshoot and no held block.
    */
   #findSettledReport() {
     const { capacity } = this.store;
-    const capped = this.#listOwnReports().findLast((report) => this.#hasCaps(report));
+    const held = this.#listOwnReports().findLast((report) => this.#hasHeldBlock(report));
     return this.#listMeteredReports().find((report) => {
-      if (report.sequence <= capped?.sequence) return false;
+      if (report.sequence <= held?.sequence) return false;
       if (report.metered_home_fraction < MIN_METERED_FRACTION) return false;
       const changeMw = Math.abs(estimatePlantChangeMw(report, capacity));
       return Math.max(changeMw, report.overshoot_mw) <= computeToleranceMw(report, capacity);

@@ -19,6 +19,7 @@ const STOP_RETRY_DELAY_MS = 500;
 const POST_ATTEMPT_COUNT = 3;
 const REMEMBERED_REQUEST_COUNT = 32;
 const RENEWAL_SETTING_KEY = "isRenewalEnabled";
+const SCHEDULE_PATH = "/v1/resources/default/schedule";
 const ZERO_CHANGE = { export_change_mw: 0 };
 
 export class TargetController {
@@ -60,7 +61,9 @@ export class TargetController {
     return this.isRenewalEnabled && this.#target !== ZERO_CHANGE ? this.#target : null;
   }
 
-  isOwnReport({ client_id, request_id }) {
+  /** A scheduled target repeats the newest post, so it takes control from no client. */
+  isOwnReport({ client_id, request_id, is_scheduled }) {
+    if (is_scheduled) return true;
     return client_id === this.clientId || this.#requestIds.includes(request_id);
   }
 
@@ -103,7 +106,7 @@ export class TargetController {
     }
   }
 
-  /** End the renewal, and return the plant to its baseline at once. */
+  /** End the renewal and the running block, and return the plant to its baseline at once. */
   async stopTarget() {
     const commandNumber = this.#startCommand();
     // Its client may post again, also if a later report, such as an earlier Stop, has replaced it.
@@ -146,7 +149,9 @@ export class TargetController {
     const deadlineMs = getMonotonicTimeMs() + MAX_SUSPENSION_MS;
     while (isCurrent()) {
       try {
-        return await this.#sendTarget(ZERO_CHANGE);
+        const sent = await this.#sendTarget(ZERO_CHANGE);
+        await this.#cancelBlock();
+        return sent;
       } catch (error) {
         if (!isCurrent() || (error.status < 500 && error.status !== 429)) throw error;
         this.#showRetry("Stop", error);
@@ -156,6 +161,14 @@ export class TargetController {
         throw error;
       }
     }
+  }
+
+  /** A posted change is added to the running block, so a change of 0 does not end that. */
+  async #cancelBlock() {
+    const { api, serverTimeMs } = this.store;
+    const { blocks, version } = await api.getFresh(SCHEDULE_PATH);
+    if (!blocks.some((block) => Date.parse(block.starts_at) <= serverTimeMs)) return;
+    await api.sendOnce("POST", `${SCHEDULE_PATH}/cancel?read_version=${version}`, {});
   }
 
   #startCommand() {

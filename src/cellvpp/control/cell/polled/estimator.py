@@ -1,4 +1,14 @@
-"""Corrects the offers and the estimate for what polled homes have done since their last reading."""
+"""Estimates what polled homes have done since their last reading: their baseline and their blocks.
+
+    previous terms --last fetch--> held terms --next fetch--> the terms at the gateway
+                                              --lease expiry--> none
+
+Invariant: the range holds the change of every block that a home may follow. Gateways repeat the
+held terms to each head. For a home that no gateway has described, the log has the sum by cell.
+The evidence code estimates the homes' known lapses.
+"""
+
+from typing import Final
 
 import numpy as np
 
@@ -6,58 +16,226 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.reboots import RebootEstimator
+from cellvpp.control.cell.polled.responses import ResponseMonitor
+from cellvpp.control.cell.polled.terms import (
+    BlockTerms,
+    PolledPowers,
+    create_terms,
+    join_terms,
+    select_terms,
+)
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.flexibility import Flexibility, HomeLimits
-from cellvpp.market.offers import Offers, split_by_side
+from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import SOLAR, Float64Array, Int32Array
-from cellvpp.protocol.forecast import Estimate, create_estimate
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array
+from cellvpp.protocol.entries import HeldBlocks
+from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
+from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
+
+_MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the delay of the telemetry
+# Errors, relative to a home's change. The first of each pair is common to all homes, and the
+# second independent between them. A home is *verified* once a reading has shown its response.
+_VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
+_UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
 
 
 class PolledEstimator:
+    """Arrays have one column per polled home, unless they are by cell."""
+
     def __init__(
         self,
+        context: HeadContext,
         record: EvidenceRecord,
         telemetry: TelemetryStore,
         register: Register,
-        terms: LeaseClass,
+        lease_class: LeaseClass,
+        inherited: HeldBlocks | None,
     ) -> None:
-        self._record, self._telemetry, self._terms = record, telemetry, terms
-        self.devices = PolledDevices(telemetry, register)
+        self._context, self._record, self._telemetry = context, record, telemetry
+        self._class, self.devices = lease_class, PolledDevices(telemetry, register)
         self._reboots = RebootEstimator(record, telemetry, register.is_polled)
-        self._estimate = create_estimate(len(telemetry.home_counts))
+        self.responses = ResponseMonitor(self.devices, lease_class)
+        count = len(self.devices.homes)
+        self._no_terms = create_terms(len(BLOCK_FIELDS), count)
+        self._previous_terms = self._held_terms = self._no_terms
+        self.sent_terms: BlockTerms | None = None  # of this head's newest round
+        self._fetched_s = self._polls_s = np.full(count, -np.inf)
+        self._is_online = np.zeros(count, np.bool_)
+        self._lapse_change_w, self._reboot_probabilities = np.zeros((2, count))
+        none_w, zeros_w = np.zeros(count, np.int32), np.zeros((2, count), np.int32)
+        # In the present weather, and as reported.
+        self.powers = self._reported = PolledPowers(none_w, none_w, none_w, zeros_w, zeros_w)
+        self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
+        self._changes_w = np.zeros((0, count))  # of each of those
+        self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
+        self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
+        self._inherited = inherited
+        self._inherited_s = context.convert_log_time(inherited.logged_at) if inherited else None
 
     def update_offers(
-        self, limits: HomeLimits, flexibility: Flexibility, offers: Offers, now_s: float
+        self, limits: HomeLimits, flexibility: Flexibility, unresponsive_count: int, offers: Offers
     ) -> None:
-        """Move the polled homes' baselines in `offers` to the present weather."""
-        devices, homes = self.devices, self.devices.homes
-        is_leased, envelope_w = limits.is_offering[homes], devices.gather_envelopes(limits)
-        other_w = devices.gather_devices(flexibility.device_baseline_w)[:SOLAR].sum(axis=0)
-        reported_w = devices.gather_devices(self._telemetry.powers.preferred_w)[SOLAR]
-        solar_w = devices.estimate_solar_w(reported_w, self._record.weather.values[IRRADIANCE])
-        baseline_w = (other_w + solar_w).clip(*envelope_w) - limits.load_w[homes]
-        shift_w = baseline_w - flexibility.baseline_w[homes]
-        offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased)
-        lapse_change_w = flexibility.lapse_change_w[homes] * is_leased
-        offers.polled_lapse_change_w[:] = devices.sum_by_cell(lapse_change_w)
-        self._estimate = create_estimate(len(offers.baseline_w))
-        probabilities = self._reboots.update_probabilities(self._terms.renewal_s, now_s)
-        self._add_reboots(lapse_change_w, probabilities)
+        """Take the newest telemetry, and move the baselines in `offers` to the present weather."""
+        devices, homes, now_s = self.devices, self.devices.homes, self._context.now_s
+        self._reported = devices.record_readings(limits, flexibility)
+        self.powers = devices.apply_weather(self._reported, self._record.weather.values[IRRADIANCE])
+        is_leased = limits.is_offering[homes]
+        shift_w = self.powers.compute_power_w() - self.powers.load_w - flexibility.baseline_w[homes]
+        offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased).astype(np.int64)
+        self._lapse_change_w = (flexibility.lapse_change_w[homes] * is_leased).astype(np.float64)
+        offers.polled_lapse_change_w[:] = devices.sum_by_cell(self._lapse_change_w)
+        probabilities = self._reboots.update_probabilities(self._class.renewal_s, now_s)
+        self._reboot_probabilities = np.where(is_leased, probabilities, 1)
+        self._record_fetches()
+        read_s = self._telemetry.compute_reading_times_s()[homes]
+        terms = join_terms(self._previous_terms, self._held_terms)
+        self.responses.prior_gain = 1 - unresponsive_count / max(self._direct_device_count, 1)
+        self.responses.record_readings(self._reported, terms, np.where(is_leased, read_s, np.nan))
+        self._update_device_changes()
 
-    def add_estimate(self, estimate: Estimate) -> None:
-        for total, part in zip(estimate, self._estimate, strict=True):
-            total += part
+    def update_terms(self, planned: BlockTerms) -> None:
+        """Expect `planned` at the homes that poll after the next round."""
+        next_round_s = self._record.round_s + self._context.timing.renewal_s
+        sent = self.sent_terms or self._held_terms
+        following = select_terms(self._polls_s < next_round_s, sent, planned)
+        self._terms = join_terms(
+            self._previous_terms,
+            self._held_terms.clip_period(-np.inf, self._polls_s),
+            following.clip_period(self._polls_s, np.inf),
+        )
+        self._changes_w = self.powers.compute_changes_w(self._terms) * self.responses.gains
 
-    def _add_reboots(self, change_w: Int32Array, probabilities: Float64Array) -> None:
+    def add_blocks(self, offers: Offers, forecast: Forecast) -> None:
+        times_s = self._context.now_s + compute_leads_s(self._context.timing)
+        forecast.polled_w[:] = np.column_stack([self._predict_cells_w(each) for each in times_s])
+        offers.committed_w[:] = self._compute_committed_w()
+
+    def describe_held_blocks(self) -> HeldBlocks | None:
+        """Return what a new head needs to estimate the homes whose gateway it cannot reach."""
+        now_s, committed_w = self._context.now_s, self._compute_committed_w()
+        if not committed_w.any():
+            return None
+        weights = np.abs(self._changes_w) * self._terms.find_active(now_s)
+        held = self._held_terms
+        end_s = np.fmax.reduce(held.end_s, initial=now_s) - now_s
+        duration_s = float(weights.sum(axis=0) @ end_s / max(weights.sum(), 1))
+        if not weights.any() and self._inherited and self._inherited_s:
+            duration_s = self._inherited_s.expected_s + self._inherited.duration_s - now_s
+        change_w, committed_w = np.rint([self._predict_cells_w(now_s), committed_w])
+        return HeldBlocks(
+            self._context.create_log_time(),
+            duration_s,
+            change_w.astype(np.int32),
+            committed_w.astype(np.int32),
+        )
+
+    def add_estimate(self, estimate: Estimate, time_s: float) -> None:
+        """Add the change at `time_s`. A start or an end may be one interval early or late."""
+        sum_by_cell, change_w = self.devices.sum_by_cell, self._predict_homes_w(time_s)
+        self._add_reboots(estimate, self._lapse_change_w - change_w)
+        inherited_w, committed_w = self._compute_inherited_w(time_s)
+        estimate.expected_w[:] += inherited_w
+        estimate.common_w[:] += _span_outcomes_w(inherited_w, 0 * committed_w, committed_w)
+        if not len(self._changes_w):
+            return
+        estimate.expected_w[:] += (expected_w := sum_by_cell(change_w))
+        estimate.polled_w[:] += sum_by_cell(change_w * self._is_online)
+        errors = np.where(self.responses.is_verified, _VERIFIED_ERRORS, _UNVERIFIED_ERRORS)
+        common_w, independent_w = errors * np.abs(change_w)
+        margin_s = self._context.timing.dispatch_interval_s
+        early_w, late_w = (self._predict_homes_w(time_s + each) for each in (margin_s, -margin_s))
+        estimate.saturation_w2[:] += sum_by_cell(independent_w**2 + (early_w - late_w) ** 2)
+        estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
+        estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
+        # A home that seems offline may still fetch its gateway's last round.
+        sent = self.sent_terms or self._no_terms
+        sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
+        estimate.common_w[:] += self._sum_spans_w((sent_w - change_w) * ~self._is_online)
+        variants = self._reported, *self.devices.list_hidden_extremes(self._reported)
+        weights = self._compute_weights(time_s) * self.responses.gains
+        outcomes_w = (
+            (each.compute_changes_w(self._terms) * weights).sum(axis=0) for each in variants
+        )
+        hidden_w = _span_outcomes_w(change_w, *outcomes_w)
+        estimate.hidden_w[:] += np.column_stack([sum_by_cell(side_w) for side_w in hidden_w.T])
+
+    def _compute_committed_w(self) -> Float64Array:
+        """Return `Offers.committed_w`, from the largest change that each home may still make."""
+        changes_w = self._changes_w * (self._terms.end_s > self._context.now_s)
+        highest_w, lowest_w = changes_w.max(axis=0, initial=0), changes_w.min(axis=0, initial=0)
+        committed_w = self.devices.sum_by_cell(np.where(highest_w > -lowest_w, highest_w, lowest_w))
+        return np.asarray(committed_w + self._compute_inherited_w(self._context.now_s)[1])
+
+    def _update_device_changes(self) -> None:
+        held, indices = join_terms(self._held_terms), self.devices.indices
+        is_active = held.find_active(self._context.now_s)
+        total_w = (self.powers.compute_changes_w(held) * is_active).sum(axis=0)
+        changes_w = np.zeros(len(self.device_changes_w) + 1, np.int32)  # the last is for no device
+        changes_w[indices[BATTERY]] = battery_w = np.nansum(held.battery_w * is_active, axis=0)
+        changes_w[indices[EV_CHARGER]] = (total_w - battery_w).clip(min=0)
+        changes_w[indices[SOLAR]] = (total_w - battery_w).clip(max=0)
+        self.device_changes_w = changes_w[:-1]
+
+    def _record_fetches(self) -> None:
+        telemetry, homes, now_s = self._telemetry, self.devices.homes, self._context.now_s
+        status, fetched_s = self._record.evidence.readings.status[homes], telemetry.fetched_s[homes]
+        self._is_online = status != OFFLINE
+        has_fetched = fetched_s > self._fetched_s + _MIN_FETCH_GAP_S
+        replaced = self._held_terms.clip_period(-np.inf, fetched_s)
+        self._previous_terms = select_terms(has_fetched, replaced, self._previous_terms)
+        expiry_s = np.minimum(
+            telemetry.fetched_expiry_s[homes], np.where(status == LAPSED, now_s, np.inf)
+        )
+        self._held_terms, self._fetched_s = self._no_terms, fetched_s
+        if telemetry.fetched_blocks is not None:
+            held = BlockTerms(*telemetry.fetched_blocks.take(homes, axis=2))
+            self._held_terms = held.clip_period(fetched_s, expiry_s)
+        polls_s = self._context.timing.predict_polls_s(fetched_s, now_s)
+        self._polls_s = np.where(self._is_online, polls_s, np.inf)
+
+    def _compute_weights(self, time_s: float) -> Float64Array:
+        """Return how far each of `_terms` acts. Devices follow a step within `settle_s`."""
+        ramp_s = max(self._context.timing.margins.settle_s, 1e-3)
+        started, ended = (((time_s - edge_s) / ramp_s).clip(0, 1) for edge_s in self._terms[:2])
+        return np.asarray(np.nan_to_num(started - ended))
+
+    def _predict_homes_w(self, time_s: float) -> Float64Array:
+        return np.asarray((self._changes_w * self._compute_weights(time_s)).sum(axis=0))
+
+    def _predict_cells_w(self, time_s: float) -> Float64Array:
+        change_w = self.devices.sum_by_cell(self._predict_homes_w(time_s))
+        return np.asarray(change_w + self._compute_inherited_w(time_s)[0])
+
+    def _compute_inherited_w(self, time_s: float) -> Float64Array:
+        """Return the expected and the largest change, by cell, of homes with no known fetch."""
+        held, logged = self._inherited, self._inherited_s
+        timing, sum_by_cell = self._context.timing, self.devices.sum_by_cell
+        lifetime_s = timing.target_validity_s + timing.compute_lifetime_s(self._class)
+        if not (held and logged and time_s < logged.latest_s + lifetime_s):
+            return np.zeros((2, len(self._telemetry.home_counts)))
+        fractions = sum_by_cell(np.isinf(self._fetched_s))
+        fractions /= sum_by_cell(np.ones_like(self._fetched_s)).clip(1)
+        is_active = time_s < logged.expected_s + held.duration_s
+        return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
+
+    def _add_reboots(self, estimate: Estimate, change_w: Float64Array) -> None:
         """Widen the range by each home's `change_w` on a reboot. Its mean is common doubt."""
-        sum_by_cell, estimate = self.devices.sum_by_cell, self._estimate
-        span_w = split_by_side(change_w * (probabilities > 0))
-        for side in range(2):
-            estimate.common_w[:, side] += sum_by_cell(span_w[:, side] * probabilities)
-            estimate.independent_w[:, side] += sum_by_cell(span_w[:, side] * (1 - probabilities))
-        # A squared span stands for four times a variance.
-        variances = change_w**2.0 * probabilities * (1 - probabilities)
-        cell_count = len(estimate.expected_w)
-        estimate.squared_spans_w2[:] += np.bincount(self.devices.cells, 4 * variances, cell_count)
+        probabilities = self._reboot_probabilities
+        if (change_w := change_w * (probabilities > 0)).any():
+            estimate.common_w[:] += self._sum_spans_w(change_w * probabilities)
+            estimate.independent_w[:] += self._sum_spans_w(change_w * (1 - probabilities))
+            # A squared span stands for four times a variance.
+            variances = change_w**2 * probabilities * (1 - probabilities)
+            estimate.squared_spans_w2[:] += self.devices.sum_by_cell(4 * variances)
+
+    def _sum_spans_w(self, change_w: Float64Array) -> Float64Array:
+        spans_w = split_by_side(change_w)
+        return np.column_stack([self.devices.sum_by_cell(spans_w[:, side]) for side in (UP, DOWN)])
+
+
+def _span_outcomes_w(expected_w: Float64Array, *outcomes_w: Float64Array) -> Float64Array:
+    """Return how far `outcomes_w` reach above and below `expected_w`, in shape (rows, 2)."""
+    return np.asarray(np.max([split_by_side(each - expected_w) for each in outcomes_w], axis=0))

@@ -72,6 +72,11 @@ class ShortfallChecker:
         if isinstance(state, DispatcherState) and (plan := state.open_plan):
             request_id = plan.request.request_id
             self._planned_s.setdefault(plan.sequence, self._cluster.loop.now_s)
+            if (origin := plan.get_origin()).is_scheduled:  # it expires with the post in it
+                posted_s = (
+                    self._posted_at_s[origin.posted.request_id] if origin.posted else math.inf
+                )
+                self._posted_at_s[request_id] = min(posted_s, self._planned_s[plan.sequence])
             if plan.sequence not in self._request_ids and request_id in self._request_ids.values():
                 raise SafetyError(f"P4: request {request_id} was dispatched twice")
             if self._request_ids.setdefault(plan.sequence, request_id) != request_id:

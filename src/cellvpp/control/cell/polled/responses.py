@@ -1,0 +1,46 @@
+"""Learns from their readings which polled homes follow their block terms."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.control.cell.polled.devices import PolledDevices
+from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers
+from cellvpp.leases.terms import LeaseClass
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array
+
+_MIN_MEASURABLE_CHANGE_W: Final = 200.0
+# A reading may be a mean over the poll interval, so terms must have been active for most of that.
+_ACTIVE_FRACTIONS: Final = (0.9, 0.1)  # of that interval, before the reading
+_PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as `prior_gain`
+
+
+class ResponseMonitor:
+    """A home that ignores its terms keeps getting them, so a later reading can verify it again."""
+
+    def __init__(self, devices: PolledDevices, lease_class: LeaseClass) -> None:
+        self._devices, self._interval_s = devices, lease_class.renewal_s
+        self._responses = np.full(len(devices.homes), np.nan)  # 1 or 0 once verified
+        self.prior_gain = 1.0  # the fraction of direct devices that respond
+        self.gains = np.ones(len(devices.homes))  # the expected fraction of a change that it makes
+
+    @property
+    def is_verified(self) -> BoolArray:
+        return np.asarray(np.isfinite(self._responses))
+
+    def record_readings(
+        self, reported: PolledPowers, terms: BlockTerms, read_s: Float64Array
+    ) -> None:
+        """Compare each reading, taken at `read_s`, with the least change that `terms` asked for."""
+        changes_w, measured_w = reported.compute_changes_w(terms), self._devices.measured_w
+        first_w, last_w = (
+            (changes_w * terms.find_active(read_s - fraction * self._interval_s)).sum(axis=0)
+            for fraction in _ACTIVE_FRACTIONS
+        )
+        asked_w = np.minimum(np.abs(first_w), last_w * np.sign(first_w))
+        is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
+        made_w = (measured_w.sum(axis=0) - reported.compute_power_w()) * np.sign(first_w)
+        np.copyto(self._responses, made_w > asked_w / 2, where=is_usable)
+        gain = np.nansum(self._responses) + _PRIOR_HOME_COUNT * self.prior_gain
+        gain /= self.is_verified.sum() + _PRIOR_HOME_COUNT
+        self.gains = np.where(self.is_verified, self._responses, gain)

@@ -1,0 +1,125 @@
+"""Answers the requests about schedules, and owns the time by which blocks run.
+
+Invariant: a block runs only from the committed schedule, and only if that was set after the last
+restore or recovery of the dispatcher. A request applies at most once, and only to the version that
+its sender read, so a delayed copy cannot undo a later change.
+"""
+
+from collections.abc import Callable
+from datetime import datetime
+from operator import attrgetter
+
+from cellvpp.control.dispatcher.schedule.blocks import (
+    compute_commitment,
+    find_error,
+    find_running_block,
+    join_commitments,
+    merge_blocks,
+)
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.host.majority_clock import MajorityClock
+from cellvpp.control.limits.recovery import may_precede_loss
+from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.entries import LimitTable, Schedule
+from cellvpp.protocol.requests import (
+    CancelBlock,
+    GetSchedule,
+    Refusal,
+    ScheduleRequest,
+    SetSchedule,
+)
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.views import ScheduleView
+
+
+class ScheduleStore:
+    """Runs in the dispatcher's head. It calls `on_change` after each commit."""
+
+    def __init__(
+        self, context: HeadContext, state: DispatcherState, on_change: Callable[[], object]
+    ) -> None:
+        self._context, self._state, self._on_change = context, state, on_change
+        self._proposed = dict(state.schedules)  # the newest, which may not have committed yet
+        self.clock = MajorityClock(context)
+        self._refresh_clock()
+
+    def read_time(self) -> datetime:
+        """Return the replicas' median time, or this node's until a majority has answered."""
+        return self.clock.read_time() or self._context.settings.read_wall_clock()
+
+    def get_active(self, resource: str) -> Schedule:
+        """Return the committed schedule, or an empty one if it awaits confirmation."""
+        schedule = _get_schedule(self._state.schedules, resource)
+        return schedule if self._is_confirmed(schedule) else _get_schedule({}, resource)
+
+    def handle_request(self, request: ScheduleRequest, respond: Respond) -> None:
+        context, resource = self._context, request.resource
+        if resource != DEFAULT_RESOURCE:
+            respond(Refusal("not_found", f"there is no resource named {resource!r}"))
+        elif isinstance(request, GetSchedule):
+            context.answer_confirmed_read(respond, lambda: self._describe_schedule(resource))
+        elif isinstance(result := self._apply_request(request), Refusal):
+            # A deposed head must not refuse what its successor may accept.
+            context.confirm_leadership(lambda: respond(result))
+        else:
+
+            def answer() -> None:
+                self._on_change()
+                respond(self._describe_schedule(resource))
+
+            self._proposed[resource] = result
+            self.clock.request_readings()
+            context.commit(result, answer)
+
+    def _apply_request(self, request: SetSchedule | CancelBlock) -> Schedule | Refusal:
+        """Return the schedule that follows from `request`."""
+        stored, now = _get_schedule(self._proposed, request.resource), self.read_time()
+        if request.request_id == stored.request_id:
+            return stored
+        if request.read_version != stored.version:
+            message = f"the schedule has version {stored.version}, not {request.read_version}"
+            return Refusal("conflict", message)
+        version = max(stored.version, LeaseId(self._context.epoch, 0).pack()) + 1
+        confirmed_version = version
+        if isinstance(request, SetSchedule):
+            blocks = sorted(request.blocks, key=attrgetter("starts_at"))
+            if error := find_error(blocks, stored.blocks, now):
+                return Refusal("invalid_request", error)
+        else:
+            running = find_running_block(stored.blocks, now)
+            blocks = [block for block in stored.blocks if block != running]
+            confirmed_version = stored.confirmed_version
+        removed = sorted(set(stored.blocks).difference(blocks), key=attrgetter("starts_at"))
+        commitment = compute_commitment(removed, now, self._context.timing)
+        return Schedule(
+            request.resource,
+            version,
+            merge_blocks(blocks, stored.blocks, now),
+            request.request_id,
+            confirmed_version,
+            join_commitments(stored.commitment, commitment, now=now),
+        )
+
+    def _is_confirmed(self, schedule: Schedule) -> bool:
+        return not may_precede_loss(LimitTable(schedule.confirmed_version), self._context.epoch)
+
+    def _describe_schedule(self, resource: str) -> ScheduleView:
+        schedule, now = _get_schedule(self._state.schedules, resource), self.read_time()
+        blocks = [block for block in schedule.blocks if block.ends_at > now]
+        commitment = join_commitments(schedule.commitment, now=now)
+        return ScheduleView(
+            resource=resource,
+            version=schedule.version,
+            blocks=blocks,
+            is_confirmed=not blocks or self._is_confirmed(schedule),
+            committed_until=commitment.ends_at if commitment else None,
+        )
+
+    def _refresh_clock(self) -> None:
+        self._context.call_later(self._context.timing.renewal_s, self._refresh_clock)
+        self.clock.request_readings()
+
+
+def _get_schedule(schedules: dict[str, Schedule], resource: str) -> Schedule:
+    return schedules.get(resource) or Schedule(resource, 0, ())

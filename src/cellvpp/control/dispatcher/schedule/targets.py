@@ -1,0 +1,142 @@
+"""Combines the running block with the desk's posts, and says when a target is due without a post.
+
+Invariant: every plan is the running block plus the newest posted change, or else the newest posted
+net export alone. A post counts only until its own expiry, also in a scheduled target that repeats
+it. While a block runs, or a removed one is committed, a plan is made in every interval.
+"""
+
+import math
+from datetime import datetime
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.schedule.blocks import (
+    compute_commitment,
+    find_preceding_block,
+    find_running_block,
+    join_commitments,
+)
+from cellvpp.control.dispatcher.schedule.store import ScheduleStore
+from cellvpp.control.host.context import HeadContext
+from cellvpp.protocol.entries import Plan, PlanOrigin
+from cellvpp.protocol.requests import PostTarget
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, Commitment
+
+SCHEDULE_CLIENT_ID: Final = "schedule"
+
+
+class CombinedTarget(NamedTuple):
+    request: PostTarget  # with the power to clear
+    origin: PlanOrigin
+    expiry_s: float
+
+
+class TargetCombiner:
+    """Call `combine_target` for each plan."""
+
+    def __init__(
+        self, context: HeadContext, store: ScheduleStore, market: Market, inherited: Plan | None
+    ) -> None:
+        self._context, self._store, self._market = context, store, market
+        self._origin = inherited.get_origin() if inherited else PlanOrigin()  # of the newest plan
+        self._planned_s = self._estimate_time_s(inherited.request) if inherited else -math.inf
+        self._posted_expiry_s = -math.inf
+        if posted := self._origin.posted:
+            self._posted_expiry_s = self._estimate_time_s(posted) + context.timing.target_validity_s
+        # Only wall clocks date an inherited post, so this head awaits its end and never repeats it.
+        self._is_inherited = True
+        self._overridden: Commitment | None = None  # as of the first of consecutive overrides
+        self._request_count = 0
+
+    @property
+    def is_overridden(self) -> bool:
+        """Whether a posted net export is in force."""
+        posted = self._get_live_post()
+        return posted is not None and posted.net_export_mw is not None
+
+    def compute_due_s(self) -> float:
+        """Return when the next scheduled target is due, if no post comes first."""
+        timing, now_s, now = self._context.timing, self._context.now_s, self._store.read_time()
+        schedule, origin = self._store.get_active(DEFAULT_RESOURCE), self._origin
+        block, commitment = find_running_block(schedule.blocks, now), schedule.commitment
+        edges = [time for each in schedule.blocks for time in (each.starts_at, each.ends_at)]
+        edge_s = now_s + min(
+            ((time - now).total_seconds() for time in edges if time > now), default=math.inf
+        )
+        is_live = now_s < self._planned_s + timing.target_validity_s
+        has_changed = block != (origin.block if is_live else None)
+        is_committed = commitment is not None and commitment.starts_at <= now < commitment.ends_at
+        if not (block or has_changed or is_committed):
+            return edge_s
+        next_s = self._planned_s + timing.dispatch_interval_s
+        if not origin.is_scheduled and now_s > next_s - timing.retry_s:
+            has_changed = False  # the desk's next post is imminent, and must not queue
+        next_s += 0 if origin.is_scheduled else 2 * timing.retry_s
+        if self._get_live_post():
+            end_s = self._posted_expiry_s - timing.retry_s
+            if self.is_overridden or self._is_inherited:
+                return end_s
+            if end_s < next_s + timing.dispatch_interval_s:
+                next_s = end_s  # a report needs a target that lasts for its interval
+        return now_s if has_changed else min(next_s, edge_s)
+
+    def create_request(self) -> PostTarget:
+        """Return a request for a scheduled target, whose power `combine_target` fills in."""
+        self._request_count += 1
+        request_id = f"{SCHEDULE_CLIENT_ID}-{self._context.epoch}-{self._request_count}"
+        return PostTarget(request_id, self._store.read_time(), 0.0, client_id=SCHEDULE_CLIENT_ID)
+
+    def combine_target(
+        self, request: PostTarget, is_scheduled: bool, expiry_s: float
+    ) -> CombinedTarget:
+        schedule, now = self._store.get_active(DEFAULT_RESOURCE), self._store.read_time()
+        was_overridden, self._is_inherited = self.is_overridden and not self._is_inherited, False
+        posted = self._get_live_post() if is_scheduled else request
+        if not is_scheduled:
+            self._posted_expiry_s = expiry_s
+        elif posted:
+            expiry_s = min(expiry_s, self._posted_expiry_s)
+        block = None
+        if posted and posted.net_export_mw is not None:
+            if not was_overridden:
+                self._overridden = compute_commitment(schedule.blocks, now, self._context.timing)
+        else:
+            self._overridden, block = None, find_running_block(schedule.blocks, now)
+            change_mw = (posted.export_change_mw or 0.0) if posted else 0.0
+            request = self._add_block(request, change_mw, block, now)
+        commitment = join_commitments(schedule.commitment, self._overridden, now=now)
+        self._origin = PlanOrigin(posted, is_scheduled, block, commitment and commitment.ends_at)
+        self._planned_s = self._context.now_s
+        return CombinedTarget(request, self._origin, expiry_s)
+
+    def _add_block(
+        self, request: PostTarget, change_mw: float, block: Block | None, now: datetime
+    ) -> PostTarget:
+        """A ramp starts from the preceding block, or else from the baseline."""
+        if block is None:
+            return replace(request, export_change_mw=change_mw)
+        progress = block.compute_progress(now, self._context.timing.dispatch_interval_s)
+        weighted = [(progress, block)]
+        if progress < 1:
+            previous = find_preceding_block(self._store.get_active(DEFAULT_RESOURCE).blocks, block)
+            weighted += [(1 - progress, previous)] if previous else []
+        change_mw += sum(weight * (each.export_change_mw or 0) for weight, each in weighted)
+        net_weight = sum(weight for weight, each in weighted if each.net_export_mw is not None)
+        if not net_weight:
+            return replace(request, export_change_mw=change_mw)
+        net_mw = change_mw + sum(weight * (each.net_export_mw or 0) for weight, each in weighted)
+        if net_weight < 1:
+            net_mw += (1 - net_weight) * self._market.clear_target(request).baseline_w / 1e6
+        return replace(request, export_change_mw=None, net_export_mw=round(net_mw, 6))
+
+    def _get_live_post(self) -> PostTarget | None:
+        """A posted change of 0 adds nothing, so it does not shorten a scheduled target."""
+        posted, end_s = self._origin.posted, self._posted_expiry_s - self._context.timing.retry_s
+        is_live = posted and posted.export_change_mw != 0 and self._context.now_s < end_s
+        return posted if is_live else None
+
+    def _estimate_time_s(self, request: PostTarget) -> float:
+        age = self._context.settings.read_wall_clock() - request.issued_at
+        return self._context.now_s - max(age.total_seconds(), 0)

@@ -1,0 +1,49 @@
+"""The time by the wall clocks of a group's replicas, which one wrong clock cannot move."""
+
+from datetime import UTC, datetime
+from typing import Final
+
+from cellvpp.control.host.context import HeadContext
+from cellvpp.protocol.messages import ClockQuery, ClockReading
+
+TOLERANCE_S: Final = 2  # of a reading's delay, and of the difference between correct clocks
+
+
+class MajorityClock:
+    """The median of the replicas' wall clocks, each kept as an offset from the monotonic clock."""
+
+    def __init__(self, context: HeadContext) -> None:
+        self._context = context
+        self._started_s = self._queried_s = context.now_s
+        self._offsets_s: dict[int, float] = {}  # by node
+        self.request_readings()
+
+    def request_readings(self) -> None:
+        context = self._context
+        self._queried_s = context.now_s
+        for node_id in context.list_nodes(context.group):
+            context.send_to_node(node_id, ClockQuery(context.topology.index.version, context.group))
+
+    def handle_reading(self, reading: ClockReading) -> None:
+        now_s = self._context.now_s
+        if now_s <= self._queried_s + TOLERANCE_S or reading.node not in self._offsets_s:
+            self._offsets_s[reading.node] = reading.time.timestamp() - now_s
+
+    def read_time(self) -> datetime | None:
+        """Return None without a majority of clocks.
+
+        A reading's delay makes its clock seem early, so of two that agree the later one counts.
+        """
+        if not (offsets_s := self._list_middle_offsets_s()):
+            return None
+        earlier_s, later_s = offsets_s
+        offset_s = later_s if later_s - earlier_s <= TOLERANCE_S else earlier_s
+        return datetime.fromtimestamp(self._context.now_s + offset_s, UTC)
+
+    def _list_middle_offsets_s(self) -> list[float]:
+        """Return the lower and the upper median, or nothing without a majority of clocks."""
+        node_ids = self._context.list_nodes(self._context.group)
+        offsets_s = sorted(self._offsets_s[each] for each in node_ids if each in self._offsets_s)
+        if 2 * len(offsets_s) <= len(node_ids):
+            return []
+        return [offsets_s[(len(offsets_s) - each) // 2] for each in (1, 0)]

@@ -1,0 +1,56 @@
+"""A plant in virtual time that has a schedule and no desk."""
+
+from datetime import timedelta
+from uuid import uuid4
+
+from cellvpp.audit.tracking import TrackingMeter
+from cellvpp.protocol.requests import (
+    CancelBlock,
+    GetSchedule,
+    ListReports,
+    SetSchedule,
+)
+from cellvpp.protocol.schedule import Block
+from cellvpp.protocol.views import ReportPage, ScheduleView
+
+
+def create_block(cluster, start_s, duration_s=300, **terms):
+    return Block(cluster.read_wall_clock() + timedelta(seconds=start_s), duration_s, **terms)
+
+
+def get_schedule(cluster):
+    return cluster.send_request(GetSchedule("default"), ScheduleView)
+
+
+def set_schedule(cluster, *blocks):
+    request = SetSchedule("default", blocks, get_schedule(cluster).version, uuid4().hex)
+    return cluster.send_request(request, ScheduleView)
+
+
+def cancel_block(cluster):
+    request = CancelBlock("default", get_schedule(cluster).version, uuid4().hex)
+    return cluster.send_request(request, ScheduleView)
+
+
+def list_reports(cluster):
+    return cluster.send_request(ListReports(1000), ReportPage).dispatches
+
+
+def measure_power_mw(cluster):
+    """Return the true change and the true net export."""
+    change_w = net_export_w = 0
+    for shard in cluster.fleet.machine.simulations.values():
+        homes = shard.homes
+        meter = TrackingMeter(homes.equipment.powers, homes.leases.state, homes.polled.is_polled)
+        shard_change_w, shard_export_w = meter.measure_step()
+        change_w, net_export_w = change_w + shard_change_w, net_export_w + shard_export_w
+    return change_w / 1e6, net_export_w / 1e6
+
+
+def sample_changes_mw(cluster, duration_s):
+    """Return the true change after each second."""
+    changes_mw = []
+    for _ in range(duration_s):
+        cluster.run_for(1)
+        changes_mw.append(measure_power_mw(cluster)[0])
+    return changes_mw
