@@ -20,8 +20,8 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.majority_clock import MajorityClock
 from cellvpp.control.limits.recovery import may_precede_loss
-from cellvpp.leases.terms import LeaseId
-from cellvpp.protocol.entries import LimitTable, Schedule
+from cellvpp.counters import compute_first_version
+from cellvpp.protocol.entries import Schedule
 from cellvpp.protocol.requests import (
     CancelBlock,
     GetSchedule,
@@ -80,7 +80,7 @@ class ScheduleStore:
         if request.read_version != stored.version:
             message = f"the schedule has version {stored.version}, not {request.read_version}"
             return Refusal("conflict", message)
-        version = max(stored.version, LeaseId(self._context.epoch, 0).pack()) + 1
+        version = max(stored.version, compute_first_version(self._context.epoch)) + 1
         confirmed_version = version
         if isinstance(request, SetSchedule):
             blocks = sorted(request.blocks, key=attrgetter("starts_at"))
@@ -102,7 +102,7 @@ class ScheduleStore:
         )
 
     def _is_confirmed(self, schedule: Schedule) -> bool:
-        return not may_precede_loss(LimitTable(schedule.confirmed_version), self._context.epoch)
+        return not may_precede_loss(schedule.confirmed_version, self._context)
 
     def _describe_schedule(self, resource: str) -> ScheduleView:
         schedule, now = _get_schedule(self._state.schedules, resource), self.read_time()
