@@ -1,5 +1,7 @@
 """Drives the network checkers with scripted powers, with no simulator and no controller."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from cellvpp.audit.network.shard import ShardNetwork, TrueWorld
@@ -8,10 +10,11 @@ from cellvpp.audit.network.worst_case import WorstCaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.grid.model import POLLED_CLASS, Regulators
-from cellvpp.leases.terms import LeaseClass
+from cellvpp.leases.terms import LeaseClass, Token
 from cellvpp.numerics.arrays import SOLAR
+from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.envelopes.model_support import build_single_cell
@@ -69,10 +72,11 @@ class NetworkHarness:
         self.source_pu, self.time_s = float(grid.source_voltage_pu[0]), 0.0
         self.absorbed_var = np.zeros(count, np.float32)  # on command
         self.clear_sky_w = grid.homes.solar_w.copy()
-        self.failures, self.records = [], []
+        self.failures, self.records, self.status = [], [], LEASED
         world = TrueWorld(
             grid, bool(records), np.int64(noncompliant_homes), lambda: self.clear_sky_w, curve_var
         )
+        planning = {"direct_change": ChangeBound(load_step_kw=12)} | planning
         limits = derive_network_limits(grid, Planning(power_factor=1, **planning))
         self.network = ShardNetwork(records or grid, world, limits, TIMING)
         recorder = Recorder(0, lambda: self.time_s, self.records.append)
@@ -91,6 +95,10 @@ class NetworkHarness:
             injections = Injections(
                 active_w, reactive_var, np.float32([self.source_pu]), (0.0, 0.0), taps=self._taps
             )
+            frame = SimpleNamespace(
+                load_w=self.load_w, status=self.status, token=Token(0, self.time_s)
+            )
+            self.network.reported_loads.record_loads(frame, np.arange(len(self.load_w)))
             self.network.observe_curves(self.time_s)
             self.failures += self.steps.start_step(injections, load_var, self.time_s)
             solution = self._flow.try_solve_feeders(injections, range(1))

@@ -1,7 +1,5 @@
 """The box of the defaults and the live box each pass at a limit, and fail just beyond it."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -12,7 +10,6 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.equipment import Supplies
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
-from cellvpp.leases.terms import Token
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from tests.audit.network.support import (
     NetworkHarness,
@@ -127,14 +124,14 @@ def test_growth_may_rest_only_on_a_recent_reading(polled_homes, age_s, is_safe):
 
 @pytest.mark.parametrize(
     ("status", "reported_w", "is_safe"),
-    [(LEASED, 2000, True), (LEASED, 2300, False), (OFFLINE, 2000, False)],
+    [(OFFLINE, 10_000, True), (OFFLINE, 10_100, False), (LEASED, 10_000, False)],
 )
 def test_box_must_hold_at_the_load_last_reported(status, reported_w, is_safe):
-    harness = start_harness(build_street(), load_w=5000)
-    frame = SimpleNamespace(load_w=np.int32([reported_w]), status=status, token=Token(0, 0.0))
-    harness.network.reported_loads.record_loads(frame, np.arange(1))
+    harness = start_harness(build_street(), load_w=reported_w)
+    harness.status, harness.load_w[:] = status, 13_000
+    harness.run_for(20)
 
-    assert (not harness.issue_limits(0, -compute_export_w(0.94) - 2000)) == is_safe
+    assert (not harness.issue_limits(0, -compute_export_w(0.94) - 10_000)) == is_safe
 
 
 def test_exceeded_limit_fails_only_the_growth_that_worsens_it():
