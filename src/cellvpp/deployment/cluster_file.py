@@ -61,6 +61,7 @@ class ClusterSpec(Table, frozen=True):
     shard_count: int | None = None
     cells_per_group: int = DEFAULT_CELLS_PER_GROUP
     polled_fraction: float = 0.0  # of the homes without a battery
+    polled_battery_fraction: float = 0.0  # of the homes with one
     separate_heads: bool = False
     external_home_count: int = 0  # served by an external gateway, beside the simulated fleets
 

@@ -114,7 +114,7 @@ def create_cluster_config(
     nodes = list_nodes(hosts)
     if len(nodes) < spec.replicas:
         raise InputError(f"replicas = {spec.replicas} exceeds the node count of {len(nodes)}")
-    source = open_grid(spec.grid, spec.polled_fraction)
+    source = open_grid(spec.grid, spec.polled_fraction, spec.polled_battery_fraction)
     shard_count = spec.shard_count or choose_shard_count(
         source.layout, len(nodes), spec.cells_per_group
     )

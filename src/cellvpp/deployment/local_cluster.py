@@ -76,7 +76,7 @@ def _check_resumable(
     fingerprint = (
         index.source_fingerprint
         if keeps_grid
-        else open_grid(spec.grid, spec.polled_fraction).fingerprint
+        else open_grid(spec.grid, spec.polled_fraction, spec.polled_battery_fraction).fingerprint
     )
     planning = spec.planning
     if index.planning.ambiguous_tap_factor == 1 > planning.ambiguous_tap_factor:

@@ -55,23 +55,28 @@ class GeneratedGrid:
 
 
 class PolledGrid:
-    """A grid in which `fraction` of the homes without a battery are in the polled lease class."""
+    """A grid in which `fractions` of the homes without and with a battery are polled."""
 
-    def __init__(self, source: GridSource, fraction: float) -> None:
-        self._source, self._fraction = source, fraction
+    def __init__(self, source: GridSource, fractions: tuple[float, float]) -> None:
+        self._source, self._fractions = source, fractions
         self.layout, self.phase_count = source.layout, source.phase_count
-        self.fingerprint = xxhash.xxh3_64_hexdigest(f"{source.fingerprint} {fraction}".encode())
+        text = f"{source.fingerprint} {fractions if fractions[1] else fractions[0]}"
+        self.fingerprint = xxhash.xxh3_64_hexdigest(text.encode())
 
     def build(self, feeders: range) -> Grid:
         grid = self._source.build(feeders)
         draws = np.random.Generator(np.random.PCG64(0).advance(int(grid.ids.homes[0])))
-        is_polled = (draws.random(grid.home_count) < self._fraction) & (grid.homes.battery_w == 0)
+        fractions = np.where(grid.homes.battery_w == 0, *self._fractions)
+        is_polled = draws.random(grid.home_count) < fractions
         contracts = grid.get_contracts()
         lease_class = np.where(is_polled, np.uint8(POLLED_CLASS), contracts.lease_class)
         return grid._replace(contracts=contracts._replace(lease_class=lease_class))
 
 
-def open_grid(spec: GridSpec, polled_fraction: float = 0.0) -> GridSource:
+def open_grid(
+    spec: GridSpec, polled_fraction: float = 0.0, polled_battery_fraction: float = 0.0
+) -> GridSource:
     """Open a preset, or a network that `prepare_grid` has imported."""
     source = GeneratedGrid(spec) if spec.network is None else StoredGrid.load(Path(spec.network))
-    return PolledGrid(source, polled_fraction) if polled_fraction else source
+    fractions = polled_fraction, polled_battery_fraction
+    return PolledGrid(source, fractions) if any(fractions) else source

@@ -36,7 +36,7 @@ def play_baselines(
     scenario: Scenario, records: RunRecords, physics_step_s: float, on_sample: Callable[[], None]
 ) -> dict[str, Baseline]:
     """Call `on_sample` once for each baseline, shard and interval of the run in `records`."""
-    source = open_grid(scenario.grid, scenario.field.polled_fraction)
+    source = open_grid(scenario.grid, *scenario.field.polled_fractions)
     shard_count = len(records.topology.shards)
     index, store = compile_in_memory(source, scenario.planning, scenario.timing, shard_count)
     baselines = {}

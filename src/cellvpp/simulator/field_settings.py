@@ -77,6 +77,7 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     unresponsive_fraction: Fraction | None = None
     response_time_factor: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
     polled_fraction: Fraction = 0.0  # of the homes without a battery
+    polled_battery_fraction: Fraction = 0.0  # of the homes with one
     poll_interval_s: Annotated[float, msgspec.Meta(ge=10, le=1800)] = 300.0
     silent_homes: bool = False  # every home without a device sends nothing
     battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
@@ -117,10 +118,14 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def count_initially_online(self, home_count: int) -> int:
         return home_count - self.create_model().count_initially_offline(home_count)
 
+    @property
+    def polled_fractions(self) -> tuple[float, float]:
+        return self.polled_fraction, self.polled_battery_fraction
+
     def extend_timing(self, timing: Timing) -> Timing:
         """Raise each `settle_s` to the model's, and the grant lease to cover it."""
         settle_s = FIELD_MODELS[self.model].settle_s or 0
-        if self.polled_fraction and not timing.polled:
+        if any(self.polled_fractions) and not timing.polled:
             default = LeaseClass()
             scale = self.poll_interval_s / default.renewal_s
             polled = LeaseClass(*(scale * value_s for value_s in msgspec.structs.astuple(default)))

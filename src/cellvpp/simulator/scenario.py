@@ -86,7 +86,11 @@ class Scenario(ClusterSettings, frozen=True):
         return self.desk.list_dispatch_targets(self.dispatch_count, self.seed)
 
     def create_cluster_spec(self) -> ClusterSpec:
-        return replace(super().create_cluster_spec(), polled_fraction=self.field.polled_fraction)
+        return replace(
+            super().create_cluster_spec(),
+            polled_fraction=self.field.polled_fraction,
+            polled_battery_fraction=self.field.polled_battery_fraction,
+        )
 
     def check_events(self, layout: Layout, node_count: int) -> None:
         """Raise `InputError` if an event or a sample does not fit the grid or the cluster."""

@@ -51,6 +51,9 @@ from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.checksums import list_false_ids
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
+    AVAILABILITY_READING,
+    BLOCK_CONTROL,
+    BLOCK_FIELDS,
     LEASED,
     OFFLINE,
     REACTIVE_CONTROL,
@@ -69,6 +72,16 @@ _VOLTAGE_MPU: Final = create_exact_range(500, 1500)
 _LIMIT_W: Final = create_exact_range(0, MAX_HOME_POWER_W)
 _EXPORT_LIMIT_W: Final = create_exact_range(NO_GENERATION_W, MAX_HOME_POWER_W)
 _AGE_MS: Final = create_exact_range(0, 86_400_000)
+_BLOCK_TIME_MS: Final = create_exact_range(-2 * 86_400_000, 2 * 86_400_000)
+_BATTERY_CHANGE_W: Final = create_exact_range(-MAX_HOME_POWER_W, MAX_HOME_POWER_W)
+_BLOCK_RANGES: Final = {
+    name: valid
+    for names in BLOCK_FIELDS
+    for name, valid in zip(
+        names, (_BLOCK_TIME_MS, _BLOCK_TIME_MS, _LIMIT_W, _LIMIT_W, _BATTERY_CHANGE_W), strict=True
+    )
+}
+_CAPABILITIES: Final = REACTIVE_CONTROL | VOLT_VAR_DISABLED | BLOCK_CONTROL | AVAILABILITY_READING
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch
 
@@ -183,13 +196,14 @@ class FrameValidator:
             "estimated_load_w": self._ranges.home_load_w,
             "export_limit_w": _EXPORT_LIMIT_W,
             "import_limit_w": _LIMIT_W,
+            **_BLOCK_RANGES,
         }
         readings: dict[str, Any] = {
             name: self._discard_faults(gateway, frame, name, valid, is_online)
             for name, valid in _select_ranges(gateway, frame, ranges)
         }
         if frame.capabilities is not None:
-            readings["capabilities"] = frame.capabilities & (REACTIVE_CONTROL | VOLT_VAR_DISABLED)
+            readings["capabilities"] = frame.capabilities & _CAPABILITIES
         return readings
 
     def _validate_powers(

@@ -101,6 +101,10 @@ class HomeLeases:
         self._settled_s = -np.inf
         self.has_new_commands = True  # set with each change of the applied limits or setpoints
 
+    @property
+    def true_s_per_local_s(self) -> Float32Array:
+        return self._clocks.true_s_per_local_s
+
     def record_tokens(
         self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
     ) -> None:

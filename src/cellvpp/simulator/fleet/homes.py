@@ -156,8 +156,11 @@ class SimulatedHomes:
     def _update_powers(self, is_step: bool, checks_leases: bool = False) -> None:
         powers, now_s = self.equipment.powers, self._scheduler.now_s
         is_static = self.actuators.is_exact and not self.inverters.has_overrides
-        if is_step or self.leases.has_new_commands or not is_static:
+        has_new_commands = self.leases.has_new_commands or now_s >= self.polled.blocks.next_edge_s
+        if is_step or has_new_commands or not is_static:
             self.leases.has_new_commands = False
+            rates = self.leases.true_s_per_local_s
+            self.polled.blocks.apply_terms(powers, self.leases.state, rates, now_s)
             self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
         # Before the inverters override their commands, which no lease can prevent.
         if checks_leases:

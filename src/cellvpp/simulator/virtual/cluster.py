@@ -230,7 +230,7 @@ def _create_settings(
     gateway_count: int,
 ) -> NodeSettings:
     """Return the settings that all nodes share, with placeholders for the identity."""
-    table, source = scenario.cluster, open_grid(scenario.grid, scenario.field.polled_fraction)
+    table, source = scenario.cluster, open_grid(scenario.grid, *scenario.field.polled_fractions)
     node_count = table.nodes or max(table.replicas, table.sites)
     scenario.check_events(source.layout, node_count)
     nodes = [

@@ -30,7 +30,7 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array
+from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float32Array, Float64Array
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
@@ -112,6 +112,13 @@ class PolledEstimator:
         times_s = self._context.now_s + compute_leads_s(self._context.timing)
         forecast.polled_w[:] = np.column_stack([self._predict_cells_w(each) for each in times_s])
         offers.committed_w[:] = self._compute_committed_w()
+
+    def apply_blocks(self, preferred_w: Float32Array) -> None:
+        """Replace `preferred_w`, (homes of the shard,), by the power of each home in a block."""
+        change_w = self._predict_homes_w(self._context.now_s)
+        if len(indices := np.flatnonzero(change_w)):
+            power_w = self.powers.compute_power_w() + change_w
+            preferred_w[self.devices.homes[indices]] = power_w[indices]
 
     def describe_held_blocks(self) -> HeldBlocks | None:
         """Return what a new head needs to estimate the homes whose gateway it cannot reach."""
