@@ -198,7 +198,7 @@ class PolledEstimator:
         )
         self._held_terms, self._fetched_s = self._no_terms, fetched_s
         if telemetry.fetched_blocks is not None:
-            held = BlockTerms(*telemetry.fetched_blocks.take(homes, axis=2))
+            held = BlockTerms(*telemetry.fetched_blocks.take(homes, axis=2).swapaxes(0, 1))
             self._held_terms = held.clip_period(fetched_s, expiry_s)
         polls_s = self._context.timing.predict_polls_s(fetched_s, now_s)
         self._polls_s = np.where(self._is_online, polls_s, np.inf)
