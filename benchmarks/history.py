@@ -43,8 +43,11 @@ def measure_accuracy(cluster, directory):
     cluster.run_for(30)
     rows = history.read_rows("homes").filter(pl.col("start") >= start)
     for columns, true_wh in (
-        ("net_export_wh", wh_per_mw * sum(score.true_net_export_mw for score in scores)),
-        ("dispatched_wh", wh_per_mw * sum(score.true_mw for score in scores)),
+        (
+            "^(backfill_)?net_export_wh$",
+            wh_per_mw * sum(score.true_net_export_mw for score in scores),
+        ),
+        ("^(backfill_)?dispatched_wh$", wh_per_mw * sum(score.true_mw for score in scores)),
         ("^curtailed_.*$", curtailed_wh),
     ):
         stored_wh = rows.select(pl.sum_horizontal(columns).cast(pl.Int64).sum()).item()

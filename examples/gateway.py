@@ -30,6 +30,8 @@ UINT8, INT32, FLOAT32, NARROW_INT32 = 2, 4, 6, 8
 FORMATS = {UINT8: "B", INT32: "i", FLOAT32: "f", NARROW_INT32: "h"}
 UNKNOWN = {INT32: -(2**31), NARROW_INT32: -(2**15)}
 MAX_INT32 = 2**31 - 1
+COUNTERS = ("net_export_ws", "change_ws", "curtailed_dispatch_ws")
+COUNTER_MODULUS = 2**31
 OFFLINE, LAPSED, LEASED = 0, 1, 2
 VOLT_VAR_DISABLED = 4
 POLLED_CLASS = 1
@@ -107,6 +109,8 @@ class Home:
         self.preferred_w, self.minimum_w, self.maximum_w, self.measured_w = (
             dict.fromkeys(KINDS, 0) for _ in range(4)
         )
+        self.energy_ws, self.counted_w = dict.fromkeys(COUNTERS, 0.0), {}
+        self.counted_s, self.counter_epoch = read_clock_s(), secrets.randbits(31)
         self.control_devices()
 
     def read_devices(self):
@@ -139,10 +143,15 @@ class Home:
 
     def control_devices(self):
         """An `OSError` from the devices takes only this home offline."""
+        previous_s, self.counted_s = self.counted_s, read_clock_s()
+        for name, power_w in self.counted_w.items():
+            self.energy_ws[name] += power_w * (self.counted_s - previous_s)
         try:
             self.change_w, self.is_online = self._apply_leases(), True
+            self.counted_w = dict(zip(COUNTERS, self._measure_counted_powers_w(), strict=True))
         except OSError:
             self.change_w, self.is_online = None, False
+            self.counted_w, self.counter_epoch = {}, secrets.randbits(31)  # the counters stop
 
     def get_confirmed_w(self, lease_id):
         return self.change_w if self.setpoints.id == lease_id or not self.is_online else 0
@@ -168,6 +177,11 @@ class Home:
             preferred_w, -import_limit_w, max(export_limit_w + self.load_w, 0)
         )
 
+    def _measure_counted_powers_w(self):
+        is_dispatched = any((self.setpoints.get_live_value() or {}).values())
+        curtailed_w = max(self.baseline_solar_w - self.measured_w["solar"], 0) * is_dispatched
+        return self.total_w - self.load_w, self.measure_change_w(), curtailed_w
+
     def _apply_leases(self):
         """Set the devices from the live leases or the default, and return the accepted change."""
         limits_w = self.envelope.get_live_value()
@@ -178,6 +192,7 @@ class Home:
         self.bounds_w = -import_limit_w, max(export_limit_w + self.load_w, 0)
         powers_w = dict(self.preferred_w)
         baseline_w = self._shift_total(powers_w, sum(powers_w.values()))
+        self.baseline_solar_w = powers_w["solar"]
         changes_w = self.setpoints.get_live_value() or {}
         for kind, change_w in changes_w.items():
             self._move_device(powers_w, kind, change_w)
@@ -321,6 +336,9 @@ class Shard:
             readings["measured_w"] = [home.measured_w[kind] for home, kind in devices]
         if frame.get("needs_home_readings"):
             readings["net_export_w"] = [home.total_w - home.load_w for home in homes]
+            readings["counter_epoch"] = [home.counter_epoch for home in homes]
+            for name in COUNTERS:
+                readings[name] = [round(home.energy_ws[name]) % COUNTER_MODULUS for home in homes]
         capabilities = [VOLT_VAR_DISABLED * (not home.has_volt_var) for home in homes]
         reply(
             "Telemetry",

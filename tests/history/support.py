@@ -51,16 +51,10 @@ def create_sample(time_s, home_count=2, shard=0, model_version=1, limit_names=()
     return HistorySample(shard, time_s, model_version, ids, *starts, dict(limit_names), parts)
 
 
-def create_chain(times_s, provisional_times_s=(), **columns):
-    """Return a sample for each time but the first. A provisional one has no net export."""
+def create_chain(times_s, **columns):
+    """Return a sample for each time but the first."""
     return [
-        msgspec.structs.replace(
-            create_sample(
-                time_s, **{"net_export_w": 3600 * (time_s not in provisional_times_s)} | columns
-            ),
-            since_s=since_s,
-            is_provisional=time_s in provisional_times_s,
-        )
+        msgspec.structs.replace(create_sample(time_s, **columns), since_s=since_s)
         for since_s, time_s in pairwise(times_s)
     ]
 

@@ -1,11 +1,11 @@
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.history.rows import SCHEMA, add_rows, round_rows
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.history import Cause
 from tests.history.support import create_chain, create_sample
-from tests.known_issues import mark_known_issue
 
 
 def select_columns(table, *names):
@@ -89,37 +89,37 @@ def test_offline_home_adds_nothing_to_the_limits_of_its_cell():
         assert table["export_limit_w"].sum() == 3000
 
 
-@pytest.mark.parametrize("provisional_times_s", [(5,), (105,), (105, 115, 125), (305,)])
-def test_near_sample_counts_instead_of_a_provisional_one(provisional_times_s):
-    homes = sum_period(0, create_chain(range(-5, 316, 10), provisional_times_s))["homes"]
-    assert select_columns(homes, "observed_s", "net_export_wh") == 2 * [(300, 300)]
-    assert homes["estimated_s"].min() >= 5 * len(provisional_times_s)
-
-
 def test_time_of_a_missing_logged_sample_is_not_observed():
     samples = create_chain(range(-5, 316, 10))
     del samples[7]
     assert sum_period(0, samples)["homes"]["observed_s"].to_list() == [290, 290]
 
 
-@pytest.mark.parametrize("new_shard_delay_s", [-3, 0, 4])
-def test_home_that_moves_in_a_partial_period_is_not_counted_twice(new_shard_delay_s):
-    old_shard = [create_sample(time_s, 3) for time_s in range(10, 41, 10)]
-    old_shard += [create_sample(time_s, 2, 0, 2) for time_s in range(50, 101, 10)]
-    new_shard = [create_sample(time_s, 2, 1) for time_s in range(10, 41, 10)]
-    new_times_s = 50 + new_shard_delay_s, *range(60, 101, 10)
-    new_shard += [create_sample(time_s, 3, 1, 2) for time_s in new_times_s]
-    rows = pl.concat(sum_period(0, samples)["homes"] for samples in (old_shard, new_shard))
+def create_moving_shards(old_end_s, new_start_s, end_s, model_since_s):
+    """Return the samples of two shards of 2 homes each, between which home 2 moves."""
+    shards = []
+    for shard, (counts, first_s) in enumerate([((3, 2), 50), ((2, 3), new_start_s)]):
+        old_times_s = (10, 20, 30, old_end_s if shard == 0 else 40)
+        shards.append([create_sample(time_s, counts[0], shard) for time_s in old_times_s])
+        for time_s in first_s, *range(60, end_s + 1, 10):
+            sample = create_sample(time_s, counts[1], shard, 2)
+            shards[-1].append(replace(sample, model_since_s=model_since_s))
+    return shards
+
+
+@pytest.mark.parametrize(
+    ("new_start_s", "model_since_s"), [(47, 44), (50, 44), (54, 44), (47, None), (47, 3600)]
+)
+def test_home_that_moves_in_a_partial_period_is_not_counted_twice(new_start_s, model_since_s):
+    shards = create_moving_shards(40, new_start_s, 100, model_since_s)
+    rows = pl.concat(sum_period(0, samples)["homes"] for samples in shards)
 
     moved = round_rows(add_rows(rows.filter(id=2)))
     assert select_columns(moved, "observed_s", "net_export_wh") == [(100, 100)]
 
 
-@mark_known_issue("each shard switches models at its own first sample")
-def test_feeders_sum_their_cells_in_the_period_of_a_move():
-    old_shard = [create_sample(time_s, 3) for time_s in range(10, 41, 10)]
-    old_shard += [create_sample(time_s, 2, 0, 2) for time_s in range(50, 301, 10)]
-    new_shard = [create_sample(time_s, 2, 1) for time_s in range(10, 41, 10)]
-    new_shard += [create_sample(time_s, 3, 1, 2) for time_s in (54, *range(60, 301, 10))]
-    feeders = pl.concat(sum_period(0, samples)["feeders"] for samples in (old_shard, new_shard))
-    assert feeders["net_export_wh"].sum() == 5 * 300
+@pytest.mark.parametrize("old_end_s", [40, 47])  # the old shard can activate the model late
+def test_feeders_sum_their_cells_in_the_period_of_a_move(old_end_s):
+    shards = create_moving_shards(old_end_s, 54, 300, model_since_s=44)
+    feeders = pl.concat(sum_period(0, samples)["feeders"] for samples in shards)
+    assert feeders["net_export_wh"].to_list() == [2 * 300 + 44, 2 * 300 + 256]

@@ -20,7 +20,7 @@ from cellvpp.deployment.files import write_file_atomically
 SAMPLE_KIND: Final = "samples"  # its blocks are shards; the other kinds are axes
 _PATH_PATTERN: Final = re.compile(
     r"((?:homes|cells|feeders|samples)/[0-9]{1,10})/"
-    r"([0-9]{1,12})-([0-9]{1,12})-([0-9a-f]{16})\.(?:parquet|sample|manifest)"
+    r"([0-9]{1,12})-([0-9]{1,12})-([0-9a-f]{16})\.(?:parquet|sample|manifest|counters)"
 )
 
 _logger = logging.getLogger(__name__)

@@ -34,6 +34,9 @@ SCHEMA: Final = pl.Schema(
             # For an element that changes shard, where this row's time starts or ends in the period:
             "arrival_offset_s": pl.Int32,
             "departure_offset_s": pl.Int32,
+            # Files up to 0.5.0 lack these:
+            "backfill_net_export_wh": pl.Int32,
+            "backfill_dispatched_wh": pl.Int32,
         }
     )
 )

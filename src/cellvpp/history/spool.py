@@ -5,7 +5,8 @@ shard's primary replica sums a period at once. Another does so only if it lacks 
 time at which it would delete the samples.
 
 A sample's file spans the time since the previous logged sample, so the names form a chain. A
-sample is known to be logged once another continues from it.
+sample is known to be logged once another continues from it. A summation also leaves a checkpoint
+of the homes' energy counters, which outlives its samples, and from which the next period starts.
 """
 
 import logging
@@ -19,6 +20,7 @@ import msgspec
 from polars.exceptions import PanicException
 
 from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.history.counters import Checkpoint, ShardCounters
 from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
 from cellvpp.history.store import HistoryStore
 from cellvpp.history.summation import sum_period
@@ -28,6 +30,8 @@ from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S, PERIOD_S, FailedPeri
 IDLE_TIMEOUT_S: Final = 2 * MAX_SAMPLE_INTERVAL_S
 RETRY_INTERVAL_S: Final = 30  # of a summation that has failed
 _SAMPLE_DECODER: Final = create_decoder(HistorySample)
+_CHECKPOINT_DECODER: Final = create_decoder(Checkpoint)
+_CHECKPOINT_EXTENSION: Final = "counters"
 
 _logger = logging.getLogger(__name__)
 
@@ -43,7 +47,8 @@ class _Period:
 class _PeriodFiles(NamedTuple):
     own: set[HistoryFile]
     manifests: set[HistoryFile]
-    samples: list[HistoryFile]  # its own, the one that closes it, and that one's successor
+    # Any checkpoint before it, its own samples, the one that closes it, and that one's successor.
+    samples: list[HistoryFile]
     is_closed: bool
 
 
@@ -90,12 +95,34 @@ def _get_shard_id(directory: str) -> int:
 
 def _group_files(files: list[HistoryFile]) -> dict[int, _PeriodFiles]:
     """Return one shard's files by the start of their period, in order."""
-    all_samples, periods = [file for file in files if file.path.endswith(".sample")], {}
+    checkpoints, periods = _list_checkpoints(files), {}
+    files = [file for file in files if file not in checkpoints]
+    all_samples = [file for file in files if file.path.endswith(".sample")]
     for start_s in sorted(set(map(get_period_start_s, files))):
         own = {file for file in files if get_period_start_s(file) == start_s}
-        manifests = own.difference(all_samples)
-        periods[start_s] = _PeriodFiles(own, manifests, *_select_samples(all_samples, start_s))
+        samples, is_closed = _select_samples(all_samples, start_s)
+        inputs = _select_checkpoint(checkpoints, samples, start_s) + samples
+        periods[start_s] = _PeriodFiles(own, own.difference(all_samples), inputs, is_closed)
     return periods
+
+
+def _list_checkpoints(files: list[HistoryFile]) -> list[HistoryFile]:
+    return [file for file in files if file.path.endswith(_CHECKPOINT_EXTENSION)]
+
+
+def _select_checkpoint(
+    checkpoints: list[HistoryFile], samples: list[HistoryFile], start_s: int
+) -> list[HistoryFile]:
+    """Return the checkpoint that has all the time which earlier periods count, if it is here.
+
+    The length of a checkpoint's span is the time that its period's samples have covered.
+    """
+    if not samples or (first := samples[0]).start_s == first.end_s:
+        return []
+    has_closed_previous = first.end_s <= start_s + MAX_SAMPLE_INTERVAL_S
+    least_s = start_s if has_closed_previous else min(first.start_s, start_s)
+    usable = [each for each in checkpoints if least_s <= each.end_s <= start_s]
+    return sorted(usable, key=lambda each: (each.end_s, -each.start_s))[-1:]
 
 
 def _select_samples(files: list[HistoryFile], start_s: int) -> tuple[list[HistoryFile], bool]:
@@ -141,8 +168,9 @@ class SampleSpool:
 
     def finish_periods(self, directory: str, now_s: float, is_primary: bool = True) -> None:
         """Write the rows of a shard's finished periods, and again if a late sample has arrived."""
-        periods, groups = self._periods[directory], _group_files(self._files.list_files(directory))
-        for start_s, (own, manifests, samples, is_closed) in groups.items():
+        periods, files = self._periods[directory], self._files.list_files(directory)
+        checkpoints = _list_checkpoints(files)
+        for start_s, (own, manifests, samples, is_closed) in _group_files(files).items():
             period = periods.get(start_s)
             if period is None or period.samples != samples:
                 period = periods[start_s] = _Period(samples, now_s)
@@ -151,9 +179,13 @@ class SampleSpool:
                 if now_s >= period.failed_s + RETRY_INTERVAL_S:
                     period.is_summed = self._sum_samples(directory, start_s, manifests, samples)
                     period.failed_s = -math.inf if period.is_summed else now_s
+                    if _list_checkpoints(self._files.list_files(directory)) != checkpoints:
+                        return self.finish_periods(directory, now_s, is_primary)
             elif idle_s > IDLE_TIMEOUT_S + (0 if is_closed else PERIOD_S):
-                self._files.supersede_files([*own - manifests, *manifests])
+                used = [each for each in checkpoints if each.end_s <= start_s]
+                self._files.supersede_files([*own - manifests, *manifests, *used])
                 del periods[start_s]
+        return None
 
     def list_failed_periods(self) -> list[FailedPeriod]:
         """Another thread may call this during `finish_periods`."""
@@ -177,14 +209,19 @@ class SampleSpool:
         return True
 
     def _write_rows(self, directory: str, start_s: int, files: list[HistoryFile]) -> None:
-        samples = {
-            file.path: _SAMPLE_DECODER.decode(content)
-            for file in files
-            if (content := self._files.read_file(file))
-        }
-        if not samples:
+        contents = {file: content for file in files if (content := self._files.read_file(file))}
+        manifest, checkpoint = _Manifest([file.path for file in contents], []), None
+        for file in _list_checkpoints(list(contents)):
+            checkpoint = _CHECKPOINT_DECODER.decode(contents.pop(file))
+        if not (samples := list(map(_SAMPLE_DECODER.decode, contents.values()))):
             return
-        manifest, tables = _Manifest(list(samples), []), sum_period(start_s, list(samples.values()))
+        counters = ShardCounters(checkpoint)
+        tables = sum_period(start_s, samples, counters)
+        if any(sample.counter_parts for sample in samples):
+            span_s = counters.end_s - counters.booked_s, counters.end_s
+            content = ENCODER.encode(counters.create_checkpoint())
+            path = self._files.create_file(directory, *span_s, content, _CHECKPOINT_EXTENSION)
+            manifest.row_paths.append(path)
         if not all(self._store.covers_rows(axis, start_s, table) for axis, table in tables.items()):
             for axis, table in tables.items():
                 manifest.row_paths += self._store.write_rows(axis, start_s, table)

@@ -8,14 +8,17 @@ import numpy as np
 import polars as pl
 
 from cellvpp.grid.ids import ABSENT, AXES, Axis
+from cellvpp.history.counters import BACKFILLED_COUNT, Interval, ShardCounters
 from cellvpp.history.rows import CAUSE_TYPE, add_rows, convert_to_start, round_rows
-from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 from cellvpp.protocol.history import (
+    COUNTED_COLUMNS,
     MAX_SAMPLE_INTERVAL_S,
     MIN_SAMPLE_INTERVAL_S,
     PERIOD_S,
     Cause,
     Column,
+    CounterColumn,
     HistorySample,
     decompress_values,
 )
@@ -25,19 +28,14 @@ _NO_MINIMUM_MPU: Final = np.iinfo(np.int32).max
 _CAUSES: Final = CAUSE_TYPE.categories.cast(CAUSE_TYPE)
 
 Tables = dict[Axis, pl.DataFrame]
-
-
-class _Duration(NamedTuple):
-    """The time that a sample counts for."""
-
-    total_s: int = 0
-    substituted_s: int = 0  # the part in place of a provisional sample, which is an estimate
+_Pair = tuple[HistorySample, Interval]
 
 
 class _Sums(NamedTuple):
     """The last axis of each array is the element."""
 
     integrals: Float64Array  # over time, of the columns before `Column.VOLTAGE_MPU`
+    backfill_ws: Float64Array  # (2, elements)
     limits_w: Float64Array  # (2, elements) the sums of the homes' means over their observed time
     withheld_j: Float64Array  # (2, causes and then operator limits, elements)
     voltage_min_mpu: Int32Array
@@ -45,25 +43,30 @@ class _Sums(NamedTuple):
     home_count: Int32Array
 
     def aggregate(self, child_start: Int32Array) -> "_Sums":
-        operations = np.add, np.add, np.add, np.minimum, np.maximum, np.add
+        operations = np.add, np.add, np.add, np.add, np.minimum, np.maximum, np.add
         pairs: Iterator[tuple[np.ufunc, Any]] = zip(operations, self, strict=True)
         return _Sums._make(each.reduceat(values, child_start[:-1], -1) for each, values in pairs)
 
 
-def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
-    """Return the observed rows. `samples` are those of the period and the next two, by time."""
-    durations_s = _compute_durations_s(start_s, samples)
-    versions = groupby(zip(samples, durations_s, strict=True), lambda pair: pair[0].model_version)
+def sum_period(
+    start_s: int, samples: Sequence[HistorySample], counters: ShardCounters | None = None
+) -> Tables:
+    """Return the observed rows, and advance `counters` from the previous period's end.
+
+    `samples` are those of the period and the next two, by time.
+    """
+    counters = counters or ShardCounters()
+    intervals = _list_intervals(start_s, samples, counters.has_checkpoint)
+    versions = groupby(zip(samples, intervals, strict=True), lambda pair: pair[0].model_version)
     groups = [list(pairs) for _, pairs in versions]
-    parts = [_sum_samples(pairs) for pairs in groups]
-    for part, [(next_sample, _), *_] in zip(parts, groups[1:], strict=False):
-        for axis in AXES:
-            offset_s = pl.lit(min(next_sample.time_s - start_s, PERIOD_S), pl.Int32)
-            is_removed = pl.Series(_find_absent_rows(part[axis], axis, next_sample))
-            part[axis] = part[axis].with_columns(
-                departure_offset_s=pl.when(is_removed).then(offset_s)
-            )
-    parts.extend(_sum_arrivals(start_s, samples))
+    parts = [_sum_samples(pairs, counters) for pairs in groups]
+    for index, (old, new) in enumerate(pairwise(groups)):
+        old_sample, old_interval = old[-1]
+        new_sample, new_interval = new[0]
+        departure_s = old_interval.end_s - start_s
+        arrival_s = new_interval.end_s - new_interval.duration_s - start_s
+        _mark_moves(parts[index], new_sample, "departure_offset_s", departure_s)
+        _mark_moves(parts[index + 1], old_sample, "arrival_offset_s", arrival_s)
     limits_w, tables = pl.col("^.*_limit_w$").round(), {}
     for axis in AXES:
         table = pl.concat(part[axis] for part in parts).filter(pl.col("observed_s") > 0)
@@ -71,7 +74,7 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
             pl.when(pl.col("voltage_max_mpu") > 0).then(pl.col("^voltage_.*$")),
             convert_to_start(pl.lit(start_s)),
             shard=pl.lit(samples[0].shard, pl.Int32),
-            sample_count=pl.lit(len(samples), pl.Int32),
+            sample_count=pl.lit(len(samples) + counters.has_checkpoint, pl.Int32),
         )
         table = add_rows(table) if len(parts) > 1 else table
         table = round_rows(table.with_columns(limits_w - limits_w % _LIMIT_RESOLUTION_W))
@@ -79,73 +82,55 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
     return tables
 
 
-def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list[_Duration]:
+def _list_intervals(
+    start_s: int, samples: Sequence[HistorySample], has_checkpoint: bool
+) -> list[Interval]:
     """Return the time that each sample counts for, which is that since the previous one.
 
-    The time of a logged sample that is missing stays unobserved, so a whole row lacks no sample.
+    The time after a logged sample or a checkpoint that is missing stays unobserved, so a whole
+    row lacks neither. All shards change the model at one instant, so a moved home counts once.
     """
-    durations_s, previous_s, end_s = [_Duration()] * len(samples), start_s, start_s + PERIOD_S
+    spans_s: list[list[int]] = []
+    previous_s, end_s = start_s, start_s + PERIOD_S
     for index, sample in enumerate(samples):
         since_s = previous_s if sample.since_s is None else sample.since_s
         if sample.time_s - since_s > MAX_SAMPLE_INTERVAL_S:
             since_s = sample.time_s - MIN_SAMPLE_INTERVAL_S
         since_s = max(since_s, previous_s)
-        is_new_model = index > 0 and sample.model_version != samples[index - 1].model_version
-        # A model's first sample has only the inherited grants, so the previous one counts instead.
-        source = _find_settled_index(
-            samples, index - (is_new_model and since_s == previous_s), end_s
-        )
-        duration_s, earlier = max(min(sample.time_s, end_s) - since_s, 0), durations_s[source]
-        durations_s[source] = _Duration(
-            earlier.total_s + duration_s, earlier.substituted_s + duration_s * sample.is_provisional
-        )
+        if not index and sample.counter_parts and sample.since_s and not has_checkpoint:
+            since_s = sample.time_s
+        if index and sample.model_version != samples[index - 1].model_version:
+            switch_s = sample.model_since_s or sample.time_s
+            if not 0 <= sample.time_s - switch_s <= MAX_SAMPLE_INTERVAL_S:
+                switch_s = sample.time_s  # the activation was slow, or the dispatcher's clock wrong
+            if since_s == previous_s < end_s:  # a sample after the closing one may not be logged
+                spans_s[-1][1] = since_s = switch_s
+                spans_s = [[min(time_s, switch_s) for time_s in span_s] for span_s in spans_s]
+            since_s = max(since_s, switch_s)
+        spans_s.append([since_s, sample.time_s])
         previous_s = sample.time_s
-    return durations_s
+    clipped_s = np.clip(spans_s, start_s, end_s).tolist()
+    return [Interval(until_s - since_s, until_s, end_s) for since_s, until_s in clipped_s]
 
 
-def _find_settled_index(samples: Sequence[HistorySample], index: int, end_s: int) -> int:
-    """Return `index`, or that of a near sample of its model if its own is provisional.
-
-    An earlier one is preferred. The one after the period's closing sample may not be logged.
-    """
-    sample = samples[index]
-    later = (each for each in range(index + 1, len(samples)) if samples[each - 1].time_s < end_s)
-    for candidate_index in chain(range(index, -1, -1), later):
-        candidate = samples[candidate_index]
-        is_near = abs(candidate.time_s - sample.time_s) <= MAX_SAMPLE_INTERVAL_S
-        is_same_model = candidate.model_version == sample.model_version
-        if is_near and is_same_model and not candidate.is_provisional:
-            return candidate_index
-    return index
+def _mark_moves(tables: Tables, other: HistorySample, column: str, offset_s: int) -> None:
+    """Set `column` in the rows of the elements that the model of `other` lacks."""
+    for axis, table in tables.items():
+        positions = getattr(other.ids, axis).find_positions(table["id"].to_numpy())
+        is_moved = pl.Series(positions == ABSENT)
+        tables[axis] = table.with_columns(
+            pl.when(is_moved).then(pl.lit(offset_s, pl.Int32)).alias(column)
+        )
 
 
-def _sum_arrivals(start_s: int, samples: Sequence[HistorySample]) -> Iterator[Tables]:
-    """Cover the time by which a moved element's old shard may have activated the model earlier."""
-    for index, (previous, sample) in enumerate(pairwise(samples), start=1):
-        since_s = max(start_s, sample.time_s - MIN_SAMPLE_INTERVAL_S)
-        duration_s = min(sample.time_s, start_s + PERIOD_S) - since_s
-        if sample.model_version != previous.model_version and duration_s > 0:
-            source = samples[_find_settled_index(samples, index, start_s + PERIOD_S)]
-            duration = _Duration(duration_s, duration_s * sample.is_provisional)
-            yield {
-                axis: table.filter(_find_absent_rows(table, axis, previous)).with_columns(
-                    arrival_offset_s=pl.lit(since_s - start_s, pl.Int32)
-                )
-                for axis, table in _sum_samples([(source, duration)]).items()
-            }
-
-
-def _find_absent_rows(table: pl.DataFrame, axis: Axis, sample: HistorySample) -> BoolArray:
-    return np.asarray(getattr(sample.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT)
-
-
-def _sum_samples(pairs: list[tuple[HistorySample, _Duration]]) -> Tables:
-    """Sum samples of one model version, each with its duration."""
+def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
+    """Sum samples of one model version."""
     first = pairs[0][0]
     names = sorted({name for sample, _ in pairs for name in sample.limit_names.values()})
     home_ids, home_tables, cell_sums, first_home = np.asarray(first.ids.homes), [], [], 0
+    counters.start_model(first.ids.homes, [interval for _, interval in pairs])
     for part_index in range(len(first.parts)):
-        sums = _sum_homes(pairs, part_index, names)
+        sums = _sum_homes(pairs, part_index, names, counters, first_home)
         end_home = first_home + len(sums.home_count)
         home_tables.append(_create_table(home_ids[first_home:end_home], sums, names))
         is_in_part = (first_home <= first.home_start) & (first.home_start <= end_home)
@@ -161,7 +146,7 @@ def _sum_samples(pairs: list[tuple[HistorySample, _Duration]]) -> Tables:
 
 
 def _sum_homes(
-    pairs: list[tuple[HistorySample, _Duration]], part_index: int, names: list[str]
+    pairs: list[_Pair], part_index: int, names: list[str], counters: ShardCounters, first_home: int
 ) -> _Sums:
     parts = (decompress_values(sample.parts[part_index]) for sample, _ in pairs)
     home_count = (first_part := next(parts)).shape[1]
@@ -169,21 +154,31 @@ def _sum_homes(
         np.full(home_count, _NO_MINIMUM_MPU, np.int32),
         np.zeros(home_count, np.int32),
     )
-    integrals = np.zeros((Column.VOLTAGE_MPU, home_count), np.int32)  # 300 s of 7 MW fit
+    integrals = np.zeros((Column.VOLTAGE_MPU, home_count))
+    backfill_ws = np.zeros((BACKFILLED_COUNT, home_count))
     withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
-    for (sample, (duration_s, substituted_s)), values in zip(
-        pairs, chain([first_part], parts), strict=True
-    ):
-        integrals += duration_s * values[: Column.VOLTAGE_MPU]
-        is_measured = values[Column.IS_OBSERVED] - values[Column.IS_ESTIMATED]
-        integrals[Column.IS_ESTIMATED] += substituted_s * is_measured
+    home_counters = counters.select_homes(slice(first_home, first_home + home_count))
+    for (sample, interval), values in zip(pairs, chain([first_part], parts), strict=True):
+        if not (duration_s := interval.duration_s):
+            continue
+        products = float(duration_s) * values[: Column.VOLTAGE_MPU]
+        if sample.counter_parts:
+            readings = decompress_values(sample.counter_parts[part_index], len(CounterColumn))
+            is_observed, power_w = values[Column.IS_OBSERVED] != 0, values[COUNTED_COLUMNS]
+            energy = home_counters.add_sample(
+                readings, sample.read_at_s, power_w, is_observed, interval
+            )
+            products[COUNTED_COLUMNS] = energy.row_ws
+            products[Column.IS_ESTIMATED] = duration_s * energy.is_estimated
+            backfill_ws += energy.backfill_ws[:BACKFILLED_COUNT]
+        integrals += products
         homes = np.flatnonzero(values[Column.WITHHELD_W])
         withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
         for number, name in sample.limit_names.items():
             causes[causes == -number] = len(Cause) + names.index(name)
         causes[causes < 0] = Cause.OPERATOR_LIMIT  # a sample of 0.4.0 may lack the limit's name
         withheld_j[(withheld_w < 0).astype(int), causes, homes] += duration_s * abs(withheld_w)
-        voltage_mpu = values[Column.VOLTAGE_MPU] * (duration_s > 0)
+        voltage_mpu = values[Column.VOLTAGE_MPU]
         np.minimum(min_mpu, np.where(voltage_mpu, voltage_mpu, _NO_MINIMUM_MPU), out=min_mpu)
         np.maximum(max_mpu, voltage_mpu, out=max_mpu)
     limits_w = np.round(
@@ -191,7 +186,8 @@ def _sum_homes(
         / integrals[Column.IS_OBSERVED].clip(1)
     )
     return _Sums(
-        integrals.astype(np.float64),
+        integrals,
+        backfill_ws,
         limits_w - limits_w % _LIMIT_RESOLUTION_W,
         withheld_j,
         min_mpu,
@@ -209,6 +205,8 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         "estimated_s": integrals[Column.IS_ESTIMATED] / sums.home_count,
         "voltage_min_mpu": sums.voltage_min_mpu,
         "voltage_max_mpu": sums.voltage_max_mpu,
+        "backfill_net_export_wh": sums.backfill_ws[CounterColumn.NET_EXPORT_WS] / 3600,
+        "backfill_dispatched_wh": sums.backfill_ws[CounterColumn.CHANGE_WS] / 3600,
     }
     for column in list(Column)[Column.NET_EXPORT_W : Column.VOLTAGE_MPU]:
         columns[f"{column.name.lower()}h"] = integrals[column] / 3600

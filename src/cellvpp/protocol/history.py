@@ -48,6 +48,18 @@ class Column(IntEnum):
     CAUSE = 13  # of that limit: a `Cause`, or the negated key in `limit_names`
 
 
+class CounterColumn(IntEnum):
+    """The first axis of a sample's counters. All but the age may be `UNKNOWN`."""
+
+    NET_EXPORT_WS = 0
+    CHANGE_WS = 1
+    CURTAILED_DISPATCH_WS = 2
+    EPOCH = 3
+    AGE_MS = 4  # of the reading, at `HistorySample.read_at_s`
+
+
+# The powers that stand in for the counters, in their order.
+COUNTED_COLUMNS: Final = [Column.NET_EXPORT_W, Column.DISPATCHED_W, Column.CURTAILED_DISPATCH_W]
 CURTAILED_COLUMNS: Final = slice(Column.CURTAILED_NETWORK_W, Column.CURTAILED_LAPSE_W + 1)
 
 
@@ -64,7 +76,10 @@ class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
     parts: list[bytes]  # from `compress_values`, for consecutive homes
     # The time of the previous logged sample. None in a shard's first, and in those of 0.4.0.
     since_s: int | None = None
-    is_provisional: bool = False  # its head did not know yet what the homes follow
+    is_provisional: bool = False  # unused; samples of 0.5.0 have it
+    counter_parts: list[bytes] = []  # as `parts`, by `CounterColumn`; none up to 0.5.0
+    read_at_s: float = 0.0  # Unix time
+    model_since_s: int | None = None  # when `model_version` was decided; equal in all shards
 
 
 def compress_values(values: Int32Array) -> bytes:
@@ -72,9 +87,9 @@ def compress_values(values: Int32Array) -> bytes:
     return zstandard.compress(values.view(np.uint8).reshape(-1, 4).T.tobytes(), level=1)
 
 
-def decompress_values(part: bytes) -> Int32Array:
+def decompress_values(part: bytes, column_count: int = len(Column)) -> Int32Array:
     planes = np.frombuffer(zstandard.decompress(part), np.uint8).reshape(4, -1)
-    return np.stack(list(planes), axis=1).view(np.int32).reshape(len(Column), -1)
+    return np.stack(list(planes), axis=1).view(np.int32).reshape(column_count, -1)
 
 
 HistoryProcess = Literal["node", "reader", "writer"]
@@ -123,6 +138,9 @@ class HistoryRow(msgspec.Struct, frozen=True):
     import_operator_limit: str | None = None
     estimated_s: int | None = None
     status: RowStatus = "gap"
+    # What the counters showed in this period that earlier rows, or unobserved time, lack.
+    backfill_net_export_wh: int | None = None
+    backfill_dispatched_wh: int | None = None
 
 
 class HistoryView(msgspec.Struct, frozen=True):

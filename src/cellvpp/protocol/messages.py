@@ -281,6 +281,8 @@ class ModelQuery(ModelMessage, frozen=True):
 class ModelNotice(ModelMessage, frozen=True):
     """Says that the activation of a model has been decided. So do the next two messages."""
 
+    decided_s: int | None = None  # Unix time, at which history moves homes between shards
+
 
 class GrantQuery(ModelMessage, frozen=True):
     """Asks for `InheritedGrants`."""

@@ -115,7 +115,6 @@ class CellHead:
             model,
             self.telemetry,
             held_limits,
-            self.dispatch,
             self._clock,
             self._inspector.create_sampler,
         )

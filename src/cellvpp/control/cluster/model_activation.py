@@ -87,6 +87,8 @@ class ModelActivator:
         if isinstance(message, ModelQuery):
             self._answer_query(message.model)
             return
+        if isinstance(message, ModelNotice) and message.decided_s is not None:
+            self._catalog.decided_s.setdefault(message.model, message.decided_s)
         if message.model.version > self.newest.version:
             self.newest = message.model
             self.request_review()
@@ -159,7 +161,8 @@ class ModelActivator:
             self._next_notice_s = self._scheduler.now_s + _IDLE_REVIEW_PERIOD_S
             node_ids = sorted(self._outbox.node_ids)
             node_id = node_ids[next(self._notice_numbers) % len(node_ids)]
-            self._outbox.send_to_node(node_id, ModelNotice(self.newest))
+            notice = ModelNotice(self.newest, self._catalog.decided_s.get(self.newest))
+            self._outbox.send_to_node(node_id, notice)
         index = self._catalog.poll_index(self.newest)
         if index and self._adopted != self.newest:
             self._adopted = self.newest

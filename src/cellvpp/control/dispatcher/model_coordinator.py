@@ -202,7 +202,9 @@ class ChangeCoordinator:
                 self._stage_started_s = self._context.now_s
             on_commit()
             if change.is_decided:
-                self._context.broadcast(ModelNotice(change.model))
+                now_s = int(self._context.settings.read_wall_clock().timestamp())
+                is_new = not (previous and previous.id == change.id and previous.is_decided)
+                self._context.broadcast(ModelNotice(change.model, now_s if is_new else None))
             if not self._is_polling:
                 self._poll_change()
 

@@ -38,6 +38,7 @@ class ModelCatalog:
         self._run_job = run_job
         self._parts: dict[PartKey, Future[Any]] = {}
         self._polled_s: dict[PartKey, float] = {}
+        self.decided_s: dict[ModelId, int] = {}  # see `ModelNotice`
 
     def poll_index(self, model: ModelId) -> ModelIndex | None:
         if model == FIRST_MODEL:

@@ -5,13 +5,14 @@ own poll counts for the next one, with those older values.
 """
 
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.leases.terms import NO_LEASE_ID, Token
 from cellvpp.numerics.arrays import BoolArray, Selection
 from cellvpp.protocol.gateway_frames import (
+    COUNTER_FIELDS,
     LAPSED,
     OFFLINE,
     REACTIVE_CONTROL,
@@ -34,6 +35,8 @@ from cellvpp.simulator.fleet.answers import (
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
 from cellvpp.simulator.fleet.settings import FleetSettings
+
+_EPOCH_COUNT: Final = 1 << 14  # so that the array stays narrow
 
 
 class _Poll(NamedTuple):
@@ -126,6 +129,8 @@ class TelemetryCollector:
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
+        if "counter_epoch" in arrays:  # a simulated home restarts with its fleet's process
+            arrays["counter_epoch"] += token.boot_id % _EPOCH_COUNT
         fields: dict[str, Any] = {**arrays, **self._checksums, "setpoints_id": self._setpoints_id}
         return Telemetry(*header, token, self._envelope_id, lease_end_s=self._lease_end_s, **fields)
 
@@ -200,6 +205,9 @@ class TelemetryCollector:
             energy_wh[batteries] = sensors.measure_usable_energy_wh(is_read)
         if self._needs_home_readings:
             arrays["net_export_w"], arrays["net_export_var"] = sensors.measure_net_export(indices)
+            for name, energy_ws in zip(COUNTER_FIELDS, homes.counters.read_ws, strict=True):
+                arrays[name] = gather_values(energy_ws, indices)
+            arrays["counter_epoch"] = homes.counters.reboot_count.take(indices).astype(np.int32)
             # An inverter has one reactive mode at a time.
             absorption = np.uint8(REACTIVE_CONTROL * bool(homes.leases.absorption))
             capabilities = homes.polled.is_direct.take(indices) * absorption

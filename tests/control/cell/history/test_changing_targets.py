@@ -8,9 +8,7 @@ from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.targets import Target
 from tests.control.cell.history.test_recorder import RecordedRun
-from tests.known_issues import mark_known_issue
 
-LOST_AVERAGES = mark_known_issue("a head's averages since its last sample end with that head")
 KILLS = [KillNode(at_s=at_s, node="cell_head", duration_s=5) for at_s in range(41, 300, 50)]
 MODEL_CHANGES = [ApplyModelEvent(at_s=at_s, replaced_transformers=1) for at_s in range(30, 300, 60)]
 
@@ -19,8 +17,8 @@ MODEL_CHANGES = [ApplyModelEvent(at_s=at_s, replaced_transformers=1) for at_s in
     "events",
     [
         pytest.param([], id="no event"),
-        pytest.param(KILLS, id="failovers", marks=LOST_AVERAGES),
-        pytest.param(MODEL_CHANGES, id="model changes", marks=LOST_AVERAGES),
+        pytest.param(KILLS, id="failovers"),
+        pytest.param(MODEL_CHANGES, id="model changes"),
     ],
 )
 def test_dispatched_energy_follows_changing_targets_through_new_heads(tmp_path, events):

@@ -12,7 +12,6 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from checks.harness.history import VirtualHistory
-from tests.known_issues import mark_known_issue
 
 
 def record_feeder_row(directory, targets, kill_times_s, **field):
@@ -34,7 +33,6 @@ def record_feeder_row(directory, targets, kill_times_s, **field):
 
 STEADY = (Target(0, -0.3),)
 CHANGING = (Target(0, -0.4), Target(120, -0.1), Target(240, 0.0))
-OLD_TARGET = mark_known_issue("a sample of the previous target counts for a new head's first")
 
 
 @pytest.mark.parametrize(
@@ -44,7 +42,7 @@ OLD_TARGET = mark_known_issue("a sample of the previous target counts for a new 
         pytest.param(STEADY, (67, 187), {"model": "realistic"}, id="realistic"),
         pytest.param(STEADY, (67, 187), {"polled_fraction": 0.7}, id="polled"),
         pytest.param(CHANGING, (67, 187), {}, id="changing"),
-        pytest.param(CHANGING, (123,), {}, id="just after a change", marks=OLD_TARGET),
+        pytest.param(CHANGING, (123,), {}, id="just after a change"),
     ],
 )
 def test_failovers_lose_no_energy_of_a_long_dispatch(tmp_path, targets, kill_times_s, field):

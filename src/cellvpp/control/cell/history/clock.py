@@ -27,3 +27,17 @@ class SampleClock(MajorityClock):
         if previous.gap_s[0] < times_s[0] < previous.gap_s[1] - PERIOD_S:
             return SampleTime(times_s[0])  # a majority of the clocks was ahead, and is corrected
         return None
+
+    def convert_time(self, time_s: float, entry: SampleTime) -> float:
+        """Return the Unix time of the monotonic `time_s`, by the clock that has dated `entry`."""
+        now_s = self._context.now_s
+        offsets_s = self._list_middle_offsets_s()
+        return time_s + min(offsets_s, key=lambda offset_s: abs(now_s + offset_s - entry.time_s))
+
+    def is_period_ending(self, previous: SampleTime | None, lead_s: float) -> bool:
+        """Return whether the period of the sample `previous` has ended in `lead_s` from now."""
+        offsets_s = self._list_middle_offsets_s()
+        if not (previous and offsets_s):
+            return False
+        end_s = (previous.time_s // PERIOD_S + 1) * PERIOD_S
+        return self._context.now_s + offsets_s[0] + lead_s >= end_s

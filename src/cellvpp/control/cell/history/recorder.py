@@ -2,18 +2,18 @@
 
     take -> date -> confirm leadership -> send to the replicas -> receipts -> log its time
 
-The head only averages the rounds between two samples. A sample counts for the time since the
-previous logged one, whichever head or model version that came from, so a takeover loses nothing.
+A sample has each home's energy counters, so the head keeps nothing between two samples. It counts
+for the time since the previous logged one, whichever head or model version that came from.
 The log thereby decides which samples a period consists of. One that was sent but not logged is
 replaced by the next head's first.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
-from cellvpp.control.cell.dispatch_loop import DispatchLoop
-from cellvpp.control.cell.history.averaging import PowerAverages
+import numpy as np
+
 from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
 from cellvpp.control.cell.state import CellState
@@ -24,17 +24,18 @@ from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.numerics.arrays import UNKNOWN, Int32Array
 from cellvpp.protocol.entries import SampleTime
+from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.history import (
-    MAX_SAMPLE_INTERVAL_S,
     MIN_SAMPLE_INTERVAL_S,
     Column,
+    CounterColumn,
     HistorySample,
     compress_values,
 )
 from cellvpp.protocol.messages import SampleReceipt
 
 _CELLS_PER_SLICE: Final = 64
-# A sample waits this much longer for a poll with power readings, and while the node sheds history.
+# A sample waits this much longer for a home that is online, and while the node sheds history.
 # It then has the priority of a renewal, because an overloaded node never gets to a lower one.
 _MAX_DELAY_S: Final = 8
 _RECEIPT_TIMEOUT_S: Final = 8  # a sample that is lost on the way must not stop the later ones
@@ -54,19 +55,15 @@ class HistoryRecorder:
         model: ShardModel,
         telemetry: TelemetryStore,
         limits: HeldLimits,
-        dispatch: DispatchLoop,
         clock: SampleClock,
         create_sampler: Callable[[], Callable[[range], Int32Array]],
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._limits, self._create_sampler = limits, create_sampler
-        self._state, self._dispatch = state, dispatch
-        self._clock = clock
-        self._is_first_sample = True
-        self._averages, self._read_s = PowerAverages(), context.now_s
+        self._state, self._clock = state, clock
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
-        self._due_s = self._round_s = context.now_s
+        self._due_s = self._round_s = context.now_s  # the former is infinite until it is logged
         self._first_round_deadline_s = context.now_s + context.timing.renewal_s
 
     def record_round(self) -> None:
@@ -81,53 +78,52 @@ class HistoryRecorder:
         )
         if is_starting:
             return
-        readings = telemetry.measured_w, telemetry.net_export_w
-        is_ready = any((power_w != UNKNOWN).any() for power_w in readings)
-        is_ready &= not is_shed
+        is_ready = not is_shed and (telemetry.status != OFFLINE).any()
         if context.now_s >= self._due_s + max(_MAX_DELAY_S - lateness_s, 0):
             self._due_s, self._task = math.inf, self._task or self._publish_sample()
             context.start_task(self._task, Priority.RENEWAL)
-        elif self._task is None and context.now_s >= self._due_s:
-            if is_ready or self._is_first_sample:
-                self._task = self._publish_sample()
-                context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
-        elif self._task is None and is_ready and not self._is_provisional():
-            context.start_task(self._add_round(), Priority.HISTORY_AND_VIEWS)
+        elif self._task is None and is_ready and self._is_sample_due():
+            self._due_s, self._task = min(self._due_s, context.now_s), self._publish_sample()
+            context.start_task(self._task, Priority.HISTORY_AND_VIEWS)
 
     def handle_receipt(self, receipt: SampleReceipt) -> None:
         if self._sent and self._sent.entry.time_s == receipt.time_s:
             self._record_receipt(self._sent, receipt.node)
 
-    def _add_round(self) -> Task:
-        """Stop once a sample or a later round has started."""
-        duration_s, read_s = self._start_reading(), self._read_s
-        for cell, values in self._sample_slices():
-            if self._read_s != read_s:
-                return
-            self._averages.add_round(cell, values, duration_s)
-            yield
+    def _is_sample_due(self) -> bool:
+        """Sample every round while a period or a model may end, where energy is interpolated."""
+        context, state = self._context, self._state
+        is_ending = self._clock.is_period_ending(state.sample_time, context.timing.renewal_s)
+        is_ending |= state.model.pending is not None
+        return context.now_s >= self._due_s or (is_ending and self._due_s < math.inf)
 
-    def _start_reading(self) -> float:
-        """Return the time since the previous reading, which is positive."""
-        previous_s, self._read_s = self._read_s, self._context.now_s
-        return max(self._read_s - previous_s, 1e-3)
-
-    def _sample_slices(self) -> Iterator[tuple[int, Int32Array]]:
-        """Yield the first cell and the values of each slice."""
-        sample_cells, cells = self._create_sampler(), range(self._model.grid.cell_count)
-        for cell in cells[::_CELLS_PER_SLICE]:
-            yield cell, sample_cells(cells[cell : cell + _CELLS_PER_SLICE])
+    def _read_counters(self, homes: slice, is_observed: Int32Array, now_s: float) -> Int32Array:
+        """Return the `CounterColumn`s of `homes`, with the ages that they have at `now_s`."""
+        telemetry = self._telemetry
+        counters = np.zeros((len(CounterColumn), len(is_observed)), np.int32)
+        counters[: CounterColumn.AGE_MS] = np.where(
+            is_observed, telemetry.counters[:, homes], UNKNOWN
+        )
+        ages_ms = counters[CounterColumn.AGE_MS]
+        ages_ms[:] = telemetry.reading_age_ms[homes].clip(0)
+        for gateway, request in telemetry.list_requests():
+            first, stop = gateway.home_indices.searchsorted([homes.start, homes.stop])
+            indices = gateway.home_indices[first:stop] - homes.start
+            ages_ms[indices] += round(1000 * (now_s - request.received_s))
+        return counters
 
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
-        is_provisional, duration_s, parts = self._is_provisional(), self._start_reading(), []
+        sample_cells, started_s = self._create_sampler(), context.now_s
+        parts, counter_parts = [], []
         limit_names: dict[int, str] = {}
-        for cell, values in self._sample_slices():
-            self._averages.average_powers(cell, values, duration_s)
-            ages_ms = self._telemetry.reading_age_ms[grid.lv.connection_start[cell] :]
-            is_old = ages_ms[: values.shape[1]] > 1000 * MAX_SAMPLE_INTERVAL_S
-            values[Column.IS_ESTIMATED] |= values[Column.IS_OBSERVED] & (is_old | is_provisional)
+        for cell in range(0, grid.cell_count, _CELLS_PER_SLICE):
+            cells = range(cell, min(cell + _CELLS_PER_SLICE, grid.cell_count))
+            homes = slice(*grid.lv.connection_start[[cells.start, cells.stop]])
+            values = sample_cells(cells)
             parts.append(compress_values(values))
+            counters = self._read_counters(homes, values[Column.IS_OBSERVED], started_s)
+            counter_parts.append(compress_values(counters))
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S
@@ -146,7 +142,9 @@ class HistoryRecorder:
             limit_names,
             parts,
             previous.time_s if previous and previous.time_s < entry.time_s else None,
-            is_provisional,
+            counter_parts=counter_parts,
+            read_at_s=self._clock.convert_time(started_s, entry),
+            model_since_s=context.catalog.decided_s.get(self._state.model.active),
         )
         context.confirm_leadership(lambda: self._send_sample(sample, entry, due_s))
 
@@ -168,14 +166,8 @@ class HistoryRecorder:
 
     def _log_sample(self, sent: _SentSample) -> None:
         def schedule_next_sample() -> None:
-            self._due_s, self._is_first_sample = sent.next_due_s, False
+            self._due_s = sent.next_due_s
 
         if sent is self._sent:
             self._sent = None
             self._context.commit(sent.entry, schedule_next_sample)
-
-    def _is_provisional(self) -> bool:
-        """A retry or a wrong wall clock can hide that the logged dispatch is still in force."""
-        dispatch = self._dispatch
-        is_unknown = dispatch.may_have_inherited_setpoints() > dispatch.has_inherited_setpoints()
-        return self._is_first_sample or is_unknown
