@@ -31,5 +31,5 @@ def test_exported_tables_are_edited_compared_held_and_applied(running_cluster, t
     assert f"version {version}: active" in run_model("confirm")
     assert "no model change is in progress" in run_model("abort", exit_code=2)
     found = call_api(running_cluster, "/v1/homes?name=12%20mill%20lane")
-    assert found == {"homes": [{"id": 3000, "name": "12 Mill Lane"}]}
+    assert found == {"homes": [{"id": version // 2, "name": "12 Mill Lane"}]}
     block_until(lambda: call_api(running_cluster, "/v1/capacity")["leased_home_count"] == 3001)

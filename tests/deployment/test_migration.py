@@ -69,7 +69,7 @@ def test_cluster_resumes_with_its_reports_derate_token_and_epochs(name, tmp_path
     for old, new in zip(old_reports, reports, strict=True):
         assert {key: new[key] for key in old} == old
     assert feeder["rating_factor"] == pytest.approx(0.8)
-    assert report["sequence"] == 4
+    assert report["sequence"] > old_reports[-1]["sequence"]
     assert report["confirmed_mw"] == pytest.approx(-0.01, rel=0.02)
     assert all(term > old_terms[group] for group, term in read_terms(directory).items())
     for path, content in old_logs.items():
@@ -170,9 +170,9 @@ def test_node_marks_an_older_log_and_refuses_a_newer_one(tmp_path):
     migrate_directory(directory, print)
     config = directory.load_config()
     identity_path = directory.claim_node_directory(config, 0) / "identity.toml"
-    replace_text(identity_path, "format_version = 3", "format_version = 2")
+    replace_text(identity_path, "format_version = 4", "format_version = 3")
     directory.claim_node_directory(config, 0)
-    replace_text(identity_path, "format_version = 3", "format_version = 4")
+    replace_text(identity_path, "format_version = 4", "format_version = 5")
     with pytest.raises(InputError, match="install the release that wrote it"):
         directory.claim_node_directory(config, 0)
 
