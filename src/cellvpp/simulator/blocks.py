@@ -3,6 +3,7 @@
 import math
 from datetime import datetime, timedelta
 from itertools import product
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +12,8 @@ from cellvpp.audit.false_report import ROUNDING_MW
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.protocol.schedule import Block
 from cellvpp.simulator.targets import ScenarioBlock
+
+_CLOCK_ERROR_S: Final = 0.1  # between the desk and the dispatcher
 
 
 class DeskSchedule:
@@ -45,6 +48,7 @@ class DeskSchedule:
         start_s, end_s = record.scheduled_s - self._origin_s, record.completed_s - self._origin_s
         start_s = round(start_s, 6)
         times_s = [*np.arange(start_s, end_s, self._step_s).tolist(), end_s]
+        times_s += [start_s - _CLOCK_ERROR_S, end_s + _CLOCK_ERROR_S]
         targets = [
             self._compute_target(self._list_live_blocks(start_s, end_s, is_early), time_s)
             for is_early, time_s in product((True, False), times_s)

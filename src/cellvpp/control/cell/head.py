@@ -41,6 +41,7 @@ from cellvpp.protocol.messages import (
     METERED_HOME_COUNT,
     METERED_OFFLINE_LEASED,
     AbortCommand,
+    BlockOrder,
     Call,
     ClockReading,
     Grants,
@@ -137,6 +138,8 @@ class CellHead:
                 self.envelopes.preparation.handle_command(message)
             case LimitCommand():
                 self.envelopes.limits.handle_command(message, self.envelopes.refresh.request)
+            case BlockOrder() if blocks := self.envelopes.offering.blocks:
+                blocks.handle_order(message)
             case Grants():
                 self.envelopes.handle_grants(message)
             case ClockReading():

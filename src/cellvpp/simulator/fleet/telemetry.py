@@ -12,6 +12,8 @@ import numpy as np
 from cellvpp.leases.terms import NO_LEASE_ID, Token
 from cellvpp.numerics.arrays import BoolArray, Selection
 from cellvpp.protocol.gateway_frames import (
+    AVAILABILITY_READING,
+    BLOCK_CONTROL,
     COUNTER_FIELDS,
     LAPSED,
     OFFLINE,
@@ -213,6 +215,8 @@ class TelemetryCollector:
             capabilities = homes.polled.is_direct.take(indices) * absorption
             capabilities |= np.uint8(VOLT_VAR_DISABLED)
             arrays["capabilities"] = capabilities * ~homes.inverters.has_volt_var.take(indices)
+            block_control = np.uint8(BLOCK_CONTROL | AVAILABILITY_READING)
+            arrays["capabilities"] |= homes.polled.is_polled.take(indices) * block_control
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)

@@ -15,6 +15,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.schedule.blocks import find_preceding_block
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.host.context import HeadContext
@@ -86,12 +87,14 @@ class PartPlanner:
             return {}
         blocks = self._store.get_active(DEFAULT_RESOURCE).blocks
         periods: dict[Block, BlockPeriod] = {}
+        drift_s = self._context.timing.margins.clock_drift * terms.lease_s / 2  # so none is early
         for block, following in zip_longest(blocks, blocks[1:]):
             start_s = (block.starts_at - now).total_seconds()
             if start_s >= terms.lease_s or len(periods) == _MAX_PART_COUNT:
                 break
             ramp_s = following.ramp_s if following and following.starts_at == block.ends_at else 0.0
             if (end_s := start_s + block.duration_s) + ramp_s > 0:
+                start_s += 0 if find_preceding_block(blocks, block) else drift_s
                 periods[block] = BlockPeriod(start_s, block.ramp_s, end_s, ramp_s)
         return periods
 

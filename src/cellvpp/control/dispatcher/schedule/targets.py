@@ -6,7 +6,7 @@ it. While a block runs, or a removed one is committed, a plan is made in every i
 """
 
 import math
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -25,6 +25,9 @@ from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, Commitment
 
 SCHEDULE_CLIENT_ID: Final = "schedule"
+# About the time in which a target reaches the homes. It also exceeds the delay of a clock's reading,
+# so a post at the very start of a block includes that block.
+_LEAD: Final = timedelta(milliseconds=50)
 
 
 class CombinedTarget(NamedTuple):
@@ -41,12 +44,14 @@ class TargetCombiner:
     ) -> None:
         self._context, self._store, self._market = context, store, market
         self._origin = inherited.get_origin() if inherited else PlanOrigin()  # of the newest plan
-        self._planned_s = self._estimate_time_s(inherited.request) if inherited else -math.inf
-        self._posted_expiry_s = -math.inf
-        if posted := self._origin.posted:
-            self._posted_expiry_s = self._estimate_time_s(posted) + context.timing.target_validity_s
-        # Only wall clocks date an inherited post, so this head awaits its end and never repeats it.
-        self._is_inherited = True
+        self._planned_s = self._posted_expiry_s = -math.inf
+        if inherited and inherited.logged_at:
+            logged = context.convert_log_time(inherited.logged_at)
+            self._planned_s = logged.expected_s
+            # Without a bound on its age, a post is never repeated, but an override is awaited.
+            is_override = self._origin.posted and self._origin.posted.net_export_mw is not None
+            start_s = logged.expected_s if is_override else logged.earliest_s
+            self._posted_expiry_s = start_s + inherited.duration_s
         self._overridden: Commitment | None = None  # as of the first of consecutive overrides
         self._request_count = 0
 
@@ -58,7 +63,7 @@ class TargetCombiner:
 
     def compute_due_s(self) -> float:
         """Return when the next scheduled target is due, if no post comes first."""
-        timing, now_s, now = self._context.timing, self._context.now_s, self._store.read_time()
+        timing, now_s, now = self._context.timing, self._context.now_s, self._read_time()
         schedule, origin = self._store.get_active(DEFAULT_RESOURCE), self._origin
         block, commitment = find_running_block(schedule.blocks, now), schedule.commitment
         edges = [time for each in schedule.blocks for time in (each.starts_at, each.ends_at)]
@@ -76,7 +81,7 @@ class TargetCombiner:
         next_s += 0 if origin.is_scheduled else 2 * timing.retry_s
         if self._get_live_post():
             end_s = self._posted_expiry_s - timing.retry_s
-            if self.is_overridden or self._is_inherited:
+            if self.is_overridden:
                 return end_s
             if end_s < next_s + timing.dispatch_interval_s:
                 next_s = end_s  # a report needs a target that lasts for its interval
@@ -91,8 +96,8 @@ class TargetCombiner:
     def combine_target(
         self, request: PostTarget, is_scheduled: bool, expiry_s: float
     ) -> CombinedTarget:
-        schedule, now = self._store.get_active(DEFAULT_RESOURCE), self._store.read_time()
-        was_overridden, self._is_inherited = self.is_overridden and not self._is_inherited, False
+        schedule, now = self._store.get_active(DEFAULT_RESOURCE), self._read_time()
+        was_overridden = self.is_overridden and self._overridden is not None
         posted = self._get_live_post() if is_scheduled else request
         if not is_scheduled:
             self._posted_expiry_s = expiry_s
@@ -137,6 +142,5 @@ class TargetCombiner:
         is_live = posted and posted.export_change_mw != 0 and self._context.now_s < end_s
         return posted if is_live else None
 
-    def _estimate_time_s(self, request: PostTarget) -> float:
-        age = self._context.settings.read_wall_clock() - request.issued_at
-        return self._context.now_s - max(age.total_seconds(), 0)
+    def _read_time(self) -> datetime:
+        return self._store.read_time() + _LEAD
