@@ -25,7 +25,7 @@ from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, Commitment
 
 SCHEDULE_CLIENT_ID: Final = "schedule"
-# About the time in which a target reaches the homes. It also exceeds the delay of a clock's reading,
+# About the time in which a target reaches the homes. It also exceeds a clock reading's delay,
 # so a post at the very start of a block includes that block.
 _LEAD: Final = timedelta(milliseconds=50)
 
