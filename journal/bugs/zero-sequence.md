@@ -48,7 +48,8 @@ from 0.107 to 0.089 pu at light load.
 ## Stored grids
 
 Z0's angle is lost in a grid of an earlier release, so no migration can restore it. Such a grid has no `Grounding` record,
-and the rows infer the same bound from its matrices as before. Its simulation keeps the old error until it is imported again.
+and the rows infer the same bound from its matrices as before. That bound now also covers unmetered single-phase power, which it
+had left out. Its simulation keeps the old error until it is imported again.
 The compiler version is 5, so that an earlier release refuses a new bundle, which it would read as having no zero sequence.
 
 ## Two 120 V loads of one customer

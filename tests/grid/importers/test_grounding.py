@@ -7,7 +7,7 @@ import pytest
 
 from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_pu
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.trees import build_feeder_tier
+from cellvpp.envelopes.safety.trees import accumulate_paths, build_feeder_tier
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import Grounding, Primaries
 from cellvpp.grid.importers.network import NEGATIVE_SEQUENCE, SEQUENCE_PROJECTORS
@@ -178,18 +178,34 @@ def test_rows_bound_the_coupling_beside_a_delta_winding(tmp_path, addition):
     assert (rows_pu > true_pu - 1e-4).all()
 
 
-def test_rows_bound_the_coupling_of_a_grid_from_an_earlier_release(tmp_path):
+def fold_zero_sequence(grid):
     """Releases up to 0.5.0 added |Z0| to the negative sequence, and stored no grounding."""
-    grid = import_grid(write_script(tmp_path, "centre-tapped"))
     matrix_pu = grid.mv.resistance_pu + 1j * grid.mv.reactance_pu
     added_pu = abs(grid.grounding.get_impedance_pu(len(matrix_pu))) * np.exp(
         1j * np.angle(PHASORS @ matrix_pu @ PHASORS.conj())
     )
     matrix_pu += np.multiply.outer(added_pu, SEQUENCE_PROJECTORS[NEGATIVE_SEQUENCE])
     mv = grid.mv._replace(resistance_pu=matrix_pu.real.copy(), reactance_pu=matrix_pu.imag.copy())
-    earlier_grid = grid._replace(mv=mv, grounding=Grounding(), primaries=Primaries())
-    rows_pu, true_pu = compare_rows(earlier_grid, grid)
+    return grid._replace(mv=mv, grounding=Grounding(), primaries=Primaries())
+
+
+def test_rows_bound_the_coupling_of_a_grid_from_an_earlier_release(tmp_path):
+    grid = import_grid(write_script(tmp_path, "centre-tapped"))
+    rows_pu, true_pu = compare_rows(fold_zero_sequence(grid), grid)
     assert (rows_pu > true_pu - 1e-4).all()
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_unmetered_bound_covers_a_single_phase_mv_load(tmp_path, is_earlier_release):
+    grid = import_grid(write_script(tmp_path, "mv-load"))
+    unloaded_grid = grid._replace(mv=grid.mv._replace(fixed_power=0 * grid.mv.fixed_power))
+    loaded_pu, unloaded_pu = (
+        compute_mv_voltages_pu(grid, solve_flow(each, np.zeros(grid.home_count))[1], range(1))
+        for each in (grid, unloaded_grid)
+    )
+    tier = build_feeder_tier(fold_zero_sequence(grid) if is_earlier_release else grid, Planning())
+    bound_pu = accumulate_paths(tier.forest, tier.unmetered_pu)[: len(grid.mv.parent)]
+    assert (np.multiply.outer(loaded_pu - unloaded_pu, [1, -1]) < 1.05 * bound_pu + 1e-3).all()
 
 
 def test_tables_keep_the_grounding(tmp_path):

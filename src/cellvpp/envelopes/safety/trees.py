@@ -112,6 +112,8 @@ class Tier(NamedTuple):
     unmetered_w: Float32Array  # the flow in each direction
     unmetered_var: Float32Array
     absorption_effect: Float32Array  # (slots, P, 2) per var absorbed, on its own phases
+    # (buses, 1, 1) the part of `unmetered_pu` from a zero sequence that `trees` has no term for
+    zero_sequence_bound_pu: Float32Array | float = 0.0
 
 
 def build_cell_tier(grid: Grid, planning: Planning) -> Tier:
@@ -153,17 +155,18 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     impedance_pu += positive_pu[:, None, None]
     exact_pu = np.multiply.outer(zero_pu * is_exact, rotation)
     spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_mixed
-    bounded_pu = accumulate_paths(forest, folded_pu + zero_pu * ~is_exact)
-    coupling = Coupling(bounded_pu, spread_pu, is_mixed)
+    bounded_pu = folded_pu + zero_pu * ~is_exact
+    coupling = Coupling(accumulate_paths(forest, bounded_pu), spread_pu, is_mixed)
     tier = _build_tier(forest, impedance_pu + exact_pu, coupling, IMPORT_VA_PER_W, planning)
-    if is_grounded.any():  # only unbalanced power has a zero sequence
+    if phase_count > 1 and forest.fixed_power.any():  # only unbalanced power has a zero sequence
         balanced, unbalanced = _split_unmetered_power(grid, forest, buses, port_buses)
         unmetered_pu = _bound_unmetered_power(balanced, impedance_pu)[0]
         unmetered_pu += _bound_unmetered_power(unbalanced, impedance_pu + exact_pu)[0]
         _, flow_w, flow_var = _bound_unmetered_power(unbalanced, impedance_pu)
         flow_va = np.hypot(flow_w.sum(axis=2), flow_var.sum(axis=2)).sum(axis=1)
-        unmetered_pu[buses] += (abs(zero_pu) * ~is_exact * flow_va)[buses, None, None]
-        tier = tier._replace(unmetered_pu=unmetered_pu)
+        bound_pu = np.zeros((len(flow_va), 1, 1), np.float32)
+        bound_pu[buses, 0, 0] = (abs(bounded_pu) * flow_va)[buses]
+        tier = tier._replace(unmetered_pu=unmetered_pu + bound_pu, zero_sequence_bound_pu=bound_pu)
 
     slots = tier.trees.slots
     slots["effect"][..., IMPORT] /= planning.voltage_min_pu
@@ -311,7 +314,8 @@ def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Flo
         tier.forest._replace(fixed_power=power),
         tier.trees.branches["impedance_pu"],
     )
-    return np.asarray(accumulate_paths(forest, _bound_unmetered_power(forest, impedance_pu.mT)[0]))
+    effect_pu = _bound_unmetered_power(forest, impedance_pu.mT)[0] + tier.zero_sequence_bound_pu
+    return np.asarray(accumulate_paths(forest, effect_pu))
 
 
 def _bound_unmetered_power(
