@@ -21,3 +21,32 @@ def test_probe_agrees_with_the_audit_and_a_missed_goal_sets_the_exit_code(tmp_pa
     curtailed_wh = sum(probe["solar_available_wh"]) - sum(probe["solar_wh"])
     assert curtailed_wh / 1e6 == pytest.approx(summary["curtailed_mwh"], rel=0.02)
     assert curtailed_wh > 0
+
+
+def test_fixed_limit_in_the_probe_agrees_with_the_baseline_of_a_simulation(tmp_path):
+    (scenario := tmp_path / "scenario.toml").write_text("duration_s = 40\ngrid = { homes = 200 }")
+    commands = (
+        ["benchmarks.scorecard.probe", scenario, tmp_path / "a", "--fixed-limit", "--from-s", "10"],
+        [
+            "cellvpp",
+            "simulate",
+            scenario,
+            "--virtual-time",
+            "--baselines",
+            "--output",
+            tmp_path / "b",
+        ],
+    )
+    for arguments in commands:
+        subprocess.run(
+            [sys.executable, "-m", *arguments], cwd=Path(__file__).parents[1], check=True
+        )
+    settled = json.loads((tmp_path / "a/probe.json").read_text())["fixed_limit"]
+    baseline = json.loads((tmp_path / "b/summary.json").read_text())["baselines"]["fixed"]
+    cold_wh, settled_wh = (
+        sum(window["solar_available_wh"]) - sum(window["solar_wh"])
+        for window in (settled["cold_start"], settled)
+    )
+    assert (cold_wh + settled_wh) / 1e6 == pytest.approx(baseline["curtailed_mwh"], rel=0.03)
+    assert settled_wh == pytest.approx(3 * cold_wh, rel=0.1)
+    assert cold_wh > 0
