@@ -5,7 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.consensus.timing import ConsensusTiming
-from cellvpp.control.cell.anomalies.comparison import Observation, compare_with_envelopes
+from cellvpp.control.cell.anomalies.comparison import (
+    Observation,
+    compare_devices_with_envelopes,
+    compare_with_envelopes,
+)
 from cellvpp.control.cell.anomalies.monitor import RETENTION_S, EvidenceTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import NO_GENERATION_W, UNKNOWN
@@ -18,8 +22,7 @@ from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.control.cell.test_validation import alter_frames, set_values
-from tests.known_issues import mark_known_issue
+from tests.control.cell.test_validation import alter_frames
 
 LIMIT = OperatorLimitEvent(at_s=0, name="storm", feeders=(0, 1), export_limit_mw=0.1)
 
@@ -143,11 +146,7 @@ def test_polled_inverters_that_ignore_their_limits_are_named():
     assert set() < expected_ids <= listed_ids <= set(inverters.noncompliant_homes)
 
 
-@pytest.mark.parametrize(
-    "has_site_reading",
-    [True, pytest.param(False, marks=mark_known_issue("only site readings are compared"))],
-)
-def test_inverter_that_ignores_its_limit_is_named_without_a_site_reading(has_site_reading):
+def test_inverter_that_ignores_its_limit_is_named():
     scenario = Scenario(
         grid=GridSpec(homes=60, cells=3, feeders=2),
         field=FieldSettings(model="realistic", noncompliant_fraction=0.2),
@@ -156,9 +155,46 @@ def test_inverter_that_ignores_its_limit_is_named_without_a_site_reading(has_sit
     cluster = VirtualRun(VirtualCluster(scenario, shard_count=1)).cluster
     cluster.run_for(20)
     home = cluster.fleet.machine.simulations[0].homes.inverters.excess_solar_w.argmax()
-    if not has_site_reading:
-        missing = {"net_export_w": UNKNOWN, "load_w": UNKNOWN}
-        alter_frames(cluster, Telemetry, lambda frame: set_values(frame, home, **missing))
     cluster.run_for(200)
 
     assert home in [each.id for each in list_anomalies(cluster).homes]
+
+
+def test_charger_that_ignores_its_limit_is_named_without_a_site_reading():
+    limit = OperatorLimitEvent(at_s=0, name="peak", feeders=(0, 1), import_limit_mw=0)
+    scenario = Scenario(grid=GridSpec(homes=60, cells=3, feeders=2), events=(limit,))
+    cluster = VirtualRun(VirtualCluster(scenario, shard_count=1)).cluster
+
+    def remove_site_readings(frame):
+        """Every battery and charger imports 1 kW."""
+        unknown = np.full_like(frame.load_w, UNKNOWN)
+        measured_w = np.where(frame.minimum_w < -1000, -1000, 0).astype(np.int32)
+        return replace(frame, net_export_w=unknown, load_w=unknown, measured_w=measured_w)
+
+    alter_frames(cluster, Telemetry, remove_site_readings)
+    cluster.run_for(260)
+
+    homes = list_anomalies(cluster).homes
+    assert homes and all(home.evidence.startswith("its devices import") for home in homes)
+
+
+@pytest.mark.parametrize(
+    ("device_w", "export_limit_w", "is_anomalous"),
+    [
+        (5000, NO_GENERATION_W, True),
+        (0, NO_GENERATION_W, False),
+        (-3000, 1500, True),
+        (-2000, 1500, False),
+        (np.nan, NO_GENERATION_W, False),
+        # A load of 0 breaks this limit and one of 4,000 W keeps it, with the same readings.
+        (5000, 1500, False),
+    ],
+)
+def test_device_reading_is_anomalous_only_if_no_load_explains_it(
+    device_w, export_limit_w, is_anomalous
+):
+    charges_w = np.int32([[export_limit_w], [2000]])
+    observation = compare_devices_with_envelopes(
+        np.float32([device_w]), np.int32([69_000]), charges_w
+    )
+    assert observation.is_anomalous.tolist() == [is_anomalous]

@@ -38,6 +38,19 @@ def compare_with_envelopes(
     return Observation(is_anomalous, np.stack([excess_w, limit_w, power_w]))
 
 
+def compare_devices_with_envelopes(
+    device_w: Float32Array, max_load_w: Int32Array, charges_w: Int32Array
+) -> Observation:
+    """Compare each home's total device power, or NaN, with what any load would allow.
+
+    The evidence is that of `compare_with_envelopes`, but all of it refers to the devices.
+    """
+    max_generation_w = (charges_w[EXPORT] + max_load_w.astype(np.float32)).clip(0)
+    limit_w = np.where(device_w < 0, -charges_w[IMPORT], max_generation_w).astype(np.float32)
+    is_anomalous = (1 - MAX_GAIN_ERROR) * abs(device_w) > abs(limit_w) + READING_ERROR_W
+    return Observation(is_anomalous, np.stack([device_w - limit_w, limit_w, device_w]))
+
+
 def compare_with_records(
     trees: Trees, reading_pu: Float32Array, solved_pu: Float32Array, uncertainty_pu: Float32Array
 ) -> tuple[Observation, Float32Array]:

@@ -64,9 +64,10 @@ def _describe_cell(table: EvidenceTable, grid: Grid, cell: int, now_s: float) ->
 
 
 def _describe_home(table: EvidenceTable, grid: Grid, home: int, now_s: float) -> HomeAnomaly:
-    excess_w, limit_w, power_w = map(int, table.evidence[:, home])
+    excess_w, limit_w, power_w, is_device_power = map(int, table.evidence[:, home])
     cell = grid.lv.find_tree(home)
-    action, sign = ("it exports", 1) if excess_w > 0 else ("its devices import", -1)
+    export_action = "its devices generate" if is_device_power else "it exports"
+    action, sign = (export_action, 1) if excess_w > 0 else ("its devices import", -1)
     return HomeAnomaly(
         id=grid.ids.homes[home],
         name=grid.get_home_name(home),

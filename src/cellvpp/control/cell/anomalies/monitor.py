@@ -7,6 +7,7 @@ import numpy as np
 
 from cellvpp.control.cell.anomalies.comparison import (
     Observation,
+    compare_devices_with_envelopes,
     compare_with_envelopes,
     compare_with_records,
 )
@@ -18,7 +19,14 @@ from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.leases.ledger import Ledger
-from cellvpp.numerics.arrays import MAX_HOME_POWER_W, UNKNOWN, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    MAX_HOME_POWER_W,
+    UNKNOWN,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.protocol.gateway_frames import OFFLINE
 
@@ -83,7 +91,7 @@ class AnomalyMonitor:
 
     def __init__(self, context: HeadContext, model: ShardModel, telemetry: TelemetryStore) -> None:
         self._context, self._telemetry = context, telemetry
-        self._tiers = model.tiers
+        self._tiers, self._max_load_w = model.tiers, model.possible_load_va
         self._is_polled = model.register.is_polled
         self._polled_charges = PolledCharges(np.flatnonzero(self._is_polled))
         self._no_load_pu = model.grid.lv.voltage_ratio  # each assessment corrects it
@@ -91,7 +99,7 @@ class AnomalyMonitor:
         terms = polled if polled and self._is_polled.any() else context.timing.direct
         self._max_age_s = terms.renewal_s + context.timing.renewal_s  # of any home's reading
         self._due_s = context.now_s + model.shard.stagger * ASSESSMENT_PERIOD_S
-        self.homes = EvidenceTable(3, len(telemetry.status))
+        self.homes = EvidenceTable(4, len(telemetry.status))  # the last is 1 without a site reading
         self.cells = EvidenceTable(4, len(self._no_load_pu))
         self._assessment_count = 0
         self._first_assessed_s = math.inf
@@ -115,12 +123,13 @@ class AnomalyMonitor:
         if now_s < self._due_s:
             return
         is_known = (telemetry.status != OFFLINE) & (telemetry.net_export_w != UNKNOWN)
-        if not is_known.any():
+        if not is_known.any() and (telemetry.measured_w == UNKNOWN).all():
             return
         self._due_s += ((now_s - self._due_s) // ASSESSMENT_PERIOD_S + 1) * ASSESSMENT_PERIOD_S
         charges_w, load_w = ledger.compute_charges(now_s), telemetry.load_w
         max_age_s = np.where(self._is_polled, self._max_age_s, context.timing.envelope_lease_s)
-        is_recent = is_known & (telemetry.reading_age_ms <= 1000 * max_age_s)
+        is_timely = (telemetry.status != OFFLINE) & (telemetry.reading_age_ms <= 1000 * max_age_s)
+        is_recent, device_w = is_known & is_timely, self._sum_device_powers(is_timely & ~is_known)
         is_fresh = is_recent & ~self._is_polled
         recent_w = np.where(is_recent, telemetry.net_export_w, UNKNOWN)
         fresh_load_w = np.where(is_fresh & telemetry.has_load_reading, load_w, UNKNOWN)
@@ -128,13 +137,22 @@ class AnomalyMonitor:
         # An old reading is still the best estimate of a home's power, but not of its voltage.
         is_read = is_fresh & (telemetry.voltage_mpu != UNKNOWN)
         reading_pu = np.where(is_read, telemetry.voltage_mpu.astype(np.float32) / 1000, np.nan)
-        mean_load_w, export_var = load_w[is_known].mean(), telemetry.net_export_var
+        mean_load_w, export_var = (
+            load_w[is_known].sum() / max(is_known.sum(), 1),
+            telemetry.net_export_var,
+        )
         load_var = self._tiers.planning.reactive_ratio * np.where(is_known, load_w, mean_load_w)
         net_va = np.where(is_known, telemetry.net_export_w, -mean_load_w).astype(np.complex64)
         net_va.imag = np.where(is_known & (export_var != UNKNOWN), export_var, -load_var)
         yield  # `telemetry` may change from here on
         observation = compare_with_envelopes(recent_w, fresh_load_w, held_w)
-        self.homes.record_observation(observation, now_s)
+        has_devices = ~np.isnan(device_w)
+        devices = compare_devices_with_envelopes(device_w, self._max_load_w, held_w)
+        evidence = np.where(has_devices, devices.evidence, observation.evidence)
+        is_anomalous = observation.is_anomalous | devices.is_anomalous
+        self.homes.record_observation(
+            Observation(is_anomalous, np.vstack([evidence, has_devices])), now_s
+        )
         yield
         trees = self._tiers.cells.trees
         source_pu = self._no_load_pu[:, None].repeat(trees.phase_count, axis=1)
@@ -150,3 +168,11 @@ class AnomalyMonitor:
         self.cells.record_observation(observation, now_s)
         self._assessment_count += 1
         self._first_assessed_s = min(self._first_assessed_s, now_s)
+
+    def _sum_device_powers(self, is_selected: BoolArray) -> Float32Array:
+        """Return the total of each selected home whose devices all have a reading, or else NaN."""
+        homes, measured_w = self._telemetry.table.home, self._telemetry.measured_w
+        devices = np.flatnonzero(is_selected[homes])
+        powers_w = np.where(measured_w[devices] == UNKNOWN, np.nan, measured_w[devices])
+        totals_w = np.bincount(homes[devices], powers_w, len(is_selected))
+        return np.where(is_selected, totals_w, np.nan).astype(np.float32)
