@@ -1,7 +1,7 @@
 """Applies the admin instructions of the test procedures to the gateway's server.
 
-The procedures dictate each control, including kinds that no lease produces: scheduled controls, and
-default caps. `ScriptedIssuer` therefore replaces the cluster. HTTPS, the resources, the documents
+The procedures dictate each control, including kinds that no lease produces: generation and
+load limits. `ScriptedIssuer` therefore replaces the cluster. HTTPS, the resources, the documents
 and the registry are the production code.
 """
 
@@ -15,19 +15,13 @@ from envoy_schema.server.schema.sep2.event import EventStatusType
 
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
-from cellvpp.gateways.csip_aus.controls import (
-    Control,
-    ControlIssuer,
-    DeviceScale,
-    Limits,
-    Schedule,
-    ServedDefault,
-)
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, Schedule, ServedDefault
+from cellvpp.gateways.csip_aus.documents import ControlBase, Event
+from cellvpp.gateways.csip_aus.evidence import Declarations
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.gateways.csip_aus.resources import Resources
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.runtime.clock import read_monotonic_s
 from checks.harness.csip_aus import create_register
 
@@ -49,26 +43,13 @@ class Client(NamedTuple):
 
 
 class ScriptedIssuer(ControlIssuer):
-    default = Limits(0, 0)
+    default = ControlBase(0, 0, None, None)
     ramp_rate = 27
 
-    def compute_scale(
-        self, home: int | None, rating_w: int | None, supports_fixed_var: bool
-    ) -> DeviceScale:
-        scale = super().compute_scale(home, rating_w, supports_fixed_var)
-        return scale._replace(ramp_rate=self.ramp_rate)
-
     def serve_default(
-        self, schedule: Schedule, home: int | None, is_zero_var: bool, now_s: float
+        self, schedule: Schedule, home: int | None, declarations: Declarations, now_s: float
     ) -> ServedDefault:
-        return ServedDefault(self.default, 0, is_zero_var, now_s)
-
-    def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
-        for control in schedule.controls:
-            has_started = control.start_time <= self.compute_unix_time(now_s)
-            if has_started and control.status == EventStatusType.Scheduled:
-                control.status, control.status_time = EventStatusType.Active, control.start_time
-        return super().serve_controls(schedule, home, now_s)
+        return ServedDefault(self.default, self.ramp_rate)
 
     def add_control(self, schedule: Schedule, parameters: dict[str, Any]) -> None:
         now, status = self.compute_unix_time(read_monotonic_s()), EventStatusType.Scheduled
@@ -76,11 +57,14 @@ class ScriptedIssuer(ControlIssuer):
         if parameters["status"] == "active":
             start = now
             for control in schedule.controls:
-                if control.status <= EventStatusType.Active:
-                    control.status, control.status_time = EventStatusType.Superseded, now
+                if control.is_live:
+                    control.event.status, control.event.status_time = (
+                        EventStatusType.Superseded,
+                        now,
+                    )
         end = start + parameters.get("duration_seconds", 30)
         control_id, limits = secrets.token_hex(12).upper(), _read_limits(parameters)
-        schedule.controls.append(Control(control_id, limits, now, start, end, now, status))
+        schedule.controls.append(Control(Event(control_id, limits, now, start, end, now, status)))
 
 
 class Admin:
@@ -89,7 +73,7 @@ class Admin:
         self._clients, homes = clients, HomeTable()
         names = sorted({name for each in access.values() for name in each.home_names})
         homes.terms = _TERMS
-        homes.add_register(create_register((0, 0, 1), names))
+        homes.add_register(create_register((0, 0, 1), names), read_monotonic_s())
         self._registry = Registry(registrations_file, access, read_monotonic_s())
         self._issuer = ScriptedIssuer(homes, time.time() - read_monotonic_s())
         states = ClientStateStore(registrations_file, homes, self._issuer.unix_offset_s)
@@ -130,5 +114,8 @@ class Admin:
             self._registry.remove_device(device)
 
 
-def _read_limits(parameters: dict[str, Any]) -> Limits:
-    return Limits(*(int(parameters.get(name, UNKNOWN)) for name in _LIMIT_PARAMETERS))
+def _read_limits(parameters: dict[str, Any]) -> ControlBase:
+    export_w, import_w, generation_w, load_w = (
+        int(parameters[name]) if name in parameters else None for name in _LIMIT_PARAMETERS
+    )
+    return ControlBase(export_w, import_w, generation_w, load_w)

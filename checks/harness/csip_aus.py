@@ -1,10 +1,12 @@
 """A gateway in virtual time, without sockets."""
 
+import math
+
 import numpy as np
 from envoy_schema.server.schema.sep2.der import DefaultDERControl, DERControlListResponse
 from msgspec.structs import replace
 
-from cellvpp.gateways.csip_aus.access import ClientAccess
+from cellvpp.gateways.csip_aus.access import ClientAccess, HomeSettings
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
 from cellvpp.gateways.csip_aus.controls import ControlIssuer
 from cellvpp.gateways.csip_aus.homes import HomeTable
@@ -17,6 +19,7 @@ from cellvpp.protocol.gateway_frames import Envelopes, HomeRegister, Poll
 TERMS = LeaseClass()
 UNIX_OFFSET_S = 1_800_000_000.6
 CLIENT, OTHER_CLIENT = "A" * 40, "B" * 40
+CSIP_NAMESPACE = "https://csipaus.org/ns"
 SITE_ROLE, DEVICE_ROLE = "03", "49"  # `roleFlags`
 
 
@@ -54,6 +57,12 @@ def encode_site_meter(lfdi, units=(38, 63, 29)):
     )
 
 
+def encode_period(end_s, duration_s=0):
+    """`end_s` is on the monotonic clock. The gateway clips a period's end to its receipt."""
+    start = math.ceil(end_s + UNIX_OFFSET_S) - duration_s
+    return f"<timePeriod><duration>{duration_s}</duration><start>{start}</start></timePeriod>"
+
+
 def encode_readings(lfdi, export_w, period=""):
     values = [f"<Reading>{period}<value>{value}</value></Reading>" for value in (-export_w, 0, 253)]
     return encode_document("MirrorMeterReadingList", _encode_channels(lfdi, values))
@@ -83,18 +92,30 @@ def create_register(header, names, initial_export_w=None):
     )
 
 
-def encode_settings(rating_w):
+def encode_settings(rating_w, ramp_rate=0, modes=None, limits="0F"):
+    """`modes` and `limits` are `modesEnabled` and `doeModesEnabled`. None leaves one out."""
     return encode_document(
         "DERSettings",
-        f"<setGradW>27</setGradW><setMaxW><multiplier>0</multiplier><value>{rating_w}</value>"
-        "</setMaxW><updatedTime>0</updatedTime>",
+        (f"<modesEnabled>{modes}</modesEnabled>" if modes else "")
+        + f"<setGradW>{ramp_rate}</setGradW><setMaxW><multiplier>0</multiplier>"
+        f"<value>{rating_w}</value></setMaxW><updatedTime>0</updatedTime>"
+        + (
+            f'<doeModesEnabled xmlns="{CSIP_NAMESPACE}">{limits}</doeModesEnabled>'
+            if limits
+            else ""
+        ),
     )
 
 
 class Gateway:
-    """Each of `clients` is registered for one home with 5 kW of solar, with a site meter."""
+    """Each of `clients` is registered for one home with 5 kW of solar, with a site meter.
 
-    def __init__(self, directory, clients=(CLIENT, OTHER_CLIENT), now_s=0.0, home_count=3):
+    Unless `has_settings` is false, each has reported that its four limits are enabled.
+    """
+
+    def __init__(
+        self, directory, clients=(CLIENT, OTHER_CLIENT), now_s=0.0, home_count=3, has_settings=True
+    ):
         self.now_s, self._home_count, self._confirmations = now_s, home_count, {}
         access = {lfdi: ClientAccess(False, {f"{home:06}"}) for home, lfdi in enumerate(clients)}
         self.homes = HomeTable()
@@ -109,7 +130,14 @@ class Gateway:
             if not self.registry.devices[lfdi]:
                 self.send_request("POST", "/edev", encode_device(lfdi), lfdi)
                 self.send_request("POST", "/mup", encode_site_meter(lfdi), lfdi)
+                if has_settings:
+                    self.send_request("PUT", f"/edev/{lfdi}/der/settings", encode_settings(0), lfdi)
         self.now_s += 1
+
+    def set_home_settings(self, **fields):
+        """Fill the optional columns of `CLIENT`'s row of the client table."""
+        settings = {"000000": HomeSettings(**fields)}
+        self.registry.access[CLIENT] = self.registry.access[CLIENT]._replace(settings=settings)
 
     def _fill_homes(self, value):
         return np.full(self._home_count, value, np.int32)
@@ -124,8 +152,9 @@ class Gateway:
         return self.uplink.receive_frame(0, Poll(*self.header), self.now_s)[0]
 
     def send_lease(
-        self, sequence, export_w, duration_s=TERMS.lease_s, token=None, keeps_caps=False, **terms_w
+        self, sequence, export_w, duration_s=TERMS.lease_s, token=None, checksum=0, **terms
     ):
+        """Each of `terms` is the value of a per-home field of `Envelopes`."""
         frame = Envelopes(
             *self.header,
             token or self.get_telemetry().token,
@@ -134,9 +163,8 @@ class Gateway:
             self._fill_homes(export_w),
             self._fill_homes(1500),
             np.float32([duration_s]),
-            cap_validity_s=8.0,
-            keeps_caps=keeps_caps,
-            **{name: self._fill_homes(power_w) for name, power_w in terms_w.items()},
+            checksum=checksum,
+            **{name: self._fill_homes(value) for name, value in terms.items()},
         )
         self.uplink.receive_frame(0, frame, self.now_s)
 
@@ -159,8 +187,8 @@ class Gateway:
     def get_default(self):
         return DefaultDERControl.from_xml(self.send_request("GET", f"/edev/{CLIENT}/dderc"))
 
-    def send_response(self, status=2):
-        body = encode_response(CLIENT, self.list_controls()[0].mRID, status)
+    def send_response(self, status=2, index=0):
+        body = encode_response(CLIENT, self.list_controls()[index].mRID, status)
         self.send_request("POST", f"/edev/{CLIENT}/rsp", body)
 
     def add_meter(self, mrid, role_flags, phases=(0,), first_id=0):
@@ -181,14 +209,16 @@ class Gateway:
         """Post a value for the first readings of a meter from `add_meter`."""
         readings = "".join(
             f"<MirrorMeterReading><mRID>{first_id + index:02}</mRID>"
-            f"<Reading><value>{-export_w}</value></Reading></MirrorMeterReading>"
+            f"<Reading>{encode_period(self.now_s)}<value>{-export_w}</value></Reading>"
+            "</MirrorMeterReading>"
             for index, export_w in enumerate(exports_w)
         )
         body = encode_document("MirrorMeterReadingList", readings)
         self.send_request("POST", f"/edev/{CLIENT}/mup/{mrid}", body)
 
-    def send_reading(self, export_w, period=""):
+    def send_reading(self, export_w, period=None):
         """Return the sequence of the lease that is then settled."""
+        period = encode_period(self.now_s) if period is None else period
         self.send_request(
             "POST", f"/edev/{CLIENT}/mup/01", encode_readings(CLIENT, export_w, period)
         )

@@ -95,6 +95,7 @@ class CsipClient:
         return encode_document(
             "MirrorMeterReadingList",
             f"<MirrorMeterReading><mRID>{self._lfdi[:30]}00</mRID>"
+            f"<lastUpdateTime>{int(time.time())}</lastUpdateTime>"
             f"<Reading><value>{-export_w}</value></Reading></MirrorMeterReading>",
         )
 

@@ -28,7 +28,7 @@ NewestAnswers = dict[tuple[int, int, int], tuple[list[int], np.ndarray]]
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
 UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
-    storable_wh fetched_duration_ms export_limit_w import_limit_w generation_cap_w load_cap_w"""
+    storable_wh fetched_duration_ms export_limit_w import_limit_w"""
 
 
 async def read_payload(reader: asyncio.StreamReader) -> bytes:
@@ -57,9 +57,6 @@ def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestA
                     int(known_mpu.min()) / 1e3,
                     int(known_mpu.max()) / 1e3,
                 ]
-        case "Envelopes":
-            for key in ("generation_cap_w", "load_cap_w"):
-                fields.pop(key, None)
         case "Setpoints" | "MeterReading":
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":

@@ -50,10 +50,6 @@ BLOCK_FIELDS: Final = tuple(
     tuple(prefix + term for term in BLOCK_TERMS) for prefix in ("block_", "next_block_")
 )
 
-# Bits of `Telemetry.cap_flags`.
-PREFERRED_LOWER_BOUND: Final = 1  # without its cap, the device may reach its rating
-CAP_UNCONFIRMED: Final = 2  # the home may not hold the reported cap
-PREFERRED_OUTDATED: Final = 4  # the limit at which that lower bound was read has risen
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
@@ -150,16 +146,11 @@ class Telemetry(GatewayFrame, frozen=True):
     fetched_duration_ms: OptionalPerHome = None  # from that fetch to the end of the lease
     export_limit_w: OptionalPerHome = None
     import_limit_w: OptionalPerHome = None
-    generation_cap_w: OptionalPerHome = None
-    load_cap_w: OptionalPerHome = None
-    # While a cap hides a device's `preferred_w`: the age of the reading that it is repeated from.
-    preferred_age_ms: OptionalPerDevice = None
     import_limit_includes_load: Annotated[UInt8Array | None, "homes"] = None  # 0 or 1
     setpoints_id: LeaseId = NO_LEASE_ID  # the highest in any `Setpoints`
     lease_end_s: float | None = None  # `token.time_s` plus the least `duration_s` of `lease_id`
     estimated_load_w: OptionalPerHome = None  # replaces an unknown `load_w`, except in leases
     needs_defaults: bool = False  # asks for the defaults in each `Envelopes`, even if unchanged
-    cap_flags: Annotated[UInt8Array | None, "devices"] = None
     # Of a polled home's lowest and highest phase voltage, the one that is not `voltage_mpu`.
     opposite_voltage_mpu: OptionalPerHome = None
     # As they came in `Envelopes.checksum` and `Setpoints.checksum`; 0 if there was none.
@@ -206,12 +197,7 @@ class Envelopes(GatewayFrame, frozen=True):
     # Their version is `lease_id`. A home stores them before it reports that lease as settled.
     default_export_w: OptionalPerHome = None
     default_import_w: OptionalPerHome = None
-    # A polled home's part of a dispatch, as magnitudes. It takes no `Setpoints`.
-    generation_cap_w: OptionalPerHome = None
-    load_cap_w: OptionalPerHome = None
-    cap_validity_s: float = 0.0  # from the token; a home that fetches the lease later gets no caps
     absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
-    keeps_caps: bool = False  # the previous frame's caps stay, until the end of their own validity
     checksum: int = 0  # of `lease_id`; the gateway stores it and echoes it in `Telemetry`
     # Whether the home's inverters may be connected. Absent: all 1.
     is_energised: OptionalFlagPerHome = None
@@ -286,7 +272,7 @@ _POLLED_TELEMETRY: Final = (
     *BLOCK_FIELDS[0],
     *BLOCK_FIELDS[1],
     *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
-    *("generation_cap_w", "load_cap_w", "preferred_age_ms", "cap_flags", "opposite_voltage_mpu"),
+    "opposite_voltage_mpu",
 )
 
 

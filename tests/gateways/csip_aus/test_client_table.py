@@ -2,7 +2,7 @@ import pytest
 
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus import access
-from cellvpp.gateways.csip_aus.access import ClientTableFile
+from cellvpp.gateways.csip_aus.access import ClientTableFile, HomeSettings, read_client_table
 from checks.harness.csip_aus import CLIENT, OTHER_CLIENT
 
 KEPT = f"lfdi,kind,home\n{CLIENT},device,1 Mill Road\n"
@@ -65,3 +65,27 @@ def test_failed_read_is_repeated_without_a_change_of_the_file(path, monkeypatch)
         assert list_clients(table) == []
 
     assert list_clients(table) == [CLIENT]
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        (",", HomeSettings()),
+        ("Export import,generator", HomeSettings(3, -1)),
+        ('"export, generation",Load', HomeSettings(5, 1)),
+    ],
+)
+def test_optional_columns_are_the_homes_settings(path, cells, expected):
+    path.write_text(f"lfdi,kind,home,enabled_limits,device_sign\n{CLIENT},device,1,{cells}\n")
+    assert read_client_table(path)[CLIENT].settings == {"1": expected}
+
+
+@pytest.mark.parametrize(
+    ("cells", "message"),
+    [("all,", "enabled_limits must"), (",+", "device_sign must"), (",load", "other settings")],
+)
+def test_invalid_or_contradicting_settings_are_refused(path, cells, message):
+    rows = "".join(f"{CLIENT},device,1,{each}\n" for each in (",generator", cells))
+    path.write_text(f"lfdi,kind,home,enabled_limits,device_sign\n{rows}")
+    with pytest.raises(InputError, match=message):
+        read_client_table(path)

@@ -6,9 +6,9 @@ import pytest
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.numerics.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
+from cellvpp.protocol.home_faults import UNCONFIRMED_DEFAULT
 from cellvpp.protocol.timing import Timing
 from checks.harness.csip_aus import CLIENT, TERMS, UNIX_OFFSET_S, Gateway, encode_settings
-from tests.known_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -44,49 +44,19 @@ def test_charge_outlasts_every_control_across_delays_and_restarts(tmp_path, gate
     assert (np.diff([creation_times[lease] for lease in sorted(creation_times)]) > 0).all()
 
 
-def test_envelope_and_caps_are_one_control_rounded_down(gateway):
-    gateway.send_lease(1, export_w=40_009, generation_cap_w=700, load_cap_w=0)
+def test_envelope_is_one_control_rounded_down(gateway):
+    gateway.send_lease(1, export_w=40_009)
     (control,) = gateway.list_controls()
     base = control.DERControlBase_
     assert get_export_limit_w(control) == 40_000
-    limits = (base.opModImpLimW, base.opModGenLimW, base.opModLoadLimW)
-    assert [limit.value for limit in limits] == [1500, 700, 0]
+    assert base.opModImpLimW.value == 1500
 
 
-def test_caps_are_served_only_during_their_target_and_reported_once_started(gateway):
-    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
-    assert gateway.list_controls()[0].DERControlBase_.rampTms == 100
-    assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
-    gateway.send_response()
-    gateway.now_s += 300
-    telemetry = gateway.get_telemetry()
-    assert (telemetry.generation_cap_w[0], telemetry.export_limit_w[0]) == (700, 4000)
-    assert telemetry.fetch_age_ms[0] == 300_000
-    assert 659_000 <= telemetry.fetched_duration_ms[0] <= 660_000
-    base = gateway.list_controls()[0].DERControlBase_
-    assert (base.opModGenLimW.value, base.rampTms) == (5000, 100)
-    gateway.send_response()
-    assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
-
-
-@pytest.mark.parametrize(("elapsed_s", "expected_w"), [(2, 700), (4, 5000)])
-def test_kept_caps_are_served_with_the_new_limit_until_their_own_expiry(
-    gateway, elapsed_s, expected_w
-):
-    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
-    gateway.now_s += 5
-    gateway.send_lease(2, export_w=3000, keeps_caps=True)
-    gateway.now_s += elapsed_s
-    (control,) = gateway.list_controls()
-    assert get_export_limit_w(control) == 3000
-    assert control.DERControlBase_.opModGenLimW.value == expected_w
-
-
-def test_absent_cap_is_sent_as_the_rating(gateway):
+def test_generation_and_load_limits_are_the_rating(gateway):
     gateway.send_lease(1, export_w=4000)
     for control in (gateway.get_default(), gateway.list_controls()[0]):
-        for cap in (control.DERControlBase_.opModGenLimW, control.DERControlBase_.opModLoadLimW):
-            assert cap.value * 10**cap.multiplier == 5000
+        for limit in (control.DERControlBase_.opModGenLimW, control.DERControlBase_.opModLoadLimW):
+            assert limit.value * 10**limit.multiplier == 5000
 
 
 def test_ramp_over_the_registered_power_fits_settle_s_on_a_smaller_inverter(tmp_path, gateway):
@@ -128,7 +98,7 @@ def test_home_without_a_reading_asks_for_its_rating_and_offers_nothing(gateway):
 def test_control_is_cancelled_unless_its_replacement_covers_it(
     gateway, duration_s, expected_status
 ):
-    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    gateway.send_lease(1, export_w=4000)
     gateway.list_controls()
     gateway.now_s += 300
     gateway.send_lease(2, export_w=1000, duration_s=duration_s)
@@ -234,12 +204,12 @@ def test_home_at_its_limit_or_ramp_asks_for_its_rating(
     assert telemetry.preferred_w[0] == expected_preferred_w
 
 
-def test_dispatch_is_confirmed_as_zero_and_the_cap_is_metered(gateway):
+def test_dispatch_is_confirmed_as_zero_and_the_net_export_is_metered(gateway):
     gateway.send_lease(1, export_w=4000)
     gateway.send_response()
     gateway.now_s += 300
     gateway.send_reading(3000)
-    gateway.send_lease(2, export_w=4000, generation_cap_w=1000)
+    gateway.send_lease(2, export_w=1000)
     gateway.send_response()
     gateway.now_s += 300
     gateway.send_reading(1000)
@@ -251,7 +221,7 @@ def test_dispatch_is_confirmed_as_zero_and_the_cap_is_metered(gateway):
     assert acknowledgement.confirmed_w.tolist() == [0, NO_ANSWER, NO_ANSWER]
     assert not gateway.uplink.pop_due_readings(gateway.now_s + 2)
     ((_, reading),) = gateway.uplink.pop_due_readings(gateway.now_s + 3)
-    assert (reading.sequence, reading.change_w[0], reading.net_export_w[0]) == (8, -2000, 1000)
+    assert (reading.sequence, reading.change_w[0], reading.net_export_w[0]) == (8, 0, 1000)
 
 
 def test_negative_export_limit_and_default_are_served_as_no_generation(gateway):
@@ -287,12 +257,6 @@ def test_lower_default_releases_nothing_until_a_request_follows_it_on_its_connec
     assert run_poll(gateway, 3, 600, is_connection_kept=True) == (3, 600)
 
 
-def test_client_that_closes_each_connection_confirms_the_oldest_of_three_defaults(gateway):
-    run_poll(gateway, 1, 1500, is_connection_kept=True)
-    results = [run_poll(gateway, sequence, 1000 - sequence, False) for sequence in range(2, 6)]
-    assert results == [(1, 1500), (1, 1500), (2, 998), (3, 997)]
-
-
 def test_retries_within_one_poll_confirm_no_default(gateway):
     run_poll(gateway, 1, 1500, is_connection_kept=True)
     for sequence in range(2, 8):
@@ -303,11 +267,14 @@ def test_retries_within_one_poll_confirm_no_default(gateway):
     assert gateway.get_telemetry().default_export_w[0] == 1500
 
 
-@mark_known_issue("a client that closes each connection gives no proof of receipt")
 def test_default_is_not_acknowledged_if_three_polls_lose_its_response(gateway):
     run_poll(gateway, 1, 1500, is_connection_kept=True)
     results = [run_poll(gateway, sequence, 600, False) for sequence in range(2, 5)]
     assert results[-1] == (1, 1500)
+    assert gateway.get_telemetry().faults[0] == UNCONFIRMED_DEFAULT
+
+    assert run_poll(gateway, 5, 600, is_connection_kept=True) == (5, 600)
+    assert not gateway.get_telemetry().faults[0]
 
 
 def test_default_is_not_acknowledged_if_its_response_is_lost(gateway):
@@ -316,3 +283,17 @@ def test_default_is_not_acknowledged_if_its_response_is_lost(gateway):
     gateway.send_lease(2, export_w=4000, default_export_w=600)
     gateway.get_default()  # the client never receives this response
     assert gateway.get_telemetry().default_export_w[0] >= stored_w
+
+
+def test_checksums_are_echoed_with_the_newest_ids(gateway):
+    gateway.send_lease(2, export_w=1000, checksum=22)
+    gateway.send_lease(1, export_w=1000, checksum=11)
+    token, change_w = gateway.get_telemetry().token, np.int32([0] * 3)
+    for sequence in (8, 7):
+        terms = token, LeaseId(1, sequence), 12, 3, np.uint8([1]), change_w
+        frame = Setpoints(*gateway.header, *terms, checksum=10 * sequence)
+        gateway.uplink.receive_frame(0, frame, gateway.now_s)
+
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.lease_id, telemetry.lease_checksum) == ((1, 2), 22)
+    assert (telemetry.setpoints_id, telemetry.setpoints_checksum) == ((1, 8), 80)

@@ -67,3 +67,9 @@ def test_model_change_keeps_the_default_and_another_shard_replaces_it(gateway):
     gateway.send_lease(1, NO_LEASE)
     gateway.send_lease(2, NO_LEASE, default_export_w=600)
     assert get_default_w(gateway) == 600
+
+
+def test_jump_of_the_model_version_keeps_the_default(gateway):
+    gateway.now_s += 4
+    gateway.send_register(0, 60_000_000)
+    assert get_default_w(gateway) == 1500

@@ -13,7 +13,6 @@ from checks.harness.csip_aus import (
     create_register,
     encode_document,
 )
-from tests.known_issues import mark_known_issue
 
 SOLAR_W, LOAD_W = 4000, 3000
 SKEW_S = 6
@@ -34,12 +33,12 @@ class Home:
         self.run_polls(posting_states=("present", "silent"))
         self.run_polls()
 
-    def run_polls(self, count=3, posting_states=("present",), **caps_w):
+    def run_polls(self, count=3, posting_states=("present",)):
         gateway = self.gateway
         for _ in range(count):
-            gateway.send_lease(int(gateway.now_s), self.export_limit_w, **caps_w)
+            gateway.send_lease(int(gateway.now_s), self.export_limit_w)
             gateway.send_response()
-            self.power_w = min(SOLAR_W, self.export_limit_w + self.load_w, *caps_w.values())
+            self.power_w = min(SOLAR_W, self.export_limit_w + self.load_w)
             gateway.now_s += 300 - SKEW_S
             self.send_readings(("old",))
             gateway.now_s += SKEW_S
@@ -53,7 +52,7 @@ class Home:
             self.gateway.send_powers("0B", self.power_w)
 
     def get_baseline_w(self):
-        """Return the solar power without a cap and the load, as a head computes them."""
+        """Return the solar power without a block and the load, as a head computes them."""
         telemetry = self.gateway.get_telemetry()
         load_w = max(telemetry.load_w[0], telemetry.estimated_load_w[0], 0)
         return min(telemetry.preferred_w[0], self.export_limit_w + load_w), load_w
@@ -61,14 +60,16 @@ class Home:
     def get_meter_reading(self):
         gateway = self.gateway
         frame = create_register(gateway.header, ["000000"])
-        report = ShardReport(ShardRegister(frame, gateway.homes), gateway.homes, gateway.now_s)
+        report = ShardReport(
+            ShardRegister(frame, gateway.homes, gateway.now_s), gateway.homes, gateway.now_s
+        )
         reading = report.build_meter_reading(1)
         names = ("change_w", "net_export_w", "home_count", "estimated_home_count")
         return tuple(getattr(reading, name)[0] for name in names)
 
 
-# The columns after the states: the load that leases may use, the uncapped solar power and the load
-# of the baseline, whether the home offers, and the metered net export with its two home counts.
+# The columns after the states: the load that leases may use, the baseline's solar power and load,
+# whether the home offers, and the metered net export with its two home counts.
 CASES = [
     ("present", "present", 3000, (4000, 3000), True, (1000, 1, 0)),
     ("present", "old", UNKNOWN, (4000, 3000), True, (1000, 1, 0)),
@@ -92,35 +93,15 @@ CASES = [
 
 
 @pytest.mark.parametrize(("site", "device", "load_w", "baseline_w", "is_offered", "metered"), CASES)
-def test_uncapped_home(tmp_path, site, device, load_w, baseline_w, is_offered, metered):
+def test_home_is_reported_by_the_state_of_its_meters(
+    tmp_path, site, device, load_w, baseline_w, is_offered, metered
+):
     home = Home(tmp_path, site, device)
     telemetry = home.gateway.get_telemetry()
 
     assert (telemetry.load_w[0], telemetry.minimum_w[0] == 0) == (load_w, is_offered)
     assert home.get_baseline_w() == baseline_w
     assert home.get_meter_reading() == (0, *metered)
-
-
-@pytest.mark.parametrize("cap_w", [0, 2000])
-@pytest.mark.parametrize(("site", "device"), [case[:2] for case in CASES if case[4]])
-def test_cap_is_metered_and_keeps_the_baseline(tmp_path, site, device, cap_w):
-    home = Home(tmp_path, site, device)
-    baseline_w = home.get_baseline_w()
-    for _ in range(4):
-        home.run_polls(1, generation_cap_w=cap_w)
-        assert home.get_baseline_w() == baseline_w
-    assert home.get_meter_reading()[0] == cap_w - SOLAR_W
-
-
-@pytest.mark.parametrize("silent_ids", [["01"], ["0B"], ["01", "0B"]])
-def test_meter_that_falls_silent_under_a_cap_keeps_the_baseline(tmp_path, silent_ids):
-    home = Home(tmp_path)
-    home.run_polls(generation_cap_w=1000)
-    home.states |= dict.fromkeys(silent_ids, "silent")
-    for _ in range(4):
-        home.run_polls(1, generation_cap_w=1000)
-        assert home.get_baseline_w() == (SOLAR_W, LOAD_W)
-    assert home.get_meter_reading()[:2] == ((-3000, -2000) if len(silent_ids) == 1 else (0, 0))
 
 
 @pytest.mark.parametrize("load_w", [500, 3500])
@@ -144,16 +125,16 @@ def test_baseline_is_the_site_reading_of_an_importing_home(tmp_path, device):
     assert solar_w - load_w == SOLAR_W - 9000
 
 
-def test_readings_before_and_after_a_new_cap_give_no_load(tmp_path):
+def test_readings_before_and_after_a_new_limit_give_no_load(tmp_path):
     home = Home(tmp_path, site="old")
     home.gateway.now_s += 100
     home.gateway.send_reading(SOLAR_W - LOAD_W)
     home.gateway.now_s += 1
-    home.gateway.send_lease(9999, 1500, generation_cap_w=0)
+    home.gateway.send_lease(9999, -1)
     home.gateway.send_response()
     home.gateway.now_s += SKEW_S
     home.gateway.send_powers("0B", 0)
-    assert home.get_baseline_w() == (SOLAR_W, LOAD_W)
+    assert home.get_baseline_w()[1] == LOAD_W
 
 
 @pytest.mark.parametrize("silent_id", ["01", "0B"])
@@ -204,19 +185,17 @@ def test_only_plain_and_average_readings_are_powers(tmp_path, qualifier, expecte
     assert gateway.get_telemetry().net_export_w[0] == expected_w
 
 
-@pytest.mark.parametrize("cap_w", [UNKNOWN, 1000])
-def test_lower_export_limit_does_not_turn_an_earlier_reading_into_load(tmp_path, cap_w):
+def test_lower_export_limit_does_not_turn_an_earlier_reading_into_load(tmp_path):
     home = Home(tmp_path, site="absent", export_limit_w=5000)
     gateway = home.gateway
     for limit_w in (3000, 1500):  # both controls start before the next reading
-        gateway.send_lease(int(gateway.now_s), limit_w, generation_cap_w=cap_w)
+        gateway.send_lease(int(gateway.now_s), limit_w)
         gateway.send_response()
         assert gateway.get_telemetry().estimated_load_w[0] == 0
         gateway.now_s += 100
     home.export_limit_w, home.load_w = 1500, 0
-    home.run_polls(generation_cap_w=1000)
+    home.run_polls()
     assert home.get_baseline_w() == (1500, 0)
-    assert home.get_meter_reading()[0] == -500
 
 
 def test_lapse_and_lower_default_do_not_turn_an_earlier_reading_into_load(tmp_path):
@@ -261,16 +240,21 @@ def test_lower_import_limit_does_not_erase_the_load_with_an_earlier_reading(tmp_
     assert gateway.get_telemetry().estimated_load_w[0] == 1000
 
 
-@mark_known_issue("a home without a site reading keeps its last load")
-def test_net_export_follows_the_load_of_a_capped_home_without_a_site_reading(tmp_path):
-    home = Home(tmp_path, site="silent")
-    home.run_polls(generation_cap_w=1000)
-    home.load_w -= 2000
-    home.run_polls(generation_cap_w=1000)
+def test_load_change_without_a_site_reading_is_never_reported_as_measured(tmp_path):
+    """The two homes send the same messages, so their net exports cannot be told apart."""
+    messages, true_exports_w = [], set()
+    for load_w in (LOAD_W, LOAD_W - 2000):
+        (directory := tmp_path / str(load_w)).mkdir()
+        home = Home(directory, site="silent", export_limit_w=5000)
+        home.load_w = load_w
+        home.run_polls()
+        messages.append(home.power_w)
+        true_exports_w.add(home.power_w - load_w)
 
-    _, net_export_w, home_count, _ = home.get_meter_reading()
-
-    assert home_count == 0 or net_export_w == home.power_w - home.load_w
+        telemetry = home.gateway.get_telemetry()
+        assert telemetry.net_export_w[0] == telemetry.load_w[0] == UNKNOWN
+        assert home.get_meter_reading()[2:] == (1, 1)
+    assert (messages, true_exports_w) == ([SOLAR_W] * 2, {1000, 3000})
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN
+from cellvpp.protocol.home_faults import SILENT_METER
 from checks.harness.csip_aus import (
     CLIENT,
     DEVICE_ROLE,
@@ -17,7 +18,6 @@ from checks.harness.csip_aus import (
     UNIX_OFFSET_S,
     Gateway,
 )
-from tests.known_issues import mark_known_issue
 
 SHORT_TERMS = LeaseClass(lease_s=25, renewal_s=10, settle_s=45, clock_allowance_s=60)
 
@@ -255,24 +255,6 @@ def test_site_reading_of_another_period_hides_only_the_load(gateway):
     assert gateway.get_telemetry().maximum_w[0] == 2800
 
 
-def test_capped_device_reading_beside_an_older_site_reading_keeps_the_estimate(gateway):
-    gateway.add_meter("0B", DEVICE_ROLE)
-    gateway.send_lease(1, export_w=5000)
-    gateway.send_response()
-    start_poll(gateway)
-    gateway.send_powers("0B", 2800)
-    gateway.now_s += 6
-    gateway.send_reading(2300)
-    gateway.now_s += 1
-    gateway.send_lease(2, export_w=5000, generation_cap_w=1000)
-    gateway.send_response()
-    gateway.now_s += TERMS.settle_s
-    gateway.send_powers("0B", 1000)
-
-    telemetry = gateway.get_telemetry()
-    assert (telemetry.measured_w[0], telemetry.preferred_w[0]) == (1000, 2800)
-
-
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_meter_that_outlasted_a_second_site_meter_is_not_abandoned(tmp_path, gateway, has_restart):
     gateway.add_meter("0B", DEVICE_ROLE)
@@ -301,7 +283,6 @@ def test_meters_that_another_tool_declared_once_do_not_hide_the_load(gateway):
     assert get_powers_w(gateway) == (3000, -1600)
 
 
-@mark_known_issue("an abandoned device meter that is its home's newest counts as a failed one")
 def test_device_meter_that_another_tool_declared_alone_does_not_hide_the_load(gateway):
     gateway.add_meter("0B", DEVICE_ROLE)
     gateway.now_s += 100
@@ -311,3 +292,16 @@ def test_device_meter_that_another_tool_declared_alone_does_not_hide_the_load(ga
         gateway.send_reading(-1600)
         gateway.send_powers("0B", 1400)
     assert get_powers_w(gateway) == (3000, -1600)
+
+
+def test_newest_device_meter_that_falls_silent_hides_the_load_and_is_a_fault(gateway):
+    gateway.add_meter("0B", DEVICE_ROLE)
+    gateway.now_s += 100
+    gateway.add_meter("A2", DEVICE_ROLE)
+    gateway.send_powers("A2", 500)
+    for _ in range(12):
+        start_poll(gateway)
+        gateway.send_reading(-1600)
+        gateway.send_powers("0B", 1400)
+    assert get_powers_w(gateway) == (UNKNOWN, -1600)
+    assert gateway.get_telemetry().faults[0] == SILENT_METER

@@ -31,7 +31,11 @@ def read_limits(path, name):
     return [(float(applied_s), int(limit_w)) for applied_s, limit_w in matches]
 
 
-def test_client_follows_its_lease_and_a_target_and_lapses_with_the_gateway(tmp_path, port):
+def read_power_w(path):
+    return int(float(re.findall(r"power_w=(\S+)", path.read_text())[-1]))
+
+
+def test_client_follows_its_lease_and_lapses_with_the_gateway(tmp_path, port):
     data, log, gateway_log = tmp_path / "data", tmp_path / "inverter.log", tmp_path / "gateway.log"
     scenario = write_scenario(tmp_path, grid={"homes": 100, "cells": 1, "feeders": 1})
     options = ("--data-dir", data, "--port", port)
@@ -85,21 +89,12 @@ def test_client_follows_its_lease_and_a_target_and_lapses_with_the_gateway(tmp_p
         epoch = home["lease"]["epoch"]
         wait_for_json(home_path, lambda home: home["lease"] and home["lease"]["epoch"] > epoch)
 
-        target = ("--data-dir", data, "--export-change-mw", -1, "--hold-s", "inf")
-        with start_process(create_command("dispatch", *target), tmp_path / "desk.log"):
-            wait_for_limits("generation", lambda limits: limits[-1][1] == 0)
-            wait_for_json(home_path, lambda home: home["setpoints_w"]["solar"] < -default_w)
-            wait_for_json(
-                "dispatches",
-                lambda page: any(
-                    default_w < -1e6 * report["polled_mw"] < solar_w + 1
-                    for report in page["dispatches"]
-                ),
-            )
-        wait_for_limits("generation", lambda limits: limits[-1][1] > solar_w)
+        # Its default reading profile posts generation as a positive forward flow.
+        wait_for_json(home_path, lambda home: home["net_export_w"] == read_power_w(log) > default_w)
         limits = wait_for_limits("export", lambda limits: len(limits) >= first + 2)
         assert min(limit_w for _, limit_w in limits[first:]) > default_w
         assert "HTTP 4" not in log.read_text()
+        assert not wait_for_json(f"cells/{home['cell']}")["alarms"]
 
         gateway.kill()
         limits = wait_for_limits("export", lambda limits: limits[-1][1] <= default_w)

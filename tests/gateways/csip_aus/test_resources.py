@@ -1,13 +1,22 @@
 from contextlib import nullcontext, suppress
 
 import pytest
+from envoy_schema.server.schema.sep2.end_device import EndDeviceListResponse
 
-from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
+from cellvpp.gateways.csip_aus.access import (
+    ClientAccess,
+    HomeSettings,
+    compute_sfdi,
+    read_client_table,
+)
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.registry import Registry
+from cellvpp.gateways.csip_aus.resources import Request
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from checks.harness.csip_aus import (
     CLIENT,
+    CSIP_NAMESPACE,
     OTHER_CLIENT,
     Gateway,
     encode_device,
@@ -15,14 +24,13 @@ from checks.harness.csip_aus import (
     encode_readings,
     encode_site_meter,
 )
-from tests.known_issues import mark_known_issue
 
 AGGREGATOR, DEVICE = "C" * 40, "D" * 40
 
 
 def encode_connection_point(name):
     return (
-        '<ConnectionPoint xmlns="https://csipaus.org/ns">'
+        f'<ConnectionPoint xmlns="{CSIP_NAMESPACE}">'
         f"<connectionPointId>{name}</connectionPointId></ConnectionPoint>"
     ).encode()
 
@@ -215,7 +223,9 @@ def test_client_table_as_a_spreadsheet_saves_it(tmp_path, separator):
     path = tmp_path / "clients.csv"
     text = f"\ufeffLFDI,Kind,Home\r\n,,\r\n{CLIENT.lower()}, Device ,1 Mill Road\r\n"
     path.write_text(text.replace(",", separator))
-    assert read_client_table(path) == {CLIENT: ClientAccess(False, {"1 Mill Road"})}
+    assert read_client_table(path) == {
+        CLIENT: ClientAccess(False, {"1 Mill Road"}, {"1 Mill Road": HomeSettings()})
+    }
 
 
 def test_two_clients_may_use_the_same_reading_ids(tmp_path):
@@ -260,19 +270,20 @@ def test_mrid_of_another_device_may_add_a_reading_but_not_redefine_it(tmp_path, 
     assert len(point.channels) == (6 if is_accepted else 3)
 
 
-@pytest.mark.parametrize(
-    "new_count",
-    [2, pytest.param(1, marks=mark_known_issue("procedure S-ALL-05 requires this refusal"))],
-)
-def test_client_may_change_to_the_reading_mrids_of_new_installations(tmp_path, new_count):
+@pytest.mark.parametrize(("new_count", "expected_statuses"), [(2, []), (1, [403])])
+def test_client_may_change_to_the_reading_mrids_of_new_installations(
+    tmp_path, new_count, expected_statuses
+):
+    """With one, the first attempt is the request that procedure S-ALL-05 expects to be refused."""
     new_clients = [f"{'E' * 39}{index}" for index in range(new_count)]
-    gateway, errors = Gateway(tmp_path, clients=(CLIENT, *new_clients)), []
+    gateway, statuses = Gateway(tmp_path, clients=(CLIENT, *new_clients)), []
     body = encode_site_meter(CLIENT).replace(b"<mRID>" + b"A" * 30, b"<mRID>" + b"E" * 30)
-    try:
-        gateway.send_request("POST", "/mup", body)
-    except RequestError as error:
-        errors.append(str(error))
-    assert errors == []
+    for _ in range(3):
+        try:
+            gateway.send_request("POST", "/mup", body)
+        except RequestError as error:
+            statuses.append(error.status)
+    assert statuses == expected_statuses
 
 
 def test_every_client_may_change_to_shared_reading_mrids(tmp_path):
@@ -284,3 +295,39 @@ def test_every_client_may_change_to_shared_reading_mrids(tmp_path):
         except RequestError as error:
             errors.append(str(error))
     assert errors == []
+
+
+@pytest.mark.parametrize("posts_own_device", [False, True])
+def test_aggregator_has_a_device_of_its_own_that_takes_no_home(tmp_path, posts_own_device):
+    gateway, lfdis = Gateway(tmp_path, clients=()), [AGGREGATOR, DEVICE, "E" * 40]
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"000000", "000001"})
+    for lfdi in lfdis[not posts_own_device :]:
+        gateway.send_request("POST", "/edev", encode_device(lfdi), AGGREGATOR)
+
+    body = gateway.send_request("GET", "/edev", client=AGGREGATOR)
+    listing = EndDeviceListResponse.from_xml(body)
+    assert (listing.all_, [device.lFDI for device in listing.EndDevice]) == (3, lfdis)
+    has_controls = [bool(each.FunctionSetAssignmentsListLink) for each in listing.EndDevice]
+    assert has_controls == [False, True, True]
+    with pytest.raises(RequestError, match="one EndDevice per home"):
+        gateway.send_request("POST", "/edev", encode_device("F" * 40), AGGREGATOR)
+
+
+def test_walk_of_an_aggregators_lists_checks_each_device_once(tmp_path, monkeypatch):
+    gateway, names = Gateway(tmp_path, (), home_count=20), [f"{home:06}" for home in range(20)]
+    gateway.registry.access[AGGREGATOR] = ClientAccess(True, set(names))
+    for name in names:
+        lfdi = name.ljust(40, "D")
+        gateway.send_request("POST", "/edev", encode_device(lfdi), AGGREGATOR)
+        gateway.send_request("PUT", f"/edev/{lfdi}/cp", encode_connection_point(name), AGGREGATOR)
+        gateway.send_request("POST", "/mup", encode_site_meter(lfdi), AGGREGATOR)
+    checked = []
+    monkeypatch.setattr(Registry, "is_revoked", lambda _, device: checked.append(device))
+
+    for start, name in enumerate(names):
+        for path in ("/dcap", "/edev", "/mup"):
+            request = Request(AGGREGATOR, gateway.now_s, start=start)
+            body = gateway.resources.handle_request("GET", path, request).body
+        assert f"<deviceLFDI>{name}" in body
+
+    assert len(checked) == len(names) + 1

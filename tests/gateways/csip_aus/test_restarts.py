@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from cellvpp.gateways.csip_aus.process import FIRST_LEASE_TIMEOUT_S, wait_for_leases
+from cellvpp.gateways.csip_aus.resources import LEASE_TIMEOUT_S, Request
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, OFFLINE
-from checks.harness.csip_aus import TERMS, Gateway
-from tests.known_issues import mark_known_issue
+from checks.harness.csip_aus import CLIENT, TERMS, Gateway
 
 
 @pytest.fixture
@@ -134,10 +134,28 @@ def test_outage_of_under_two_polls_keeps_the_default(tmp_path, gateway):
     assert gateway.get_default().DERControlBase_.opModExpLimW.value == 1500
 
 
-@mark_known_issue("a home that is offline after the outage gets no lease until it has polled")
+def request_controls(gateway):
+    request = Request(CLIENT, gateway.now_s, limit=255)
+    return gateway.resources.handle_request("GET", f"/edev/{CLIENT}/derc", request)
+
+
 def test_first_poll_after_an_outage_of_under_two_polls_finds_a_control(tmp_path, gateway):
     gateway = Gateway(tmp_path, now_s=gateway.now_s + 2.1 * TERMS.renewal_s)
-    is_online = gateway.get_telemetry().status[0] != OFFLINE
-    gateway.send_lease(2, export_w=4000 if is_online else NO_LEASE, default_export_w=1500)
+    assert gateway.get_telemetry().status[0] == OFFLINE
+    gateway.send_lease(2, export_w=NO_LEASE, default_export_w=1500)
+    assert request_controls(gateway).is_provisional
 
-    assert gateway.list_controls()
+    gateway.now_s += 4
+    assert gateway.get_telemetry().status[0] == LAPSED
+    gateway.send_lease(3, export_w=4000)
+
+    reply = request_controls(gateway)
+    assert not reply.is_provisional and "<DERControl " in reply.body
+
+
+def test_only_the_first_poll_after_an_absence_waits_for_a_lease(tmp_path, gateway):
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 2.1 * TERMS.renewal_s)
+    assert request_controls(gateway).is_provisional
+    for elapsed_s in (LEASE_TIMEOUT_S, TERMS.renewal_s):
+        gateway.now_s += elapsed_s
+        assert not request_controls(gateway).is_provisional

@@ -9,7 +9,7 @@ from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.protocol.gateway_frames import VOLT_VAR_DISABLED
 from checks.harness.csip_aus import CLIENT, TERMS, Gateway, encode_document
 
-FIXED_VAR_MODES, OTHER_MODES = "00000040", "07FFFFBF"
+FIXED_VAR_MODES, OTHER_MODES = "00000048", "07FFFFBF"
 
 
 def send_modes(gateway, modes):
@@ -29,7 +29,7 @@ def settle_lease(gateway, sequence):
 
 
 def is_reported_disabled(gateway):
-    return gateway.get_telemetry().capabilities[0] == VOLT_VAR_DISABLED
+    return gateway.get_telemetry().capabilities[0] & VOLT_VAR_DISABLED
 
 
 def test_zero_var_is_in_the_default_and_each_control_after_a_restart(tmp_path):
@@ -39,7 +39,9 @@ def test_zero_var_is_in_the_default_and_each_control_after_a_restart(tmp_path):
     assert gateway.get_default().mRID != previous_mrid
 
     gateway = Gateway(tmp_path)
-    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    gateway.send_lease(
+        1, export_w=4000, block_start_ms=0, block_end_ms=300_000, block_export_limit_w=700
+    )
 
     for control in (gateway.get_default(), *gateway.list_controls()):
         assert control.DERControlBase_.opModFixedVar.value == 0
@@ -50,7 +52,9 @@ def test_control_with_zero_var_follows_the_ieee_schema(tmp_path):
     schema = etree.XMLSchema(etree.parse(str(files(schemas) / "sep2_schema_2018.xsd")))
     gateway = Gateway(tmp_path)
     send_modes(gateway, FIXED_VAR_MODES)
-    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    gateway.send_lease(
+        1, export_w=4000, block_start_ms=0, block_end_ms=300_000, block_export_limit_w=700
+    )
 
     document = etree.fromstring(gateway.send_request("GET", f"/edev/{CLIENT}/derc"))
 
@@ -72,9 +76,11 @@ def test_response_counts_as_disabled_once_the_default_is_fetched_and_a_control_s
     gateway = Gateway(tmp_path)
     gateway.get_default()
     send_modes(gateway, FIXED_VAR_MODES)
-    settle_lease(gateway, 1)
+    gateway.send_lease(1, export_w=1000)
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
     gateway.get_default()
-    gateway.send_reading(0)
+    assert gateway.send_reading(0) == 1
     assert not is_reported_disabled(gateway)
 
     settle_lease(gateway, 2)

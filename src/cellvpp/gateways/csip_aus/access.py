@@ -3,9 +3,11 @@
 import hashlib
 import logging
 import re
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
+from types import MappingProxyType
 from typing import Final, NamedTuple
 
 import msgspec
@@ -14,6 +16,9 @@ from cellvpp.errors import InputError
 from cellvpp.grid.tables import raise_error, read_table
 
 LFDI_PATTERN: Final = re.compile(r"[0-9A-F]{40}")
+# The bits of `DOEControlType`. This module loads without `envoy-schema`.
+LIMIT_BITS: Final = {"export": 1, "import": 2, "generation": 4, "load": 8}
+_DEVICE_SIGNS: Final = {"": 0, "load": 1, "generator": -1}
 
 _logger = logging.getLogger(__name__)
 
@@ -22,11 +27,21 @@ class ClientRow(msgspec.Struct):
     lfdi: str
     kind: str
     home: str
+    enabled_limits: str = ""
+    device_sign: str = ""
+
+
+class HomeSettings(NamedTuple):
+    """What the operator states of a home's client, because the client does not show it."""
+
+    enabled_limits: int | None = None  # of `LIMIT_BITS`; the client's own bitmap replaces it
+    device_sign: int = 0  # 1 if a device meter's forward flow is consumption, -1 if generation
 
 
 class ClientAccess(NamedTuple):
     is_aggregator: bool
     home_names: set[str]
+    settings: Mapping[str, HomeSettings] = MappingProxyType({})  # by home
 
     @property
     def only_home_name(self) -> str | None:
@@ -58,21 +73,36 @@ def read_client_table(
     """
     table = read_table(path, ClientRow, report_row)
     clients: dict[str, ClientAccess] = {}
+    settings = defaultdict[str, dict[str, HomeSettings]](dict)
     ambiguous_lfdis = set()
     for number, row in zip(table.line_numbers, table.rows, strict=True):
         lfdi, kind, problem = row.lfdi.replace("-", "").upper(), row.kind.lower(), ""
         is_aggregator = kind == "aggregator"
+        limit_names = set(row.enabled_limits.lower().replace(",", " ").split())
+        limits = sum(LIMIT_BITS.get(name, 0) for name in limit_names) or None
+        home_settings = HomeSettings(limits, _DEVICE_SIGNS.get(row.device_sign.lower(), 0))
         if not LFDI_PATTERN.fullmatch(lfdi):
             problem = f"lfdi must be 40 hexadecimal digits, not {row.lfdi!r}"
         elif kind not in ("device", "aggregator"):
             problem = f"kind must be device or aggregator, not {row.kind!r}"
+        elif limit_names - LIMIT_BITS.keys():
+            problem = (
+                f"enabled_limits must be of {' '.join(LIMIT_BITS)}, not {row.enabled_limits!r}"
+            )
+        elif row.device_sign.lower() not in _DEVICE_SIGNS:
+            problem = f"device_sign must be load or generator, not {row.device_sign!r}"
+        elif settings[lfdi].get(row.home, home_settings) != home_settings:
+            problem = f"an earlier row of {lfdi} has other settings for home {row.home!r}"
+            settings[lfdi][row.home] = HomeSettings()
         elif lfdi in clients and clients[lfdi].is_aggregator != is_aggregator:
             problem = f"{lfdi} is both a device and an aggregator"
             ambiguous_lfdis.add(lfdi)
         if problem:
             report_row(InputError(f"{path}, line {number}: {problem}"))
         else:
-            clients.setdefault(lfdi, ClientAccess(is_aggregator, set())).home_names.add(row.home)
+            access = clients.setdefault(lfdi, ClientAccess(is_aggregator, set(), settings[lfdi]))
+            access.home_names.add(row.home)
+            settings[lfdi][row.home] = home_settings
     return {lfdi: access for lfdi, access in clients.items() if lfdi not in ambiguous_lfdis}
 
 

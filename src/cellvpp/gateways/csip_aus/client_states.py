@@ -1,6 +1,7 @@
 """Stores what each home's client has fetched and reported, so that a restart does not lose it."""
 
 import logging
+import math
 import sqlite3
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ import numpy as np
 
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.homes import CLIENT_COLUMNS, TIME_COLUMNS, HomeTable
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 
 _logger = logging.getLogger(__name__)
 
@@ -66,8 +68,9 @@ class ClientStateStore:
             shift_s = record.unix_offset_s - self._unix_offset_s
             if record.saved_s + shift_s <= now_s:
                 row = self._homes.rows[self._homes.index_by_name[name]]
-                for column in record.columns.keys() & CLIENT_COLUMNS.keys():
-                    value = record.columns[column]
+                columns = _upgrade_columns(record.columns, row["installed_w"].tolist())
+                for column in columns.keys() & CLIENT_COLUMNS.keys():
+                    value = columns[column]
                     row[column] = np.add(value, shift_s) if column in TIME_COLUMNS else value
                 row["inherited_expiry_s"] = row["served_expiry_s"]
 
@@ -83,3 +86,18 @@ class ClientStateStore:
             record.columns["contact_expiry_s"] + record.unix_offset_s > now
             for record in self._pending_records.values()
         )
+
+
+def _upgrade_columns(columns: dict[str, Any], installed_w: list[int]) -> dict[str, Any]:
+    """Releases up to 0.5.0 stored two caps after two limits, and assumed a meter's sign."""
+    if "fetched_s" in columns:
+        return columns
+    columns = dict(columns)
+    for name in columns.keys() & {"started_limits_w", "ramp_start_w", "previous_limits_w"}:
+        columns[name] = columns[name][:2]
+    columns["fetched_limits_w"] = columns["started_limits_w"]
+    columns["fetched_s"] = max(columns["started_s"], columns.get("empty_poll_s", -math.inf))
+    device_w = columns["device_export_w"]
+    if all(installed_w) or not -installed_w[IMPORT] <= device_w <= installed_w[EXPORT]:
+        columns |= dict.fromkeys(("device_export_w", "generation_w", "last_load_w"), math.nan)
+    return columns

@@ -1,4 +1,11 @@
-"""Turns leases into controls, and decides when a control releases the older leases."""
+"""Turns leases into controls, and decides when a control releases the older leases.
+
+A lease becomes one control, or with blocks several that follow each other without a gap:
+
+    now ---- envelope ---- block start ---- block limits ---- block end ---- envelope ---- lease end
+
+No control allows more than its lease's envelope, or ends after that lease.
+"""
 
 import math
 import secrets
@@ -8,68 +15,64 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.gateways.csip_aus.homes import HomeTable, record_replaced_limits
-from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
-from cellvpp.gateways.csip_aus.starts import assume_overdue_caps, record_started_limits
+from cellvpp.gateways.csip_aus.documents import ControlBase, Event
+from cellvpp.gateways.csip_aus.evidence import (
+    ENERGISE_MODE,
+    FIXED_VAR_MODE,
+    ControlState,
+    Declarations,
+    set_fault,
+)
+from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W, HomeTable
+from cellvpp.gateways.csip_aus.ramps import record_replaced_limits, record_started_limits
 from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
+from cellvpp.protocol import home_faults
 
 _STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
 _MAX_RAMP_RATE: Final = 2**16 - 1
-_MAX_OVERSIZING: Final = 2  # of registered panels against an inverter that has sent no `setMaxW`
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
-# Without proof of receipt, one of the defaults of this many polls is assumed to have arrived.
-_MAX_UNCONFIRMED_POLL_COUNT: Final = 3
+_UNCONFIRMED_POLL_COUNT: Final = 2  # after which a default without proof of receipt is a fault
 
 
 class Limits(NamedTuple):
-    """Magnitudes, except that `export_w` can be negative. `UNKNOWN` means no such limit."""
+    """Magnitudes, except that `export_w` can be negative."""
 
-    export_w: int = UNKNOWN
-    import_w: int = UNKNOWN
-    generation_w: int = UNKNOWN
-    load_w: int = UNKNOWN
+    export_w: int
+    import_w: int
+    is_energised: bool = True
 
     @property
     def forbids_generation(self) -> bool:
-        return UNKNOWN < self.export_w < 0
-
-    @property
-    def has_cap(self) -> bool:
-        return (self.generation_w, self.load_w) != (UNKNOWN, UNKNOWN)
+        return self.export_w < 0 or not self.is_energised
 
 
-class DeviceScale(NamedTuple):
-    """What a device's controls depend on, apart from its limits."""
-
-    generation_w: int  # stands for no generation cap
-    load_w: int  # stands for no load cap
-    ramp_rate: int  # `setGradW`
-    supports_fixed_var: bool  # a setpoint of 0 var then replaces its volt-var response
+_NO_POWER: Final = Limits(0, 0)
 
 
 @dataclass(slots=True)
 class Control:
-    """A `DERControl`. Its `*_time` fields are Unix times."""
-
-    id: str  # the mRID without the enterprise number
-    limits: Limits
-    creation_time: int
-    start_time: int
-    end_time: int
-    status_time: int
-    status: EventStatusType = EventStatusType.Active
-    ramp_s: float | None = None  # replaces the default control's ramp rate
+    event: Event
+    limits: Limits = _NO_POWER
+    envelope: Limits = _NO_POWER  # differs from `limits` in a block
+    block_slot: int | None = None
+    served_s: float = -math.inf
     shard: int = -1
     lease_id: int = 0  # packed; 0 if the control must release nothing
     default_version: int = 0
+    is_received: bool = False
     started_s: float = math.inf  # when the client's response arrived, on the monotonic clock
+
+    @property
+    def is_live(self) -> bool:
+        return self.event.status in (EventStatusType.Scheduled, EventStatusType.Active)
 
 
 class ServedDefault(NamedTuple):
-    limits: Limits
-    version: int
-    is_zero_var: bool
-    served_s: float
+    base: ControlBase
+    ramp_rate: int
+    limits: Limits = _NO_POWER
+    version: int = -1
+    enabled_modes: int = 0
 
 
 @dataclass(slots=True)
@@ -78,130 +81,208 @@ class Schedule:
 
     created_s: float  # any other control of its home was served before this monotonic time
     controls: list[Control] = field(default_factory=list)
-    default_version: int = -1  # of the newest default that it has received
-    zero_var_since_s: float = math.inf  # since when every default that it may hold has set 0 var
-    unconfirmed_defaults: list[ServedDefault] = field(default_factory=list)  # served since then
+    served_default: ServedDefault | None = None  # the newest
+    unconfirmed_s: float = math.inf  # since when it has had no proof of receipt
+    # These count only the defaults that it has received with its present modes:
+    default_version: int = -1  # of the newest
+    confirmed_s: float = math.inf  # of the first
 
 
 class ControlIssuer:
-    """A control never ends after its lease, so the ledger's charge outlasts it.
+    """Unix time is the monotonic time plus `unix_offset_s`.
 
-    Unix time is the monotonic time plus `unix_offset_s`. A step of the system clock therefore
-    cannot extend the controls of clients that follow this server's time.
+    A step of the system clock therefore cannot extend the controls of clients that follow this
+    server's time.
     """
 
     def __init__(self, homes: HomeTable, unix_offset_s: float) -> None:
         self._homes, self.unix_offset_s = homes, unix_offset_s
 
-    def compute_scale(
-        self, home: int | None, rating_w: int | None, supports_fixed_var: bool
-    ) -> DeviceScale:
-        """`setGradW` refers to the inverter's `rating_w`, but a limit can span every device's."""
-        installed_w = [0, 0] if home is None else self._homes.rows["installed_w"][home].tolist()
-        span_w = max(*installed_w, rating_w or 1)
-        least_rating_w = rating_w or (installed_w[EXPORT] or span_w) / _MAX_OVERSIZING
-        ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._homes.terms.settle_s, 1))
-        ramp_rate = min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
-        return DeviceScale(rating_w or installed_w[EXPORT], span_w, ramp_rate, supports_fixed_var)
-
     def compute_unix_time(self, monotonic_s: float) -> int:
         return math.floor(monotonic_s + self.unix_offset_s)
 
+    def create_base(
+        self, home: int | None, declarations: Declarations, limits: Limits
+    ) -> ControlBase:
+        """The generation and load limits are always present, because py20305 keeps an omitted one.
+
+        `opModExpLimW` is a magnitude, so a negative export limit becomes a generation limit of 0.
+        """
+        installed_w, modes = self._get_installed_w(home), declarations.get_served_modes()
+        generation_w = declarations.rating_w or installed_w[EXPORT]
+        return ControlBase(
+            export_w=0 if limits.forbids_generation else limits.export_w,
+            import_w=limits.import_w,
+            generation_w=0 if limits.forbids_generation else generation_w,
+            load_w=max(*installed_w, declarations.rating_w or 1),
+            is_energised=limits.is_energised if modes & ENERGISE_MODE else None,
+            is_zero_var=bool(modes & FIXED_VAR_MODE),
+        )
+
+    def _get_installed_w(self, home: int | None) -> list[int]:
+        return [0, 0] if home is None else self._homes.rows["installed_w"][home].tolist()
+
+    def _compute_ramp_rate(self, home: int | None, declarations: Declarations) -> int:
+        """`setGradW` refers to the inverter's rating, but a limit can span every device's."""
+        installed_w = self._get_installed_w(home)
+        span_w = max(*installed_w, declarations.rating_w or 1)
+        least_rating_w = declarations.compute_least_rating_w(installed_w)
+        ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._homes.terms.settle_s, 1))
+        return min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
+
     def serve_default(
-        self, schedule: Schedule, home: int | None, is_zero_var: bool, now_s: float
+        self, schedule: Schedule, home: int | None, declarations: Declarations, now_s: float
     ) -> ServedDefault:
         """Return the default, which for a home in no register is the safest.
 
-        Until `confirm_default`, the client may also hold an earlier one.
+        IEEE 2030.5 has no response for it. Until `confirm_default`, the client may hold any that
+        it was served.
         """
-        if home is None:
-            return ServedDefault(Limits(NO_GENERATION_W, 0), -1, is_zero_var, now_s)
-        row, unconfirmed = self._homes.rows[home], schedule.unconfirmed_defaults
-        limits, version = Limits(*row["default_w"].tolist()), int(row["default_version"])
-        default = ServedDefault(limits, version, is_zero_var, now_s)
-        row["served_default_w"] = np.maximum(row["served_default_w"], row["default_w"])
-        if not is_zero_var:
-            schedule.zero_var_since_s, row["is_volt_var_disabled"] = math.inf, False
-        min_interval_s = self._homes.terms.renewal_s / 2  # closer requests are of one poll
-        is_repeat = bool(unconfirmed) and default == unconfirmed[-1]._replace(served_s=now_s)
-        if not is_repeat or now_s >= unconfirmed[-1].served_s + min_interval_s:
-            unconfirmed.append(default)
-        poll_count, poll_s = 0, math.inf
-        for earlier in reversed(unconfirmed):
-            if earlier.served_s <= poll_s - min_interval_s:
-                poll_count, poll_s = poll_count + 1, earlier.served_s
-            if poll_count == _MAX_UNCONFIRMED_POLL_COUNT:
-                self.confirm_default(schedule, home, earlier)
-                break
-        return unconfirmed[-1]
+        limits, version = Limits(NO_GENERATION_W, 0), -1
+        if home is not None:
+            row = self._homes.rows[home]
+            has_round = row["round_version"] >= 0
+            is_energised = row["default_is_energised" if has_round else "served_is_energised"]
+            export_w, import_w = row["default_w"].tolist()
+            limits = Limits(export_w, import_w, bool(is_energised))
+            version = int(row["default_version"])
+        default = ServedDefault(
+            self.create_base(home, declarations, limits),
+            self._compute_ramp_rate(home, declarations),
+            limits,
+            version,
+            declarations.get_enabled_modes(),
+        )
+        if home is not None:
+            row["served_default_w"] = np.maximum(row["served_default_w"], row["default_w"])
+            row["served_is_energised"] |= default.base.is_energised is not False
+            if default != schedule.served_default:
+                schedule.unconfirmed_s = min(schedule.unconfirmed_s, now_s)
+            timeout_s = _UNCONFIRMED_POLL_COUNT * self._homes.terms.renewal_s
+            set_fault(
+                row, home_faults.UNCONFIRMED_DEFAULT, now_s >= schedule.unconfirmed_s + timeout_s
+            )
+            schedule.served_default = default
+        return default
 
-    def confirm_default(self, schedule: Schedule, home: int, default: ServedDefault) -> None:
-        """Record that the client holds `default`, or one that was served later."""
-        if default not in (defaults := schedule.unconfirmed_defaults):
+    def confirm_default(
+        self, schedule: Schedule, home: int, default: ServedDefault, served_s: float
+    ) -> None:
+        """Record that the client has received `default`, unless it was served another since."""
+        if default != schedule.served_default:
             return
-        del defaults[: defaults.index(default)]
-        row = self._homes.rows[home : home + 1]
-        old_w, new_w = row["served_default_w"][0], np.max([each.limits[:2] for each in defaults], 0)
-        if row["started_expiry_s"][0] <= default.served_s:
-            record_replaced_limits(row, old_w, new_w, default.served_s, self._homes.terms.settle_s)
+        row, new_w = self._homes.rows[home : home + 1], np.array(default.limits[:2])
+        if row["started_expiry_s"][0] <= served_s:
+            old_w = row["served_default_w"][0]
+            record_replaced_limits(row, old_w, new_w, served_s, self._homes.terms.settle_s)
         row["served_default_w"] = new_w
-        schedule.default_version = default.version
-        if all(each.is_zero_var for each in defaults):
-            schedule.zero_var_since_s = min(schedule.zero_var_since_s, default.served_s)
-        del defaults[0]
+        row["served_is_energised"] = default.base.is_energised is not False
+        set_fault(row[0], home_faults.UNCONFIRMED_DEFAULT, False)
+        schedule.default_version, schedule.unconfirmed_s = default.version, math.inf
+        schedule.confirmed_s = min(schedule.confirmed_s, served_s)
 
-    def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
-        """Issue a control for the home's newest lease, and return all that have not ended."""
+    def serve_controls(
+        self, schedule: Schedule, home: int | None, declarations: Declarations, now_s: float
+    ) -> list[Control]:
+        """Issue the controls of the home's newest lease, and return all that have not ended."""
         controls, now = schedule.controls, self.compute_unix_time(now_s)
         # Clients resolve overlaps by `creationTime`, so it must increase strictly.
         if controls:
             interval_s = max(self._homes.terms.renewal_s / _MAX_CONTROLS_PER_RENEWAL, 1)
-            is_due = now >= controls[-1].creation_time + interval_s
+            is_due = now >= controls[-1].event.creation_time + interval_s
         else:
             is_due = now > self.compute_unix_time(schedule.created_s)
-        if is_due and home is not None:
-            self._issue_control(schedule, home, now_s)
-        controls = [control for control in reversed(schedule.controls) if control.end_time > now]
+        if is_due and home is not None and self._homes.rows["is_leasable"][home]:
+            self._issue_controls(schedule, home, declarations, now_s)
+        controls = [control for control in schedule.controls if control.event.end_time > now]
+        for event in (control.event for control in controls):
+            if event.status == EventStatusType.Scheduled and event.start_time <= now:
+                event.status, event.status_time = EventStatusType.Active, event.start_time
         if not controls and home is not None:  # a client cancels a control that is not listed
             row = self._homes.rows[home]
-            row["empty_poll_s"] = now_s
-            row["started_expiry_s"] = min(row["started_expiry_s"], now_s)
-            row["pending_expiry_s"] = -math.inf
-        return controls
+            row["fetched_s"], row["started_expiry_s"] = now_s, min(row["started_expiry_s"], now_s)
+            self._record_blocks(home, [], now_s)
+        return sorted(controls, key=lambda control: -control.event.creation_time)
 
     def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
-        """Withdraw the controls of a device that has moved to another home."""
-        schedule.created_s, schedule.default_version = now_s, -1
-        schedule.zero_var_since_s, schedule.unconfirmed_defaults = math.inf, []
+        """Withdraw the controls of a device that has moved to another home, or lost a limit."""
+        self.reset_confirmations(schedule)
+        schedule.created_s = now_s
+        for event in (control.event for control in schedule.controls):
+            event.status, event.status_time = (
+                EventStatusType.Cancelled,
+                self.compute_unix_time(now_s),
+            )
+
+    def reset_confirmations(self, schedule: Schedule) -> None:
+        """Forget what the client has confirmed, because its modes or its home have changed."""
+        schedule.served_default, schedule.default_version = None, -1
+        schedule.confirmed_s = schedule.unconfirmed_s = math.inf
         for control in schedule.controls:
-            control.status, control.lease_id = EventStatusType.Cancelled, 0
-            control.status_time = self.compute_unix_time(now_s)
+            control.lease_id = 0
 
-    def record_start(self, control: Control, home: int, now_s: float) -> None:
-        control.started_s = min(control.started_s, now_s)
-        if control.status == EventStatusType.Active and control.started_s == now_s:
-            row = self._homes.rows[home : home + 1]
-            expiry_s, ramp_s = control.end_time - self.unix_offset_s, self._homes.terms.settle_s
-            record_started_limits(row, np.array(control.limits), now_s, expiry_s, ramp_s)
-            row["pending_expiry_s"] = -math.inf
-
-    def release_leases(
-        self, schedule: Schedule, home: int, export_w: float, import_w: float, reading_s: float
+    def record_response(
+        self, schedule: Schedule, control: Control, state: ControlState, home: int, now_s: float
     ) -> None:
-        """Settle the newest control whose ramp ended before a reading inside its limits.
+        """The home is leased from a start, for as long as it has received the next controls."""
+        row, index = self._homes.rows[home : home + 1], schedule.controls.index(control)
+        is_followed = control.started_s == row["started_s"][0]
+        if state is ControlState.REFUSED and (control.is_live or is_followed):
+            set_fault(row[0], home_faults.REFUSED_CONTROL, True)
+            for each in schedule.controls:
+                each.started_s, each.is_received = math.inf, False
+            row["started_expiry_s"] = min(row["started_expiry_s"][0], now_s)
+        elif state is ControlState.STARTED and control.started_s == math.inf:
+            control.started_s = now_s
+            if control.is_live:
+                self._record_start(control, schedule.controls[index + 1 :], home, now_s)
+        elif state is ControlState.RECEIVED and control.is_live:
+            control.is_received = True
+            if row["started_expiry_s"][0] > now_s:
+                self._extend_expiry(schedule.controls, home)
+        elif state in (ControlState.COMPLETED, ControlState.WITHDRAWN) and control.is_live:
+            control.is_received = False
+            has_successor = state is ControlState.COMPLETED and control is not schedule.controls[-1]
+            if is_followed and not has_successor:
+                row["started_expiry_s"] = min(row["started_expiry_s"][0], now_s)
+
+    def _record_start(
+        self, control: Control, successors: list[Control], home: int, now_s: float
+    ) -> None:
+        row, limits = self._homes.rows[home : home + 1], control.limits
+        limits_w = np.array([limits.export_w if limits.is_energised else -1, limits.import_w])
+        expiry_s, ramp_s = control.event.end_time - self.unix_offset_s, self._homes.terms.settle_s
+        record_started_limits(row, limits_w, now_s, expiry_s, ramp_s)
+        row["fetched_s"], row["fetched_limits_w"] = control.served_s, control.envelope[:2]
+        set_fault(row[0], home_faults.REFUSED_CONTROL, False)
+        self._extend_expiry(successors, home)
+
+    def _extend_expiry(self, controls: list[Control], home: int) -> None:
+        row = self._homes.rows[home]
+        for control in controls:
+            is_next = control.event.start_time - self.unix_offset_s == row["started_expiry_s"]
+            if is_next and control.is_live and control.is_received:
+                row["started_expiry_s"] = control.event.end_time - self.unix_offset_s
+
+    def release_leases(self, schedule: Schedule, home: int) -> None:
+        """Settle the newest control whose ramp ended before a reading inside its envelope.
 
         Later controls remain charged, so the reading may also be inside the limits of one of them.
+        The export limit applies at the connection point, and the import limit to the devices.
         """
         row = self._homes.rows[home]
+        site_w, device_w = float(row["site_export_w"]), float(row["device_export_w"])
+        export_w = device_w if math.isnan(site_w) else site_w
+        import_w = min(-site_w, row["installed_w"][1]) if math.isnan(device_w) else -device_w
         export_limit_w = import_limit_w = 0
-        has_forbidden_generation = row["device_export_w"] > POWER_TOLERANCE_W
-        has_forbidden_generation |= not row["is_reading_complete"]
+        has_forbidden_generation = device_w > POWER_TOLERANCE_W or not row["is_reading_complete"]
         for control in reversed(schedule.controls):
-            has_forbidden_generation &= control.limits.forbids_generation
-            export_limit_w = max(export_limit_w, control.limits.export_w)
-            import_limit_w = max(import_limit_w, control.limits.import_w)
+            has_forbidden_generation &= control.envelope.forbids_generation
+            export_limit_w = max(export_limit_w, control.envelope.export_w)
+            import_limit_w = max(import_limit_w, control.envelope.import_w)
             if (
-                control.started_s + self._homes.terms.settle_s <= reading_s
+                control.lease_id
+                and control.started_s + self._homes.terms.settle_s <= row["reading_s"]
                 and export_w <= export_limit_w + POWER_TOLERANCE_W
                 and import_w <= import_limit_w + POWER_TOLERANCE_W
                 and not has_forbidden_generation
@@ -209,38 +290,97 @@ class ControlIssuer:
                 and control.default_version <= schedule.default_version
             ):
                 row["settled_id"] = max(row["settled_id"], control.lease_id)
-                zero_var_time = schedule.zero_var_since_s + self.unix_offset_s
-                row["is_volt_var_disabled"] |= control.creation_time + 1 > zero_var_time
+                if row["enabled_modes"] & FIXED_VAR_MODE:
+                    confirmed_time = schedule.confirmed_s + self.unix_offset_s
+                    row["is_volt_var_disabled"] |= control.event.creation_time + 1 > confirmed_time
 
-    def _issue_control(self, schedule: Schedule, home: int, now_s: float) -> None:
-        now = self.compute_unix_time(now_s)
-        row, controls, terms = self._homes.rows[home], schedule.controls, self._homes.terms
-        if (end := float(row["expiry_s"]) + self.unix_offset_s) < now + 1:
+    def _plan_controls(
+        self, home: int, declarations: Declarations, is_leaving_block: bool, now_s: float
+    ) -> list[Control]:
+        """Return the controls of the home's newest lease, in the order of time."""
+        row, now = self._homes.rows[home], self.compute_unix_time(now_s)
+        if row["expiry_s"] + self.unix_offset_s < now + 1:
+            return []
+        # The ledger charges the lease for `settle_s` after its end, so the client's ramp must fit.
+        limits_w = np.minimum(row["limits_w"], row["default_w"].clip(0) + row["ramp_span_w"])
+        envelope = Limits(int(limits_w[0]), int(limits_w[1]), bool(row["is_energised"]))
+        periods: list[tuple[float, Limits, int | None]] = []  # the end, limits and block of each
+        for slot, ((start_s, end_s), block_w) in enumerate(
+            zip(row["block_spans_s"], row["block_limits_w"], strict=True)
+        ):
+            if (block_w != UNKNOWN).any() and max(start_s, now_s) < end_s:
+                export_w, import_w = np.where(
+                    block_w == UNKNOWN, limits_w, block_w.clip(max=limits_w)
+                )
+                block = Limits(int(export_w), int(import_w), envelope.is_energised)
+                periods += (start_s, envelope, None), (end_s, block, slot)
+        controls: list[Control] = []
+        start, ramp_s = now, float(min(row["block_ramp_s"], self._homes.terms.settle_s))
+        for end_s, limits, block_slot in [*periods, (math.inf, envelope, None)]:
+            end = self.compute_unix_time(min(max(end_s, now_s), row["expiry_s"]))
+            if start < end:
+                base = self.create_base(home, declarations, limits)
+                if is_leaving_block or block_slot is not None:
+                    base = base._replace(ramp_s=ramp_s)
+                status = EventStatusType.Active if start == now else EventStatusType.Scheduled
+                event = Event(secrets.token_hex(12).upper(), base, now, start, end, now, status)
+                controls.append(Control(event, limits, envelope, block_slot, now_s))
+                start, is_leaving_block = end, block_slot is not None
+        return controls
+
+    def _issue_controls(
+        self, schedule: Schedule, home: int, declarations: Declarations, now_s: float
+    ) -> None:
+        row, terms, now = self._homes.rows[home], self._homes.terms, self.compute_unix_time(now_s)
+        live = [each for each in schedule.controls if each.is_live and each.event.end_time > now]
+        is_in_block = bool(live) and live[0].block_slot is not None
+        controls = self._plan_controls(home, declarations, is_in_block, now_s)
+        if not controls or _list_terms(controls) == _list_terms(live):
             return
-        limits, end_time = Limits(*row["limits_w"].tolist()), math.floor(end)
-        if now + 1 > row["cap_expiry_s"] + self.unix_offset_s:
-            limits = Limits(limits.export_w, limits.import_w)
-        if controls and (previous := controls[-1]).status == EventStatusType.Active:
-            if (previous.limits, previous.end_time) == (limits, end_time):
-                return
-            is_covered = end_time >= previous.end_time  # otherwise a client might resume it
-            previous.status_time = now
-            previous.status = (
-                EventStatusType.Superseded if is_covered else EventStatusType.Cancelled
-            )
-        control = Control(secrets.token_hex(12).upper(), limits, now, now, end_time, now)
-        control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
-        if limits.has_cap or (controls and controls[-1].limits.has_cap):
-            control.ramp_s = float(row["cap_ramp_s"])
+        for event in (control.event for control in live):
+            # A client might resume a superseded control that outlasts its replacement.
+            is_covered = event.start_time <= now and event.end_time <= controls[0].event.end_time
+            event.status = EventStatusType.Superseded if is_covered else EventStatusType.Cancelled
+            event.status_time = now
         # A control from before a restart cannot be cancelled, and may resume after a shorter one.
         older_end_s = max(schedule.created_s + terms.lease_s, row["inherited_expiry_s"])
-        if end_time >= self.compute_unix_time(older_end_s):
-            control.lease_id = int(row["lease_id"])
+        is_enforced = row["is_energised"] or row["enabled_modes"] & ENERGISE_MODE
+        for control in controls:
+            event = control.event
+            control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
+            if is_enforced and event.end_time >= self.compute_unix_time(older_end_s):
+                control.lease_id = int(row["lease_id"])
+        self._record_blocks(home, controls, now_s)
         row["served_expiry_s"] = max(row["served_expiry_s"], row["expiry_s"])
-        if row["pending_expiry_s"] > now_s:
-            assume_overdue_caps(self._homes, np.array([home]), now_s)
-        row["pending_s"], row["pending_expiry_s"] = now_s, end_time - self.unix_offset_s
-        row["pending_caps_w"] = limits[2:]
         # A response can arrive after the end, and the reading that settles a control much later.
         oldest_end_time = now - terms.renewal_s - terms.settle_s - terms.clock_allowance_s
-        schedule.controls = [*(old for old in controls if old.end_time > oldest_end_time), control]
+        kept = [old for old in schedule.controls if old.event.end_time > oldest_end_time]
+        schedule.controls = kept + controls
+
+    def _record_blocks(self, home: int, controls: list[Control], now_s: float) -> None:
+        """Record the blocks in the newest `controls`, which may apply without a response."""
+        row = self._homes.rows[home]
+        period_s, ramp_s = row["block_period_s"], row["block_ramp_s"]
+        period_s[1] = min(period_s[1], now_s + ramp_s)
+        is_read = period_s[1] <= row["reading_s"] - row["reading_duration_s"]
+        if is_read or period_s[0] > now_s:
+            period_s[:] = -math.inf
+        row["served_block_spans_s"] = -math.inf
+        for control in controls:
+            if (slot := control.block_slot) is not None:
+                span_s = np.subtract(
+                    (control.event.start_time, control.event.end_time), self.unix_offset_s
+                )
+                limits_w, has_term = control.limits[:2], row["block_limits_w"][slot] != UNKNOWN
+                row["served_block_spans_s"][slot] = span_s
+                row["served_block_limits_w"][slot] = np.where(has_term, limits_w, UNKNOWN)
+                if period_s[1] == -math.inf:
+                    period_s[0], row["lowest_block_w"] = span_s[0], limits_w
+                period_s[1] = span_s[1] + ramp_s
+                row["lowest_block_w"] = np.minimum(row["lowest_block_w"], limits_w)
+
+
+def _list_terms(controls: list[Control]) -> list[tuple[ControlBase, int]]:
+    return [
+        (control.event.base._replace(ramp_s=None), control.event.end_time) for control in controls
+    ]

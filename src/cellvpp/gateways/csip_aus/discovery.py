@@ -17,7 +17,8 @@ from cellvpp.gateways.csip_aus.registry import Device
 REGISTRATION_PIN: Final = append_check_digit(11111)  # not a secret: certificates authenticate
 
 
-def render_device(device: Device) -> str:
+def render_device(device: Device, is_aggregator: bool) -> str:
+    """An aggregator's own device has no controls."""
     href, registration = device.href, device.registration
     return render_document(
         EndDeviceResponse(
@@ -26,8 +27,10 @@ def render_device(device: Device) -> str:
             sFDI=compute_sfdi(registration.lfdi),
             changedTime=registration.changed_time,
             deviceCategory=registration.category,
-            DERListLink=ListLink(href=f"{href}/ders", all_=1),
-            FunctionSetAssignmentsListLink=ListLink(href=f"{href}/fsa", all_=1),
+            DERListLink=None if is_aggregator else ListLink(href=f"{href}/ders", all_=1),
+            FunctionSetAssignmentsListLink=(
+                None if is_aggregator else ListLink(href=f"{href}/fsa", all_=1)
+            ),
             RegistrationLink=Link(href=f"{href}/rg"),
             ConnectionPointLink=ConnectionPointLink(href=f"{href}/cp"),
         )

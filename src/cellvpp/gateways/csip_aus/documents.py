@@ -4,20 +4,18 @@
 templates instead, for speed (journal/csip-aus-gateway.md), and contain no text from a client.
 """
 
+import hashlib
 from collections.abc import Sequence
-from typing import Final, TypeVar
+from dataclasses import dataclass
+from typing import Final, NamedTuple, TypeVar
 
-from envoy_schema.server.schema.sep2 import der
 from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS, nsmap
-from envoy_schema.server.schema.sep2.primitive_types import HexBinary8
+from envoy_schema.server.schema.sep2.event import EventStatusType
 from lxml import etree
 from pydantic import ValidationError
-from pydantic_xml import element
 from pydantic_xml.errors import ParsingError
 
-from cellvpp.gateways.csip_aus.controls import Control, DeviceScale, Limits
 from cellvpp.gateways.csip_aus.errors import RequestError
-from cellvpp.numerics.arrays import UNKNOWN
 
 _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
 
@@ -29,10 +27,29 @@ _MAX_RAMP_TIME: Final = 2**16 - 1  # in 0.01 s
 _ZERO_VAR: Final = "<opModFixedVar><refType>1</refType><value>0</value></opModFixedVar>"
 
 
-class DERCapability(der.DERCapability):
-    """Accepts a document without the CSIP-AUS extension, as py20305 0.16 sends it."""
+class ControlBase(NamedTuple):
+    """A `DERControlBase`. Its powers are magnitudes, and an element that is None is left out."""
 
-    doeModesSupported: HexBinary8 = element(ns="csipaus", default="00")  # noqa: N815
+    export_w: int | None
+    import_w: int | None
+    generation_w: int | None
+    load_w: int | None
+    is_energised: bool | None = None
+    is_zero_var: bool = False  # a setpoint of 0 var replaces the inverter's volt-var response
+    ramp_s: float | None = None  # replaces the default control's ramp rate
+
+
+@dataclass(slots=True)
+class Event:
+    """A `DERControl`, of which only the status changes. Its `*_time` fields are Unix times."""
+
+    id: str  # the mRID without the enterprise number
+    base: ControlBase
+    creation_time: int
+    start_time: int
+    end_time: int
+    status_time: int
+    status: EventStatusType
 
 
 def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:
@@ -41,6 +58,8 @@ def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:
         root = etree.fromstring(body, _PARSER)
         if root.getroottree().docinfo.doctype:
             raise RequestError("a document type declaration is not allowed")
+        for name in set(root.xpath("//namespace::*")):
+            _check_namespace(root, name[1])
         by_tag = {option.__xml_tag__ or option.__name__: option for option in document_types}
         return by_tag.get(etree.QName(root).localname, document_types[0]).from_xml_tree(root)
     except ValidationError as error:
@@ -48,6 +67,13 @@ def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:
         raise RequestError(f"{'.'.join(map(str, first['loc']))}: {first['msg']}") from error
     except (etree.XMLSyntaxError, ParsingError) as error:
         raise RequestError(f"invalid XML: {error}") from error
+
+
+def _check_namespace(root: etree._Element, namespace: str) -> None:
+    """The parser would skip the elements of another version, and with them the client's modes."""
+    is_foreign = "csipaus.org" in namespace and namespace != nsmap["csipaus"]
+    if is_foreign and any(etree.QName(each).namespace == namespace for each in root.iter()):
+        raise RequestError(f"the namespace must be {nsmap['csipaus']}, not {namespace!r}")
 
 
 def render_document(document: BaseXmlModelWithNS) -> str:
@@ -77,28 +103,28 @@ class ProgramRenderer:
             "<primacy>1</primacy></DERProgram>"
         )
 
-    def render_default(self, lfdi: str, limits: Limits, scale: DeviceScale) -> str:
-        """The mRID depends on the content, because clients apply a default once per mRID."""
-        content_id = hash((limits, scale)) % 2**48
+    def render_default(self, lfdi: str, base: ControlBase, ramp_rate: int, modes: int) -> str:
+        """Clients apply a default once per mRID, so that depends on its content and their modes."""
+        content = f"{_render_base(base)}<setGradW>{ramp_rate}</setGradW>"
+        content_id = hashlib.blake2b(f"{modes}{content}".encode(), digest_size=6).hexdigest()
         return (
             f'<DefaultDERControl {_NAMESPACES} href="/edev/{lfdi}/dderc">'
-            f"<mRID>02{lfdi[:10]}{content_id:012X}{self.mrid_suffix}</mRID>"
-            f"{_render_limits(limits, scale)}"
-            f"<setGradW>{scale.ramp_rate}</setGradW></DefaultDERControl>"
+            f"<mRID>02{lfdi[:10]}{content_id.upper()}{self.mrid_suffix}</mRID>"
+            f"{content}</DefaultDERControl>"
         )
 
-    def render_control(self, lfdi: str, control: Control, scale: DeviceScale) -> str:
+    def render_control(self, lfdi: str, event: Event) -> str:
         return (
-            f'<DERControl {_NAMESPACES} href="/edev/{lfdi}/derc/{control.id}" '
+            f'<DERControl {_NAMESPACES} href="/edev/{lfdi}/derc/{event.id}" '
             f'replyTo="/edev/{lfdi}/rsp" responseRequired="03">'
-            f"<mRID>{control.id}{self.mrid_suffix}</mRID>"
-            f"<creationTime>{control.creation_time}</creationTime>"
-            f"<EventStatus><currentStatus>{control.status:d}</currentStatus>"
-            f"<dateTime>{control.status_time}</dateTime>"
+            f"<mRID>{event.id}{self.mrid_suffix}</mRID>"
+            f"<creationTime>{event.creation_time}</creationTime>"
+            f"<EventStatus><currentStatus>{event.status:d}</currentStatus>"
+            f"<dateTime>{event.status_time}</dateTime>"
             "<potentiallySuperseded>false</potentiallySuperseded></EventStatus>"
-            f"<interval><duration>{control.end_time - control.start_time}</duration>"
-            f"<start>{control.start_time}</start></interval>"
-            f"{_render_limits(control.limits, scale, control.ramp_s)}</DERControl>"
+            f"<interval><duration>{event.end_time - event.start_time}</duration>"
+            f"<start>{event.start_time}</start></interval>"
+            f"{_render_base(event.base)}</DERControl>"
         )
 
 
@@ -112,30 +138,24 @@ def render_list(
     )
 
 
-def _render_limits(limits: Limits, scale: DeviceScale, ramp_s: float | None = None) -> str:
-    """An absent cap is sent as the rating, because py20305 keeps an omitted cap.
-
-    `opModExpLimW` is a magnitude, so a negative export limit becomes the stricter generation cap 0.
-    """
-    if limits.forbids_generation:
-        limits = limits._replace(export_w=0, generation_w=0)
-    generation_w = scale.generation_w if limits.generation_w == UNKNOWN else limits.generation_w
-    load_w = scale.load_w if limits.load_w == UNKNOWN else limits.load_w
-    ramp = (
-        "" if ramp_s is None else f"<rampTms>{min(round(100 * ramp_s), _MAX_RAMP_TIME)}</rampTms>"
-    )
+def _render_base(base: ControlBase) -> str:
+    energise = ramp = ""
+    if base.is_energised is not None:
+        energise = f"<opModEnergize>{str(base.is_energised).lower()}</opModEnergize>"
+    if base.ramp_s is not None:
+        ramp = f"<rampTms>{min(round(100 * base.ramp_s), _MAX_RAMP_TIME)}</rampTms>"
     return (
-        f"<DERControlBase>{_ZERO_VAR * scale.supports_fixed_var}{ramp}"
-        f"{_render_power('opModImpLimW', limits.import_w)}"
-        f"{_render_power('opModExpLimW', limits.export_w)}"
-        f"{_render_power('opModGenLimW', generation_w)}"
-        f"{_render_power('opModLoadLimW', load_w)}</DERControlBase>"
+        f"<DERControlBase>{energise}{_ZERO_VAR * base.is_zero_var}{ramp}"
+        f"{_render_power('opModImpLimW', base.import_w)}"
+        f"{_render_power('opModExpLimW', base.export_w)}"
+        f"{_render_power('opModGenLimW', base.generation_w)}"
+        f"{_render_power('opModLoadLimW', base.load_w)}</DERControlBase>"
     )
 
 
-def _render_power(tag: str, power_w: int) -> str:
+def _render_power(tag: str, power_w: int | None) -> str:
     """Round `power_w` down to an Int16 times a power of ten."""
-    if power_w == UNKNOWN:
+    if power_w is None:
         return ""
     value, multiplier = power_w, 0
     while value > _MAX_POWER_VALUE:

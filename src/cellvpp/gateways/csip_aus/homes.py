@@ -8,9 +8,11 @@ from numpy.typing import NDArray
 
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
-from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, HomeRegister
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int64Array
+from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, NO_LEASE, Envelopes, HomeRegister
 
+POWER_TOLERANCE_W: Final = 50  # a reading this close to a limit counts as being at that limit
+_ROUND_TIMEOUT_S: Final = 12.0
 READING_COLUMNS: Final = (
     "site_export_w",
     "site_export_var",
@@ -19,7 +21,7 @@ READING_COLUMNS: Final = (
     "voltage_v",  # the highest of its phases
     "lowest_voltage_v",
 )
-# Times are on the monotonic clock. Limits are export, import, generation cap and load cap.
+# Times are on the monotonic clock. Limits are export and import.
 _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "installed_w": np.zeros(2, np.int32),  # what its registered devices can export and import
     "register_version": np.int64(-1),  # of the newest register that has it as a polled home
@@ -28,36 +30,51 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "model_version": np.int64(-1),
     "lease_id": np.int64(0),
     "expiry_s": -np.inf,
-    "limits_w": np.full(4, UNKNOWN, np.int32),
-    "cap_expiry_s": -np.inf,  # a control that is built later has no caps
-    "cap_ramp_s": 0.0,
+    "limits_w": np.zeros(2, np.int32),
+    "is_energised": True,
+    "block_spans_s": np.full((2, 2), -np.inf),  # the start and the end of each of two blocks
+    "block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
+    "block_ramp_s": 0.0,
     "default_w": np.zeros(2, np.int32),
-    "default_version": np.int64(0),  # counts the changes of `default_w`
+    "default_is_energised": True,
+    "default_version": np.int64(0),  # counts the changes of the default
     "round_version": np.int64(-1),  # the model version of the newest round, even without a lease
+    "round_s": -np.inf,  # the time of that round's token
     "default_id": np.int64(0),  # of the newest round with defaults in that version
     "settled_id": np.int64(0),
     "is_volt_var_disabled": False,  # its default sets 0 var, and such a control has settled
     "inherited_expiry_s": -np.inf,  # `served_expiry_s` as the previous process left it
+    "lease_deadline_s": -np.inf,  # until which a poll after an absence waits for a lease
 }
 # What the client has fetched or reported. These survive a restart, so none may release capacity.
 CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "contact_expiry_s": -np.inf,  # two poll intervals after its last poll
+    # What its declarations allow; `evidence` writes these:
+    "is_leasable": False,
+    "disabled_limits": np.uint8(0),  # bits of `DOEControlType`
+    "enabled_modes": np.uint32(0),  # bits of `DERControlType`
+    "ramp_span_w": np.inf,  # by which it can lower a limit in `settle_s`
+    "is_disconnected": False,
+    "faults": np.uint8(0),  # bits of `home_faults`
     "served_default_w": np.zeros(2, np.int32),  # the largest default that it may hold
+    "served_is_energised": True,  # whether one of those defaults is
     "served_expiry_s": -np.inf,  # the latest end of any control
-    # Its newest control, until the response: when it was served, when it ends, and its caps.
-    "pending_s": -np.inf,
-    "pending_expiry_s": -np.inf,
-    "pending_caps_w": np.full(2, UNKNOWN, np.int32),
+    "served_block_spans_s": np.full((2, 2), -np.inf),  # in its newest controls
+    "served_block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
+    # The period that holds its blocks since its reading began, and their lowest limits:
+    "block_period_s": np.full(2, -np.inf),
+    "lowest_block_w": np.zeros(2, np.int32),
+    "fetched_s": -np.inf,  # of its started control, or of a later poll that found none
+    "fetched_limits_w": np.zeros(2, np.int32),  # the envelope of its started control
     "started_expiry_s": -np.inf,
-    "started_limits_w": np.array([0, 0, UNKNOWN, UNKNOWN], np.int32),
+    "started_limits_w": np.zeros(2, np.int32),
     "started_s": -np.inf,
-    "ramp_start_w": np.array([0, 0, np.inf, np.inf]),  # the least that applied at `started_s`
-    "previous_limits_w": np.array([0, 0, np.inf, np.inf]),  # and during the control before
+    "ramp_start_w": np.zeros(2),  # the least that applied at `started_s`
+    "previous_limits_w": np.zeros(2),  # and during the control before
     # Its last export and import limits that a lower one replaced, oldest first, and when:
     "replaced_limits_w": np.zeros((8, 2), np.int32),
     "replaced_s": np.full(8, -np.inf),
-    "cap_changed_s": -np.inf,  # the start of the newest control that changed a cap
-    "empty_poll_s": -np.inf,  # of its last poll that found no control
+    "limit_changed_s": -np.inf,  # the start of the newest control that changed a limit
     "reading_s": -np.inf,
     "newest_reading_s": -np.inf,  # later than `reading_s` if its meters have different periods
     "reading_duration_s": 0.0,
@@ -65,15 +82,11 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "is_reading_complete": False,
     **dict.fromkeys(READING_COLUMNS, np.nan),
     "last_load_w": np.nan,  # as its site and device meters last showed it together
-    "estimated_load_w": np.nan,  # of the newest telemetry
-    "available_w": np.nan,  # the estimate of its solar power without curtailment
-    "charging_w": np.nan,  # likewise of its EV charger
-    "available_read_s": -np.inf,  # the time of the reading that each is from
-    "charging_read_s": -np.inf,
-    "available_least_w": np.nan,  # the magnitude that was read, if the estimate is the rating
-    "charging_least_w": np.nan,
-    "available_limit_w": np.nan,  # the export or import limit at the time of each one's reading
-    "charging_limit_w": np.nan,
+    "counter_ws": 0.0,  # net export
+    "counter_s": -np.inf,
+    "counter_epoch": np.int32(0),
+    "register_ws": np.nan,  # its site meter's own net export at `counter_s`
+    "is_counter_in_block": False,
 }
 TIME_COLUMNS: Final = {name for name in CLIENT_COLUMNS if name.endswith("_s")} - {
     "reading_duration_s"
@@ -85,52 +98,10 @@ _ROW_TYPE: Final = np.dtype(
 _INITIAL_ROW: Final = np.array([tuple(_COLUMNS.values())], _ROW_TYPE)
 
 
-def get_followed_limits_w(rows: NDArray[np.void], now_s: float) -> Float64Array:
-    """Return the limits of each home's started control, or else of its default, (homes, 4)."""
-    limits_w: Int32Array = rows["started_limits_w"].copy()
-    is_lapsed = rows["started_expiry_s"] <= now_s
-    limits_w[is_lapsed, :2], limits_w[is_lapsed, 2:] = rows["served_default_w"][is_lapsed], UNKNOWN
-    return np.where(limits_w == UNKNOWN, np.inf, limits_w)
-
-
-def _compute_settled_s(rows: NDArray[np.void], ramp_s: float) -> Float64Array:
-    """Return the time after which a limit must have ended to affect each reading, (homes, 1)."""
-    return np.asarray(rows["reading_s"] - rows["reading_duration_s"] - ramp_s)[:, None]
-
-
-def compute_peak_limits_w(rows: NDArray[np.void], now_s: float, ramp_s: float) -> Float64Array:
-    """Return the highest export and import limits since each home's reading began, (homes, 2).
-
-    A limit applies until the ramp to a lower one has ended, `ramp_s` after the change.
-    """
-    settled_s = _compute_settled_s(rows, ramp_s)
-    replaced_w = rows["replaced_limits_w"] * (settled_s < rows["replaced_s"])[..., None]
-    started_w = rows["started_limits_w"][:, :2] * (settled_s < rows["started_expiry_s"][:, None])
-    followed_w = get_followed_limits_w(rows, now_s)[:, :2]
-    return np.asarray(np.max([replaced_w.max(axis=1), started_w, followed_w], axis=0))
-
-
-def record_replaced_limits(
-    row: NDArray[np.void], old_w: NDArray[Any], new_w: NDArray[Any], end_s: float, ramp_s: float
-) -> None:
-    """Append `old_w` to the history in `row`, of shape (1,), unless `new_w` is at least as high.
-
-    The oldest entry is merged into the next while it can affect the reading.
-    """
-    if (new_w >= old_w).all():
-        return
-    limits_w, times_s = row["replaced_limits_w"][0], row["replaced_s"][0]
-    if _compute_settled_s(row, ramp_s).item() < times_s[0]:
-        limits_w[1], times_s[1] = limits_w[:2].max(axis=0), times_s[:2].max()
-    limits_w[:], times_s[:] = np.vstack([limits_w[1:], old_w]), np.append(times_s[1:], end_s)
-
-
-def compute_least_rise_w(
-    rows: NDArray[np.void], time_s: Float64Array | float, ramp_s: float
-) -> Float64Array:
-    """Return how far each home's limits have ramped up since `started_s`, (homes, 1)."""
-    ramp_fraction = np.nan_to_num((time_s - rows["started_s"]) / max(ramp_s, 1)).clip(0, 2)
-    return np.asarray(rows["installed_w"].max(axis=1) * ramp_fraction)[:, None]
+def find_block_readings(rows: NDArray[np.void] | np.void, start_s: Any, end_s: Any) -> BoolArray:
+    """Mark the homes whose power a block may have lowered between `start_s` and `end_s`."""
+    span_s = rows["block_period_s"]
+    return np.asarray((start_s < span_s[..., 1]) & (span_s[..., 0] <= end_s))
 
 
 def _list_names(register: HomeRegister) -> list[str]:
@@ -149,14 +120,14 @@ class HomeTable:
         self._index_by_id: dict[int, int] = {}
         self._version_by_name: dict[str, int] = {}  # of the newest register that has each
 
-    def add_register(self, register: HomeRegister) -> Int64Array:
+    def add_register(self, register: HomeRegister, now_s: float) -> Int64Array:
         """Return the row index of each home in `register`."""
         by_id = self._index_by_id
         indices = [by_id.setdefault(home, len(by_id)) for home in register.home_ids.tolist()]
         self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
         device_w = np.column_stack([register.solar_w, register.ev_charger_w])
         self.rows["installed_w"][indices] = device_w + register.battery_w[:, None]
-        self._reset_returned_homes(register, np.array(indices, np.int64))
+        self._reset_returned_homes(register, np.array(indices, np.int64), now_s)
         initial_w = 0 if register.initial_export_w is None else register.initial_export_w
         default_w = self.rows["default_w"][:, 0]
         has_round = self.rows["round_version"][indices] >= 0
@@ -172,14 +143,19 @@ class HomeTable:
                 self.index_by_name.pop(name, None)
         return np.array(indices, np.int64)
 
-    def _reset_returned_homes(self, register: HomeRegister, indices: Int64Array) -> None:
+    def _reset_returned_homes(
+        self, register: HomeRegister, indices: Int64Array, now_s: float
+    ) -> None:
         """Drop the lease and default of each home that another gateway may have served meanwhile.
 
-        A release through that gateway leaves them uncharged.
+        A release through that gateway leaves them uncharged. Versions can jump, so a home with a
+        round that is more recent than any such release has stayed.
         """
         rows, polled = self.rows, indices[register.lease_class == POLLED_CLASS]
         versions = rows["register_version"][polled]
-        returned = polled[(versions >= 0) & (versions < register.model_version - 1)]
+        has_gap = (versions >= 0) & (versions < register.model_version - 1)
+        timeout_s = min(self.terms.settle_s, _ROUND_TIMEOUT_S)
+        returned = polled[has_gap & (rows["round_s"][polled] + timeout_s <= now_s)]
         for column in ("expiry_s", "default_w", "round_version"):
             rows[column][returned] = _INITIAL_ROW[column]
         rows["default_version"][returned] += 1
@@ -218,6 +194,7 @@ class HomeTable:
         rows["default_id"][indices[takes_default & (frame.model_version != round_versions)]] = 0
         takes_default &= lease_id > rows["default_id"][indices]
         rows["round_version"][indices[takes_default]] = frame.model_version
+        rows["round_s"][indices[takes_default]] = frame.token.time_s
         rows["settled_id"][indices[is_accepted & has_moved]] = 0
         accepted = indices[is_accepted]
         duration_s = frame.polled_duration_s.astype(float).repeat(register.home_counts)
@@ -225,19 +202,44 @@ class HomeTable:
         rows["model_version"][accepted] = frame.model_version
         rows["lease_id"][accepted] = lease_id
         rows["expiry_s"][accepted] = frame.token.time_s + duration_s[is_accepted]
-        rows["cap_ramp_s"][accepted] = register.settle_s
-        limits_w: list[Int32Array | None] = [frame.export_limit_w, frame.import_limit_w]
-        if not frame.keeps_caps:
-            limits_w += frame.generation_cap_w, frame.load_cap_w
-            rows["cap_expiry_s"][accepted] = frame.token.time_s + frame.cap_validity_s
-        for column, limit_w in enumerate(limits_w):
-            rows["limits_w"][accepted, column] = (
-                UNKNOWN if limit_w is None else limit_w[is_accepted]
-            )
+        rows["limits_w"][accepted, 0] = frame.export_limit_w[is_accepted]
+        rows["limits_w"][accepted, 1] = frame.import_limit_w[is_accepted]
+        is_energised = frame.is_energised
+        rows["is_energised"][accepted] = True if is_energised is None else is_energised[is_accepted]
+        rows["block_ramp_s"][accepted] = register.settle_s
+        self._accept_blocks(frame, accepted, is_accepted)
+        self._accept_defaults(frame, indices, takes_default)
+
+    def _accept_blocks(
+        self, frame: Envelopes, accepted: Int64Array, is_accepted: BoolArray
+    ) -> None:
+        """Store the times and the two limits of each block. Batteries serve none."""
+        terms = np.full((len(accepted), len(BLOCK_FIELDS), 4), UNKNOWN, np.int32)
+        for slot, names in enumerate(BLOCK_FIELDS):
+            for column, name in enumerate(names[:4]):
+                if (values := getattr(frame, name)) is not None:
+                    terms[:, slot, column] = values[is_accepted]
+        spans_ms = terms[..., :2]
+        spans_s = np.where(spans_ms == UNKNOWN, -np.inf, frame.token.time_s + spans_ms / 1000)
+        self.rows["block_spans_s"][accepted] = spans_s
+        self.rows["block_limits_w"][accepted] = terms[..., 2:]
+
+    def _accept_defaults(
+        self, frame: Envelopes, indices: Int64Array, takes_default: BoolArray
+    ) -> None:
+        rows, indices = self.rows, indices[takes_default]
+        old_w = rows["default_w"][indices]
+        new_w, has_default = old_w.copy(), np.zeros(len(indices), np.bool_)
         for column, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if default_w is not None:
-                rows["default_id"][indices[takes_default]] = lease_id
-                is_changed = default_w != rows["default_w"][indices, column]
-                is_changed &= takes_default & (default_w != UNKNOWN)
-                rows["default_w"][indices[is_changed], column] = default_w[is_changed]
-                rows["default_version"][indices[is_changed]] += 1
+                rows["default_id"][indices] = frame.lease_id.pack()
+                is_known = default_w[takes_default] != UNKNOWN
+                np.copyto(new_w[:, column], default_w[takes_default], where=is_known)
+                has_default |= is_known
+        was_energised, flags = rows["default_is_energised"][indices], frame.default_is_energised
+        is_energised = np.where(
+            has_default, True if flags is None else flags[takes_default] != 0, was_energised
+        )
+        is_changed = (new_w != old_w).any(axis=1) | (is_energised != was_energised)
+        rows["default_w"][indices], rows["default_is_energised"][indices] = new_w, is_energised
+        rows["default_version"][indices[is_changed]] += 1

@@ -22,16 +22,16 @@ from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float64Array
 def record_load(row: np.void, terms: LeaseClass) -> None:
     """Update `last_load_w` from the reading in `row`.
 
-    Powers of different periods count if they are of one poll, and no cap changed between them.
+    Powers of different periods count if they are of one poll, and no limit changed between them.
     """
     load_w = row["device_export_w"] - row["site_export_w"]
     if math.isnan(load_w):
         if row["is_reading_complete"] and math.isnan(row["device_export_w"]):
             row["last_load_w"] = math.nan  # it has no device meter any more
         return
-    start_s = row["reading_s"] - row["reading_duration_s"] - row["cap_ramp_s"]
+    start_s = row["reading_s"] - row["reading_duration_s"]
     is_comparable = row["newest_reading_s"] - row["reading_s"] < terms.renewal_s
-    is_comparable &= not start_s < row["cap_changed_s"] <= row["newest_reading_s"]
+    is_comparable &= not start_s < row["limit_changed_s"] <= row["newest_reading_s"]
     if row["is_reading_complete"] or is_comparable or math.isnan(row["last_load_w"]):
         row["last_load_w"] = max(load_w, 0)
 
@@ -52,16 +52,11 @@ def estimate_site_w(rows: NDArray[np.void], load_w: Float64Array) -> Float64Arra
 
 
 def estimate_load_w(
-    rows: NDArray[np.void], limits_w: Float64Array, is_charging: BoolArray, is_hidden: BoolArray
+    rows: NDArray[np.void], limits_w: Float64Array, is_charging: BoolArray
 ) -> Float64Array:
-    """Return each home's load, given the highest limits since its reading began, (homes, 2).
-
-    `is_hidden` marks the homes whose device a cap holds back. Its reading then no longer bounds the
-    load, so a home without a site reading keeps its previous estimate.
-    """
+    """Return each home's load, given the highest limits since its reading began, (homes, 2)."""
     site_w, device_w = rows["site_export_w"], rows["device_export_w"]
-    is_kept = is_hidden & np.isnan(site_w) & ~np.isnan(rows["estimated_load_w"])
-    load_w = np.nan_to_num(np.where(is_kept, rows["estimated_load_w"], rows["last_load_w"]))
+    load_w = np.nan_to_num(rows["last_load_w"])
     load_w = np.fmin(load_w, np.where(is_charging, device_w + limits_w[:, IMPORT], np.inf))
     load_w = np.fmax(load_w, device_w - limits_w[:, EXPORT])
     is_difference = ~np.isnan(site_w) & (rows["is_reading_complete"] | np.isnan(device_w))

@@ -15,18 +15,29 @@ from cellvpp.gateways.csip_aus.readings import Sample, UsagePoint
 from cellvpp.leases.terms import LeaseClass
 
 # Periods are the same if their ends differ by at most this time, or this part of their duration.
-_MAX_SKEW_S: Final = 5.0
+MAX_SKEW_S: Final = 5.0
 _MAX_SKEW_FRACTION: Final = 0.1
 _MIN_CONNECTED_FRACTION: Final = 0.5  # of the highest voltage; a phase below it is not connected
 
 
+class SiteEnergy(NamedTuple):
+    time: float  # Unix time of the end of the site meter's period
+    duration_s: float  # 0 unless its power is an average
+    register_ws: float  # its net export since some start; NaN if it has no registers
+
+
 class Measurement(NamedTuple):
     values: dict[str, float]  # by column of `HomeTable`; an unknown one is absent
+    device_powers_w: list[float]  # of each device meter, with reverse flow positive; or none
     time: float  # Unix time of the end of its oldest sample
     newest_time: float  # and of its newest sample of active power
     duration_s: float
     expiry_time: float
     is_complete: bool  # it has each declared active power, and all are of the same period
+    is_site_signed: bool  # the site meter has shown that its power is no magnitude
+    may_release: bool  # each of its powers has a time of its own
+    has_silent_meter: bool
+    energy: SiteEnergy | None
 
 
 class Meters:
@@ -41,7 +52,7 @@ class Meters:
     ) -> None:
         self._points, self._samples, self._start_time = points, samples, start_time
         self._timeout_s, self._clock_allowance_s = 2 * terms.renewal_s, terms.clock_allowance_s
-        self._skew_s = min(_MAX_SKEW_S, terms.renewal_s / 4)
+        self._skew_s = min(MAX_SKEW_S, terms.renewal_s / 4)
         self._received_times = {
             mrid: max(
                 [point.confirmed_time, *(s.received_time for s in samples.get(mrid, {}).values())]
@@ -69,11 +80,9 @@ class Meters:
         }
         site, devices = terms["site_export_w"], [term for meter in meters for term in meter]
         has_devices = all(meters) and self._is_simultaneous(devices)
-        terms["device_export_w"] = devices if has_devices else []
         values = {name: sum(term.value for term in each) for name, each in terms.items() if each}
-        if has_devices and len(meters) > 1:
-            powers_w = [sum(term.value for term in meter) for meter in meters]
-            values["generation_w"] = sum(power_w for power_w in powers_w if power_w > 0)
+        terms["device_export_w"] = devices if has_devices else []
+        powers = site + terms["device_export_w"]
         if voltages := self._select_voltages(ids, now):
             voltages_v = [sample.value for sample in voltages]
             values["voltage_v"], values["lowest_voltage_v"] = max(voltages_v), min(voltages_v)
@@ -81,12 +90,47 @@ class Meters:
         has_site_meter = any(_list_flows(self._points[mrid], "site_export_w") for mrid in site_ids)
         return Measurement(
             values,
+            [sum(term.value for term in meter) for meter in meters] if has_devices else [],
             min((sample.time for sample in used), default=-math.inf),
-            max((sample.time for sample in site + terms["device_export_w"]), default=-math.inf),
-            max((sample.duration_s for sample in used), default=0),
+            max((sample.time for sample in powers), default=-math.inf),
+            max((sample.duration_s for sample in powers), default=0),
             min(map(self._compute_expiry_time, used), default=-math.inf),
             has_devices and bool(site) == has_site_meter and self._is_simultaneous(site + devices),
+            all(
+                self._points[mrid].has_negative_power
+                or self._has_both_directions(site_ids, "site_export_w")
+                for mrid in site_ids
+                if _list_flows(self._points[mrid], "site_export_w")
+            ),
+            all(sample.is_dated for sample in powers),
+            any(self._is_silent(mrid, now) for mrid in ids if _has_power(self._points[mrid])),
+            self._find_site_energy(site_ids, site, now),
         )
+
+    def _has_both_directions(self, ids: list[str], quantity: str) -> bool:
+        """Whether each channel of `quantity` is signed, or has one for the other direction."""
+        flows = {
+            (channel.phase, channel.scale > 0)
+            for mrid in ids
+            for channel in self._points[mrid].channels.values()
+            if channel and channel.quantity == quantity and channel.is_directed
+        }
+        return all((phase, not is_reverse) in flows for phase, is_reverse in flows)
+
+    def _find_site_energy(
+        self, site_ids: list[str], site: list[Sample], now: float
+    ) -> SiteEnergy | None:
+        """Return None while a dated power, or a declared register of the same time, is missing."""
+        if not site or not all(sample.is_dated for sample in site):
+            return None
+        time, duration_s = site[0].time, site[0].duration_s
+        has_registers = any(_list_flows(self._points[mrid], "site_export_ws") for mrid in site_ids)
+        if not (has_registers and self._has_both_directions(site_ids, "site_export_ws")):
+            return SiteEnergy(time, duration_s, math.nan)
+        registers = self._select_terms(site_ids, "site_export_ws", now)
+        if not registers or abs(registers[0].time - time) > self._skew_s:
+            return None
+        return SiteEnergy(time, duration_s, sum(sample.value for sample in registers))
 
     def redeclare_point(self, mrid: str, now: float) -> UsagePoint:
         """Return a point that is posted again, as the newest if a later one had superseded it.
@@ -109,6 +153,7 @@ class Meters:
         replaced_ids = {
             mrid for mrid in self._find_doubtful_ids() if self._has_timed_out(mrid, now)
         }
+        replaced_ids |= self._find_unused_ids(now)
         flows = {mrid: _list_flows(point, "site_export_w") for mrid, point in self._points.items()}
         ids = sorted(flows, key=lambda mrid: self._points[mrid].declared_time)
         for old_id, new_id in combinations(ids, 2):
@@ -123,6 +168,25 @@ class Meters:
                 }
                 replaced_ids |= self._find_abandoned_ids(old_id, new_id, now)
         return replaced_ids
+
+    def _find_unused_ids(self, now: float) -> set[str]:
+        """Return the device meters of each declaration that has never had a sample.
+
+        They have shown no more than a device that was never declared. A meter that has had a
+        sample, or was declared with one that has, may have failed, and so still counts.
+        """
+        used_times = [
+            point.declared_time
+            for mrid, point in self._points.items()
+            if self._received_times[mrid]
+        ]
+        return {
+            mrid
+            for mrid, point in self._points.items()
+            if not point.is_site
+            and self._is_silent(mrid, now)
+            and all(abs(point.declared_time - time) > self._skew_s for time in used_times)
+        }
 
     def _find_abandoned_ids(self, old_id: str, new_id: str, now: float) -> set[str]:
         """Return the silent meters declared with site meter `new_id`, if `old_id` outlasted it."""
@@ -174,6 +238,9 @@ class Meters:
             for (phase, _), sample in self._collect_samples([mrid], "voltage_v", now).items()
             if sample
         ]
+        # py20305 sends the line-to-line voltage of an inverter with several phases without a phase.
+        phased_roles = {is_site for is_site, phase, _ in samples if phase}
+        samples = [each for each in samples if each[1] or each[0] not in phased_roles]
         highest_v = max((sample.value for *_, sample in samples), default=0)
         least_v = min(_MIN_CONNECTED_FRACTION * highest_v, highest_v)
         samples = [each for each in samples if each[2].value >= least_v]
@@ -222,7 +289,7 @@ class Meters:
 def fill_declared_times(points: Mapping[str, UsagePoint]) -> dict[str, UsagePoint]:
     """Treat stored points without a `declared_time` as declared one after another, long ago."""
     return {
-        mrid: replace(point, declared_time=point.declared_time or 2 * _MAX_SKEW_S * index)
+        mrid: replace(point, declared_time=point.declared_time or 2 * MAX_SKEW_S * index)
         for index, (mrid, point) in enumerate(points.items())
     }
 
@@ -232,6 +299,10 @@ def confirm_point(point: UsagePoint, points: Mapping[str, UsagePoint], now: floa
     if len(points) > 1 and any(point.confirmed_time < p.declared_time for p in points.values()):
         return replace(point, confirmed_time=now)
     return point
+
+
+def _has_power(point: UsagePoint) -> bool:
+    return bool(_list_flows(point, "site_export_w" if point.is_site else "device_export_w"))
 
 
 def _list_flows(point: UsagePoint, quantity: str) -> set[tuple[str, bool]]:

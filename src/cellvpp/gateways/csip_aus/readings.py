@@ -4,9 +4,8 @@ from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import msgspec
-from envoy_schema.server.schema.sep2.metering import ReadingType
-from envoy_schema.server.schema.sep2.metering_mirror import MirrorMeterReading
 from envoy_schema.server.schema.sep2.types import (
+    AccumulationBehaviourType,
     DataQualifierType,
     FlowDirectionType,
     QualityFlagsType,
@@ -16,11 +15,14 @@ from envoy_schema.server.schema.sep2.types import (
 from msgspec.structs import replace
 
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.schema import MirrorMeterReading, ReadingType
 
 MAX_CHANNEL_COUNT: Final = 128
 _MAX_VALUE: Final = 2**47  # of an Int48
 _MAX_MULTIPLIER: Final = 9
 _PHASES: Final = {128: "A", 129: "A", 64: "B", 65: "B", 32: "C", 33: "C", 0: "", 224: "", 225: ""}
+_NET_FLOW: Final = 4  # forward minus reverse, in IEEE 2030.5-2023
+_DIRECTED_FLOWS: Final = (FlowDirectionType.FORWARD, FlowDirectionType.REVERSE)
 _UNUSABLE_QUALITY: Final = QualityFlagsType.QUESTIONABLE | QualityFlagsType.FORECAST
 _USED_QUALIFIERS: Final = (
     None,
@@ -28,11 +30,12 @@ _USED_QUALIFIERS: Final = (
     DataQualifierType.AVERAGE,
     DataQualifierType.STANDARD,
 )
-# The column of `HomeTable`, by the unit and by whether the meter is at the connection point.
-_QUANTITIES: Final[dict[tuple[UomType | None, bool], str]] = {
+# The quantity, by the unit and by whether the meter is at the connection point.
+_QUANTITIES: Final[dict[tuple[int | None, bool], str]] = {
     (UomType.REAL_POWER_WATT, True): "site_export_w",
     (UomType.REAL_POWER_WATT, False): "device_export_w",
     (UomType.REACTIVE_POWER_VAR, True): "site_export_var",
+    (UomType.REAL_ENERGY_WATT_HOURS, True): "site_export_ws",
     (UomType.VOLTAGE, True): "voltage_v",
     (UomType.VOLTAGE, False): "voltage_v",
 }
@@ -43,7 +46,9 @@ class Channel(msgspec.Struct, frozen=True, gc=False):
 
     quantity: str
     phase: str  # empty for all phases together
-    scale: float  # to SI units, with export positive
+    scale: float  # to SI units, with reverse flow positive
+    is_directed: bool = False  # it names one direction, so its values may be magnitudes
+    interval_s: int = 0  # the duration of a reading that has no `timePeriod`
 
 
 class UsagePoint(msgspec.Struct, frozen=True, gc=False):
@@ -52,6 +57,7 @@ class UsagePoint(msgspec.Struct, frozen=True, gc=False):
     declared_time: float = 0.0  # Unix time; absent from the records of 0.4.0 and earlier
     confirmed_time: float = 0.0  # of its first sample after its device's newest declaration
     is_redeclared: bool = False  # its client has returned to it after declaring a newer one
+    has_negative_power: bool = False  # it has posted one, so its powers are no magnitudes
 
     @property
     def is_site(self) -> bool:
@@ -64,6 +70,7 @@ class Sample(NamedTuple):
     value: float
     duration_s: float  # over which the value may be an average
     received_time: float
+    is_dated: bool  # otherwise `time` is `received_time`, and its age is unknown
 
 
 def define_channels(point: UsagePoint, readings: Iterable[MirrorMeterReading]) -> UsagePoint:
@@ -87,12 +94,24 @@ def _create_channel(reading_type: ReadingType, is_site: bool) -> Channel | None:
     phase = _PHASES.get(reading_type.phase or 0)
     if quantity is None or phase is None or reading_type.dataQualifier not in _USED_QUALIFIERS:
         return None
-    is_positive = quantity == "voltage_v" or reading_type.flowDirection == FlowDirectionType.REVERSE
-    return Channel(quantity, phase, (1 if is_positive else -1) * 10.0**multiplier)
+    flow, scale = reading_type.flowDirection or 0, 10.0**multiplier
+    interval_s = max(reading_type.intervalLength or 0, 0)
+    if quantity == "voltage_v":
+        return Channel(quantity, phase, scale, False, interval_s)
+    if quantity == "site_export_ws":
+        if reading_type.accumulationBehaviour != AccumulationBehaviourType.SUMMATION or not flow:
+            return None
+        scale *= 3600
+    if flow not in (0, _NET_FLOW, *_DIRECTED_FLOWS):
+        return None
+    scale *= 1 if flow == FlowDirectionType.REVERSE else -1
+    return Channel(quantity, phase, scale, flow in _DIRECTED_FLOWS, interval_s)
 
 
-def find_newest_sample(meter_reading: MirrorMeterReading, now: float) -> Sample | None:
-    """Return the newest unscaled value. Its time is at most `now`."""
+def find_newest_sample(
+    meter_reading: MirrorMeterReading, interval_s: int, now: float
+) -> Sample | None:
+    """Return the newest unscaled value. Its time is at most `lastUpdateTime`, and at most `now`."""
     readings = (
         [(meter_reading.reading, meter_reading.reading.timePeriod)] if meter_reading.reading else []
     )
@@ -100,13 +119,16 @@ def find_newest_sample(meter_reading: MirrorMeterReading, now: float) -> Sample 
         readings += [
             (reading, reading.timePeriod or group.timePeriod) for reading in group.readings or ()
         ]
+    update_times = [] if meter_reading.lastUpdateTime is None else [meter_reading.lastUpdateTime]
     newest = None
     for reading, period in readings:
         if reading.value is None or int(reading.qualityFlags or "0", 16) & _UNUSABLE_QUALITY:
             continue
         if abs(reading.value) > _MAX_VALUE:
             raise RequestError(f"the value of reading {meter_reading.mRID} exceeds an Int48")
-        time = max(min(period.start + period.duration if period else now, now), 0)
+        times = [*update_times, period.start + period.duration] if period else update_times
+        time = max(min([now, *times]), 0)
+        duration_s = min(max(period.duration, 0) if period else interval_s, time)
         if newest is None or time >= newest.time:
-            newest = Sample(time, reading.value, max(period.duration, 0) if period else 0, now)
+            newest = Sample(time, reading.value, duration_s, now, bool(times))
     return newest

@@ -7,15 +7,16 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from cellvpp.errors import InputError
-from cellvpp.gateways.csip_aus.access import LFDI_PATTERN, ClientAccess
+from cellvpp.gateways.csip_aus.access import LFDI_PATTERN, ClientAccess, HomeSettings
 from cellvpp.gateways.csip_aus.controls import Schedule
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.evidence import FIXED_VAR_MODE, Declarations
 from cellvpp.gateways.csip_aus.measurements import fill_declared_times
 from cellvpp.gateways.csip_aus.readings import Sample, UsagePoint
 
@@ -31,9 +32,8 @@ class Registration(msgspec.Struct, frozen=True):
     category: str | None = None
     home_name: str | None = None
     usage_points: dict[str, UsagePoint] = {}  # by mRID
-    rating_w: int | None = None  # `setMaxW`
+    declarations: Declarations = Declarations()
     is_home_implied: bool = True  # False if its client chose `home_name` among several
-    supports_fixed_var: bool = False  # `opModFixedVar` is in its `modesSupported`
     revoked_home_name: str | None = None  # its last home, which another client has registered
 
     def list_reading_ids(self) -> list[str]:
@@ -62,15 +62,25 @@ class Device:
         return point
 
 
+class Listing(NamedTuple):
+    """What one client finds in its lists, for as long as it has this `access`."""
+
+    access: ClientAccess
+    devices: list[Device]
+    usage_points: list[tuple[Device, str]]  # with the mRID of each
+
+
 class Registry:
     """Devices are indexed by client first, so a request can reach only those of its client."""
 
     def __init__(self, path: Path, access: dict[str, ClientAccess], now_s: float) -> None:
+        self._start_s = now_s
         self.access = access  # replace it when the client table changes
         self.devices = defaultdict[str, dict[str, Device]](dict)  # by client, then by LFDI
         self.devices_by_home: dict[str, Device] = {}
         self._devices_by_reading: dict[str, Device] = {}  # one of those that use each mRID
         self._shared_reading_ids: set[str] = set()  # that several devices have used at once
+        self._listings: dict[str, Listing] = {}  # by client
         try:
             _restrict_file_modes(path)
             self._database = sqlite3.connect(path, isolation_level=None)
@@ -79,10 +89,7 @@ class Registry:
                 "CREATE TABLE IF NOT EXISTS devices (client, lfdi, record, UNIQUE (client, lfdi))"
             )
             for (record,) in self._database.execute("SELECT record FROM devices ORDER BY rowid"):
-                registration = msgspec.json.decode(record, type=Registration)
-                points = fill_declared_times(registration.usage_points)
-                registration = replace(registration, usage_points=points)
-                self._index_device(Device(registration, Schedule(now_s)))
+                self._index_device(Device(_decode_registration(record), Schedule(now_s)))
         except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
             raise InputError(f"cannot read the registrations in {path}: {error}") from error
         self._run_checkpoint()
@@ -110,15 +117,36 @@ class Registry:
             message = f"this client no longer has access to connection point {name!r}"
             raise RequestError(message, HTTPStatus.FORBIDDEN)
 
-    def list_devices(self, client: str) -> list[Device]:
+    def get_settings(self, device: Device) -> HomeSettings:
+        settings = self.access[device.registration.client].settings
+        return settings.get(device.registration.home_name or "", HomeSettings())
+
+    def is_aggregator_device(self, device: Device) -> bool:
+        """Whether `device` stands for an aggregator itself, and so takes no home's slot."""
+        client, lfdi = device.registration.client, device.registration.lfdi
+        has_home = device.registration.home_name or device.registration.revoked_home_name
+        return lfdi == client and self.access[client].is_aggregator and not has_home
+
+    def get_listing(self, client: str) -> Listing:
         """Omit an aggregator's revoked devices, so that their refusals do not stop its poll."""
-        devices, access = self.devices[client].values(), self.access[client]
-        return [each for each in devices if not (access.is_aggregator and self.is_revoked(each))]
+        access, listing = self.access[client], self._listings.get(client)
+        if listing is None or listing.access is not access:
+            devices = list(self.devices[client].values())
+            if access.is_aggregator:
+                devices = [each for each in devices if each.registration.lfdi != client]
+                devices = [self.get_device(client, client), *devices]
+                devices = [each for each in devices if not self.is_revoked(each)]
+            points = [(each, mrid) for each in devices for mrid in each.registration.usage_points]
+            listing = self._listings[client] = Listing(access, devices, points)
+        return listing
 
     def get_device(self, client: str, lfdi: str) -> Device:
-        if (device := self.devices[client].get(lfdi.upper())) is None:
-            raise RequestError(f"this client has no EndDevice {lfdi!r}", HTTPStatus.NOT_FOUND)
-        return device
+        """An aggregator always has a device of its own, which is stored once it is changed."""
+        if device := self.devices[client].get(lfdi.upper()):
+            return device
+        if lfdi.upper() == client and self.access[client].is_aggregator:
+            return Device(Registration(client, client, 0), Schedule(self._start_s))
+        raise RequestError(f"this client has no EndDevice {lfdi!r}", HTTPStatus.NOT_FOUND)
 
     def add_device(self, registration: Registration, now_s: float) -> Device:
         """Register a device. A direct client with one home need not send its connection point.
@@ -132,13 +160,17 @@ class Registry:
         if not access.is_aggregator and lfdi != client:
             raise RequestError(f"lFDI {lfdi} is not that of the certificate", HTTPStatus.FORBIDDEN)
         devices = self.devices[client]
+        if lfdi == client and access.is_aggregator:
+            return self.get_device(client, lfdi)
         if lfdi in devices and not (access.is_aggregator and self.is_revoked(devices[lfdi])):
             raise RequestError(f"EndDevice {lfdi} is already registered", HTTPStatus.CONFLICT)
         if lfdi in devices:
             return devices[lfdi]
         home_count = len(access.home_names)
-        if len(devices) >= home_count and len(self.list_devices(client)) >= home_count:
-            self._evict_refused_device(client)
+        if len(devices) >= home_count:
+            listed = self.get_listing(client).devices
+            if sum(not self.is_aggregator_device(each) for each in listed) >= home_count:
+                self._evict_refused_device(client)
         device = Device(registration, Schedule(now_s))
         if access.only_home_name:
             self.set_home(device, access.only_home_name)
@@ -151,7 +183,8 @@ class Registry:
         self._database.execute("DELETE FROM devices WHERE client = ? AND lfdi = ?", (client, lfdi))
         self._run_checkpoint()
         self._unindex_device(device)
-        del self.devices[client][lfdi]
+        self.devices[client].pop(lfdi, None)
+        self._listings.pop(client, None)
 
     def set_home(self, device: Device, name: str) -> None:
         if name not in self.access[device.registration.client].home_names:
@@ -167,23 +200,24 @@ class Registry:
         registration = replace(device.registration, home_name=name, is_home_implied=is_implied)
         self._store_registration(device, replace(registration, revoked_home_name=None))
 
-    def set_rating(self, device: Device, rating_w: int | None) -> None:
-        if device.registration.rating_w != rating_w:
-            self._store_registration(device, replace(device.registration, rating_w=rating_w))
-
-    def set_fixed_var_support(self, device: Device, is_supported: bool) -> None:
-        if device.registration.supports_fixed_var != is_supported:
-            registration = replace(device.registration, supports_fixed_var=is_supported)
+    def set_declarations(self, device: Device, declarations: Declarations) -> None:
+        if device.registration.declarations != declarations:
+            registration = replace(device.registration, declarations=declarations)
             self._store_registration(device, registration)
 
     def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
-        """Devices may share reading mRIDs, but none may redefine a reading under another's own."""
+        """Devices may share reading mRIDs, but none may redefine a reading under another's own.
+
+        Conformance procedure S-ALL-05 requires that refusal. Samples are stored by device, so it
+        protects no data: the mRID then counts as shared, and the client's retry succeeds.
+        """
         if (previous := device.registration.usage_points.get(mrid)) == point:
             return
         channels = previous.channels if previous else {}
         for reading_id in point.channels.keys() - channels:
             channel = point.channels[reading_id]
             if channel and channel in channels.values() and self._is_foreign(reading_id, device):
+                self._shared_reading_ids.update(point.channels.keys() - channels)
                 message = f"reading {reading_id} belongs to another EndDevice"
                 raise RequestError(message, HTTPStatus.FORBIDDEN)
         points = device.registration.usage_points | {mrid: point}
@@ -242,6 +276,14 @@ class Registry:
             (registration.client, registration.lfdi, msgspec.json.encode(registration)),
         )
         self._run_checkpoint()
+        old = device.registration
+        if (
+            old.lfdi not in self.devices[old.client]
+            or (old.home_name, old.revoked_home_name)
+            != (registration.home_name, registration.revoked_home_name)
+            or old.usage_points.keys() != registration.usage_points.keys()
+        ):
+            self._listings.pop(old.client, None)
         self._unindex_device(device)
         device.registration = registration
         self._index_device(device)
@@ -272,6 +314,16 @@ class Registry:
         for reading_id in device.registration.list_reading_ids():
             if self._devices_by_reading.get(reading_id) is device:
                 del self._devices_by_reading[reading_id]
+
+
+def _decode_registration(record: bytes) -> Registration:
+    """Releases up to 0.5.0 stored only two of the declarations, beside the other fields."""
+    fields = msgspec.json.decode(record, type=dict)
+    if "declarations" not in fields:
+        modes = FIXED_VAR_MODE if fields.get("supports_fixed_var") else None
+        fields["declarations"] = {"rating_w": fields.get("rating_w"), "supported_modes": modes}
+    registration = msgspec.convert(fields, Registration)
+    return replace(registration, usage_points=fill_declared_times(registration.usage_points))
 
 
 def _restrict_file_modes(path: Path) -> None:

@@ -2,30 +2,29 @@
 
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
-from itertools import islice
 from typing import Final, NamedTuple, TypeVar
 
 from envoy_schema.server.schema.csip_aus import connection_point
-from envoy_schema.server.schema.sep2 import der, end_device, metering_mirror, response
+from envoy_schema.server.schema.sep2 import der, end_device
 from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS
 from envoy_schema.server.schema.sep2.device_capability import DeviceCapabilityResponse
 from envoy_schema.server.schema.sep2.identification import Link, ListLink
 from msgspec.structs import replace
 
-from cellvpp.gateways.csip_aus import discovery
+from cellvpp.gateways.csip_aus import discovery, evidence, schema
 from cellvpp.gateways.csip_aus.access import compute_sfdi
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer
 from cellvpp.gateways.csip_aus.documents import (
-    DERCapability,
     ProgramRenderer,
     parse_document,
     render_document,
     render_list,
     render_time,
 )
+from cellvpp.gateways.csip_aus.energy import advance_counter
 from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable
 from cellvpp.gateways.csip_aus.loads import record_load
@@ -36,11 +35,11 @@ from cellvpp.gateways.csip_aus.readings import (
     find_newest_sample,
 )
 from cellvpp.gateways.csip_aus.registry import MAX_USAGE_POINT_COUNT, Device, Registration, Registry
-from cellvpp.numerics.arrays import IMPORT, MAX_HOME_POWER_W
 
 _Item = TypeVar("_Item")
 _logger = logging.getLogger(__name__)
 
+LEASE_TIMEOUT_S: Final = 10.0  # two rounds of a head; clients time out after 15 s
 _POLLED_RESOURCES: Final = (
     "DeviceCapability",
     "EndDeviceList",
@@ -51,9 +50,9 @@ _POLLED_RESOURCES: Final = (
 )
 _DER_DOCUMENTS: Final[dict[str, type[BaseXmlModelWithNS]]] = {
     "availability": der.DERAvailability,
-    "capability": DERCapability,
+    "capability": schema.DERCapability,
     "settings": der.DERSettings,
-    "status": der.DERStatus,
+    "status": schema.DERStatus,
 }
 
 
@@ -71,6 +70,7 @@ class Reply(NamedTuple):
     location: str | None = None
     # Call it with the time at the next request on the same connection, which proves the receipt.
     confirm_receipt: Callable[[float], None] | None = None
+    is_provisional: bool = False  # a lease is on its way, so repeat the request before replying
 
 
 _NO_CONTENT: Final = Reply(status=HTTPStatus.NO_CONTENT)
@@ -133,9 +133,36 @@ class Resources:
         self._assign_implied_home(device, request.now_s)
         if handler not in (self._remove_device, self._set_connection_point):
             self.registry.check_access(device)
+        self._update_evidence(device, request.now_s)
         reply = handler(request, device, *identifiers[1:])
         self._save_state(device, request.now_s)
+        if handler in (self._list_programs, self._get_program, self._list_controls):
+            return reply._replace(is_provisional=self._is_lease_expected(device, request.now_s))
         return reply
+
+    def _update_evidence(self, device: Device, now_s: float) -> None:
+        """Apply the device's declarations and its row of the client table to its home."""
+        if (home := self._find_home(device)) is None:
+            return
+        row, settings = self._homes.rows[home], self.registry.get_settings(device)
+        was_leasable, old_modes = (
+            row["is_leasable"],
+            row[["enabled_modes", "disabled_limits"]].item(),
+        )
+        declarations = device.registration.declarations
+        evidence.record_declarations(row, declarations, settings, self._homes.terms.settle_s)
+        if old_modes != row[["enabled_modes", "disabled_limits"]].item():
+            self._issuer.reset_confirmations(device.schedule)
+            row["is_volt_var_disabled"] = False
+        if was_leasable and not row["is_leasable"]:
+            self._issuer.cancel_controls(device.schedule, now_s)
+            row["started_expiry_s"] = min(row["started_expiry_s"], now_s)
+
+    def _is_lease_expected(self, device: Device, now_s: float) -> bool:
+        if (home := self._find_home(device)) is None:
+            return False
+        row = self._homes.rows[home]
+        return bool(row["is_leasable"] and row["expiry_s"] < now_s + 1 <= row["lease_deadline_s"])
 
     def _assign_implied_home(self, device: Device, now_s: float) -> None:
         """A direct client with one home sends no connection point, so it follows its table row."""
@@ -172,12 +199,6 @@ class Resources:
         name = self.registry.get_home_name(device)
         return self._homes.index_by_name.get(name) if name else None
 
-    def _compute_scale(self, device: Device) -> DeviceScale:
-        home, registration = self._find_home(device), device.registration
-        return self._issuer.compute_scale(
-            home, registration.rating_w, registration.supports_fixed_var
-        )
-
     def _check_home(self, client: str, name: str | None) -> None:
         """Refuse a home of the client table that is not a polled home of this gateway."""
         if (
@@ -194,23 +215,22 @@ class Resources:
         request: Request,
         tag: str,
         href: str,
-        items: Collection[_Item],
+        items: Sequence[_Item],
         render_item: Callable[[_Item], str],
     ) -> Reply:
-        page = list(map(render_item, islice(items, request.start, request.start + request.limit)))
+        page = list(map(render_item, items[request.start : request.start + request.limit]))
         return Reply(render_list(tag, href, page, len(items), self._get_poll_rate_s(tag)))
 
     # Discovery and registration
 
     def _get_capability(self, request: Request) -> Reply:
-        devices = self.registry.list_devices(request.client)
-        point_count = sum(len(device.registration.usage_points) for device in devices)
+        _, devices, points = self.registry.get_listing(request.client)
         capability = DeviceCapabilityResponse(
             href="/dcap",
             pollRate=self._get_poll_rate_s("DeviceCapability"),
             TimeLink=Link(href="/tm"),
             EndDeviceListLink=ListLink(href="/edev", all_=len(devices)),
-            MirrorUsagePointListLink=ListLink(href="/mup", all_=point_count),
+            MirrorUsagePointListLink=ListLink(href="/mup", all_=len(points)),
         )
         return Reply(render_document(capability))
 
@@ -218,10 +238,11 @@ class Resources:
         return Reply(render_time(self._issuer.compute_unix_time(request.now_s)))
 
     def _list_devices(self, request: Request) -> Reply:
-        devices = self.registry.list_devices(request.client)
-        return self._render_page(
-            request, "EndDeviceList", "/edev", devices, discovery.render_device
-        )
+        devices = self.registry.get_listing(request.client).devices
+        return self._render_page(request, "EndDeviceList", "/edev", devices, self._render_device)
+
+    def _render_device(self, device: Device) -> str:
+        return discovery.render_device(device, self.registry.is_aggregator_device(device))
 
     def _add_device(self, request: Request) -> Reply:
         document = parse_document(request.body, end_device.EndDeviceRequest)
@@ -234,7 +255,7 @@ class Resources:
         return Reply(status=HTTPStatus.CREATED, location=device.href)
 
     def _get_device(self, request: Request, device: Device) -> Reply:
-        return Reply(discovery.render_device(device))
+        return Reply(self._render_device(device))
 
     def _remove_device(self, request: Request, device: Device) -> Reply:
         self.registry.remove_device(device)
@@ -268,10 +289,17 @@ class Resources:
     # Controls
 
     def _serve_controls(self, request: Request, device: Device) -> list[Control]:
+        """A head leases only to online homes, so the first poll after an absence waits for it.
+
+        An aggregator's does not, because it would wait for each of its homes in turn.
+        """
         if (home := self._find_home(device)) is not None:
-            timeout_s = 2 * self._homes.terms.renewal_s
-            self._homes.rows["contact_expiry_s"][home] = request.now_s + timeout_s
-        return self._issuer.serve_controls(device.schedule, home, request.now_s)
+            row, access = self._homes.rows[home], self.registry.access[request.client]
+            if row["contact_expiry_s"] <= request.now_s and not access.is_aggregator:
+                row["lease_deadline_s"] = request.now_s + LEASE_TIMEOUT_S
+            row["contact_expiry_s"] = request.now_s + 2 * self._homes.terms.renewal_s
+        declarations = device.registration.declarations
+        return self._issuer.serve_controls(device.schedule, home, declarations, request.now_s)
 
     def _list_programs(self, request: Request, device: Device) -> Reply:
         items = [self._get_program(request, device).body]
@@ -282,44 +310,43 @@ class Resources:
         return Reply(self._renderer.render_program(device.registration.lfdi, control_count))
 
     def _get_default(self, request: Request, device: Device) -> Reply:
-        home, scale = self._find_home(device), self._compute_scale(device)
-        lfdi, schedule = device.registration.lfdi, device.schedule
+        home, schedule, registration = self._find_home(device), device.schedule, device.registration
         default = self._issuer.serve_default(
-            schedule, home, scale.supports_fixed_var, request.now_s
+            schedule, home, registration.declarations, request.now_s
         )
 
         def confirm_receipt(now_s: float) -> None:
             if home is not None and self._find_home(device) == home:
-                self._issuer.confirm_default(schedule, home, default)
+                self._issuer.confirm_default(schedule, home, default, request.now_s)
                 self._save_state(device, now_s)
 
-        body = self._renderer.render_default(lfdi, default.limits, scale)
+        body = self._renderer.render_default(
+            registration.lfdi, default.base, default.ramp_rate, default.enabled_modes
+        )
         return Reply(body, confirm_receipt=confirm_receipt)
 
     def _list_controls(self, request: Request, device: Device) -> Reply:
-        lfdi, scale = device.registration.lfdi, self._compute_scale(device)
         return self._render_page(
             request,
             "DERControlList",
             f"{device.href}/derc",
             self._serve_controls(request, device),
-            lambda control: self._renderer.render_control(lfdi, control, scale),
+            lambda control: self._renderer.render_control(device.registration.lfdi, control.event),
         )
 
     def _get_control(self, request: Request, device: Device, control_id: str) -> Reply:
         control = _find_control(device, control_id, HTTPStatus.NOT_FOUND)
-        lfdi, scale = device.registration.lfdi, self._compute_scale(device)
-        return Reply(self._renderer.render_control(lfdi, control, scale))
+        return Reply(self._renderer.render_control(device.registration.lfdi, control.event))
 
     def _add_response(self, request: Request, device: Device) -> Reply:
-        document = parse_document(request.body, response.DERControlResponse, response.Response)
+        document = parse_document(request.body, schema.DERControlResponse, schema.Response)
         if document.endDeviceLFDI.upper() != device.registration.lfdi:
             raise RequestError(f"endDeviceLFDI must be {device.registration.lfdi}")
         control_id = document.subject.upper().removesuffix(self._renderer.mrid_suffix)
         control = _find_control(device, control_id, HTTPStatus.BAD_REQUEST)
-        home = self._find_home(device)
-        if document.status == response.ResponseType.EVENT_STARTED and home is not None:
-            self._issuer.record_start(control, home, request.now_s)
+        state = evidence.classify_response(document.status)
+        if (home := self._find_home(device)) is not None:
+            self._issuer.record_response(device.schedule, control, state, home, request.now_s)
         return Reply(status=HTTPStatus.CREATED)
 
     # Settings and status
@@ -340,10 +367,9 @@ class Resources:
         if name not in _DER_DOCUMENTS:
             raise RequestError(f"the DER has no {name!r}", HTTPStatus.NOT_FOUND)
         document = parse_document(request.body, _DER_DOCUMENTS[name])
-        if isinstance(document, der.DERSettings):
-            self.registry.set_rating(device, _convert_rating_w(document))
-        elif isinstance(document, DERCapability):
-            self.registry.set_fixed_var_support(device, _supports_fixed_var(document))
+        declarations = device.registration.declarations.apply_document(document)
+        self.registry.set_declarations(device, declarations)
+        self._update_evidence(device, request.now_s)
         href = f"{device.href}/der/{name}"
         device.documents[name] = render_document(document.model_copy(update={"href": href}))
         return _NO_CONTENT
@@ -351,17 +377,16 @@ class Resources:
     # Telemetry
 
     def _list_usage_points(self, request: Request) -> Reply:
-        devices = self.registry.list_devices(request.client)
         return self._render_page(
             request,
             "MirrorUsagePointList",
             "/mup",
-            [(device, mrid) for device in devices for mrid in device.registration.usage_points],
+            self.registry.get_listing(request.client).usage_points,
             lambda item: discovery.render_usage_point(*item, self._post_rate_s),
         )
 
     def _add_usage_point(self, request: Request) -> Reply:
-        document = parse_document(request.body, metering_mirror.MirrorUsagePointRequest)
+        document = parse_document(request.body, schema.MirrorUsagePoint)
         device = self.registry.get_device(request.client, document.deviceLFDI)
         self._assign_implied_home(device, request.now_s)
         self.registry.check_access(device)
@@ -393,9 +418,7 @@ class Resources:
     def _add_readings(self, request: Request, device: Device, mrid: str) -> Reply:
         point = device.get_usage_point(mrid)
         document = parse_document(
-            request.body,
-            metering_mirror.MirrorMeterReadingListRequest,
-            metering_mirror.MirrorMeterReadingRequest,
+            request.body, schema.MirrorMeterReadingList, schema.MirrorMeterReading
         )
         readings = getattr(document, "mirrorMeterReadings", [document]) or []
         self._record_readings(device, mrid, point, readings, request.now_s)
@@ -406,20 +429,25 @@ class Resources:
         device: Device,
         mrid: str,
         point: UsagePoint,
-        readings: list[metering_mirror.MirrorMeterReading],
+        readings: list[schema.MirrorMeterReading],
         now_s: float,
     ) -> None:
         now = now_s + self._issuer.unix_offset_s
-        samples = {reading.mRID.upper(): find_newest_sample(reading, now) for reading in readings}
-        point = define_channels(point, readings)
-        if any(sample and point.channels[reading_id] for reading_id, sample in samples.items()):
+        point, samples = define_channels(point, readings), {}
+        for reading in readings:
+            channel = point.channels[reading.mRID.upper()]
+            sample = find_newest_sample(reading, channel.interval_s if channel else 0, now)
+            if sample and channel:
+                samples[reading.mRID.upper()] = sample
+                if channel.is_directed and channel.quantity == "site_export_w" and sample.value < 0:
+                    point = replace(point, has_negative_power=True)
+        if samples:
             point = confirm_point(point, device.registration.usage_points, now)
         self.registry.set_usage_point(device, mrid, point)
         stored = device.samples.setdefault(mrid, {})
         for reading_id, sample in samples.items():
-            if sample and point.channels[reading_id]:
-                previous = stored.get(reading_id, sample)
-                stored[reading_id] = sample if sample.time >= previous.time else previous
+            if sample.time >= stored.get(reading_id, sample).time:
+                stored[reading_id] = sample
         if (home := self._find_home(device)) is not None:
             self._update_home(device, home, now)
 
@@ -440,43 +468,23 @@ class Resources:
         if not measurement.is_complete and measurement.expiry_time <= now + margin_s:
             # A silent meter's last sample would expire the other meters' readings with it.
             measurement = meters.combine_samples(now, margin_s)
+        settings = self.registry.get_settings(device)
+        measurement = evidence.interpret_measurement(row, measurement, settings)
         for quantity in READING_COLUMNS:
             row[quantity] = measurement.values.get(quantity, math.nan)
-        row["reading_s"] = reading_s = measurement.time - offset_s
+        row["reading_s"] = measurement.time - offset_s
         row["newest_reading_s"] = measurement.newest_time - offset_s
         row["reading_duration_s"] = measurement.duration_s
         row["reading_expiry_s"] = measurement.expiry_time - offset_s
         row["is_reading_complete"] = measurement.is_complete
         record_load(row, self._homes.terms)
-        # The export limit applies at the connection point, and the import limit to the devices.
-        site_w, device_w = map(measurement.values.get, ("site_export_w", "device_export_w"))
-        if device_w is not None:
-            # Clients disagree on the sign of a device's power, so its magnitude bounds the export.
-            export_w = abs(device_w) if site_w is None else site_w
-            self._issuer.release_leases(device.schedule, home, export_w, -device_w, reading_s)
-        elif site_w is not None:
-            import_w = min(-site_w, row["installed_w"][IMPORT])
-            self._issuer.release_leases(device.schedule, home, site_w, import_w, reading_s)
-
-
-def _convert_rating_w(settings: der.DERSettings) -> int | None:
-    """Return None for 0, which a client sends while it cannot reach its inverter."""
-    value, multiplier = settings.setMaxW.value, settings.setMaxW.multiplier
-    if abs(multiplier) > 9 or not 0 <= value <= MAX_HOME_POWER_W / 10**multiplier:
-        raise RequestError(f"setMaxW must be from 0 to {MAX_HOME_POWER_W} W")
-    return round(value * 10.0**multiplier) or None
-
-
-def _supports_fixed_var(capability: DERCapability) -> bool:
-    try:
-        modes = int(capability.modesSupported or "0", 16)
-    except ValueError as error:
-        raise RequestError("modesSupported must be hexadecimal") from error
-    return bool(modes & der.DERControlType.OP_MOD_FIXED_VAR)
+        advance_counter(row, measurement.energy, offset_s)
+        if measurement.may_release:
+            self._issuer.release_leases(device.schedule, home)
 
 
 def _find_control(device: Device, control_id: str, error_status: HTTPStatus) -> Control:
     for control in device.schedule.controls:
-        if control.id == control_id:
+        if control.event.id == control_id:
             return control
     raise RequestError(f"the EndDevice has no DERControl {control_id!r}", error_status)

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import ssl
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Final, cast
 from urllib.parse import parse_qsl
@@ -13,9 +14,10 @@ from envoy_schema.server.schema.sep2.error import ErrorResponse
 from envoy_schema.server.schema.sep2.types import ReasonCodeType
 
 from cellvpp.errors import InputError
-from cellvpp.gateways.csip_aus.access import compute_lfdi
+from cellvpp.gateways.csip_aus.access import ClientAccess, compute_lfdi
 from cellvpp.gateways.csip_aus.documents import render_document
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.evidence import check_version
 from cellvpp.gateways.csip_aus.resources import Reply, Request, Resources
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.transport.rate_limiter import RateLimiter
@@ -26,6 +28,7 @@ REQUESTS_PER_HOME_PER_S: Final = 4
 BURST_S: Final = 50
 HANDSHAKE_TIMEOUT_S: Final = 15
 IDLE_TIMEOUT_S: Final = 15  # a connection closes after one to two times this without a request
+REPEAT_INTERVAL_S: Final = 0.5  # of a request whose reply is provisional
 _MAX_MESSAGE_LENGTH: Final = 192
 _STATUS_LINES: Final = {status: f"HTTP/1.1 {status:d} {status.phrase}\r\n" for status in HTTPStatus}
 _CLOSING_STATUSES: Final = (HTTPStatus.FORBIDDEN, HTTPStatus.TOO_MANY_REQUESTS)
@@ -58,20 +61,29 @@ class HttpServer:
         if reply.confirm_receipt:
             reply.confirm_receipt(self._clock())
 
-    def handle_request(self, client: str, method: str, target: str, body: bytes) -> Reply:
+    def admit_request(self, client: str) -> None:
         """Raise `RequestError` unless the LFDI `client` is listed and within its rate limit."""
-        if (access := self._resources.registry.access.get(client)) is None:
-            raise RequestError(f"LFDI {client} is not in the client table", HTTPStatus.FORBIDDEN)
-        rate_per_s = REQUESTS_PER_HOME_PER_S * len(access.home_names)
+        rate_per_s = REQUESTS_PER_HOME_PER_S * len(self._get_access(client).home_names)
         if (limiter := self._limiters.get((client, rate_per_s))) is None:
             limiter = RateLimiter(rate_per_s, self._clock, BURST_S)
             self._limiters[client, rate_per_s] = limiter
         if not limiter.try_acquire():
             message = f"the limit is {rate_per_s} requests a second"
             raise RequestError(message, HTTPStatus.TOO_MANY_REQUESTS)
+
+    def handle_request(self, client: str, method: str, target: str, body: bytes) -> Reply:
         path, _, query = target.partition("?")
-        request = Request(client, self._clock(), body, *_parse_page(query))
-        return self._resources.handle_request(method, path, request)
+        try:
+            self._get_access(client)
+            request = Request(client, self._clock(), body, *_parse_page(query))
+            return self._resources.handle_request(method, path, request)
+        except RequestError as error:
+            return _create_error(str(error), error.status)
+
+    def _get_access(self, client: str) -> ClientAccess:
+        if (access := self._resources.registry.access.get(client)) is None:
+            raise RequestError(f"LFDI {client} is not in the client table", HTTPStatus.FORBIDDEN)
+        return access
 
 
 class _Connection(asyncio.Protocol):
@@ -87,6 +99,9 @@ class _Connection(asyncio.Protocol):
         self._received_bytes = 0  # since the last complete request
         self._is_active = True  # a request was completed since the last timeout check
         self._last_reply = self._earlier_reply = Reply()
+        self._media_types = {b"accept": "", b"content-type": ""}
+        self._repeat_timer: asyncio.TimerHandle | None = None
+        self._send_provisional_reply: Callable[[], None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -96,6 +111,7 @@ class _Connection(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._timer.cancel()
+        self._cancel_repeat()
         del self._parser  # a reference cycle would keep the transport's buffers allocated
 
     def pause_writing(self) -> None:
@@ -123,12 +139,17 @@ class _Connection(asyncio.Protocol):
     def on_message_begin(self) -> None:
         self._server.confirm_receipt(self._earlier_reply)
         self._earlier_reply = Reply()
+        if self._send_provisional_reply:  # replies keep the order of their requests
+            self._send_provisional_reply()
 
     def on_url(self, fragment: bytes) -> None:
         self._target += fragment
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if value == b"100-continue" and name.lower() == b"expect":
+        if (name := name.lower()) in self._media_types:
+            previous = self._media_types[name]
+            self._media_types[name] = f"{previous}{',' * bool(previous)}{value.decode('latin-1')}"
+        elif value == b"100-continue" and name == b"expect":
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, fragment: bytes) -> None:
@@ -136,14 +157,41 @@ class _Connection(asyncio.Protocol):
 
     def on_message_complete(self) -> None:
         method, target = self._parser.get_method().decode(), self._target.decode("latin-1")
-        try:
-            reply = self._server.handle_request(self._client, method, target, bytes(self._body))
-        except RequestError as error:
-            reply = _create_error(str(error), error.status)
+        body, keeps_alive = bytes(self._body), self._parser.should_keep_alive()
+        media_types, self._media_types = self._media_types, dict.fromkeys(self._media_types, "")
         self._target, self._body = b"", bytearray()
-        self._received_bytes, self._is_active, self._last_reply = 0, True, reply
-        is_admitted = reply.status not in _CLOSING_STATUSES
-        self._send_reply(reply, keeps_alive=is_admitted and self._parser.should_keep_alive())
+        self._received_bytes, self._is_active = 0, True
+        try:
+            self._server.admit_request(self._client)
+            check_version(*media_types.values())
+        except RequestError as error:
+            if error.status not in _CLOSING_STATUSES:
+                _logger.warning(
+                    "version refused", extra={"lfdi": self._client, "reason": str(error)}
+                )
+            self._finish_request(_create_error(str(error), error.status), keeps_alive)
+        else:
+            self._serve_request(method, target, body, keeps_alive)
+
+    def _serve_request(self, method: str, target: str, body: bytes, keeps_alive: bool) -> None:
+        reply = self._server.handle_request(self._client, method, target, body)
+        if reply.is_provisional:
+            self._send_provisional_reply = partial(self._finish_request, reply, keeps_alive)
+            self._repeat_timer = asyncio.get_running_loop().call_later(
+                REPEAT_INTERVAL_S, self._serve_request, method, target, body, keeps_alive
+            )
+        else:
+            self._finish_request(reply, keeps_alive)
+
+    def _finish_request(self, reply: Reply, keeps_alive: bool) -> None:
+        self._cancel_repeat()
+        self._last_reply = reply
+        self._send_reply(reply, keeps_alive and reply.status not in _CLOSING_STATUSES)
+
+    def _cancel_repeat(self) -> None:
+        if self._repeat_timer:
+            self._repeat_timer.cancel()
+        self._repeat_timer = self._send_provisional_reply = None
 
     def _send_reply(self, reply: Reply, keeps_alive: bool = False) -> None:
         if self._transport.is_closing():

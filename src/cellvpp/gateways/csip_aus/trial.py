@@ -1,6 +1,7 @@
 """Test certificates and a `py20305` configuration, for a trial on one machine."""
 
 import csv
+import io
 import ssl
 from pathlib import Path
 
@@ -10,8 +11,9 @@ from cellvpp.deployment.certificates import create_authority, extract_certificat
 from cellvpp.deployment.external_homes import ExternalHome, list_external_homes
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.errors import InputError
-from cellvpp.gateways.csip_aus.access import ClientRow, compute_lfdi, read_client_table
+from cellvpp.gateways.csip_aus.access import LIMIT_BITS, ClientRow, compute_lfdi, read_client_table
 from cellvpp.gateways.csip_aus.directory import GatewayDirectory
+from cellvpp.grid.tables import read_table
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 
 
@@ -47,15 +49,22 @@ def create_test_client(directory: GatewayDirectory, port: int) -> tuple[External
             "ca_cert": directory.authority_file.name,
         },
         "devices": [inverter],
-        "telemetry": {"reading_profile": "signed_load_convention", "post_rate_seconds": 10},
+        "telemetry": {"post_rate_seconds": 10},
         "discovery": {"enabled": False},
         "history": {"enabled": False},
     }
     config_file = key_file.with_suffix(".json")
     write_file_atomically(config_file, msgspec.json.format(msgspec.json.encode(config)))
-    with directory.client_table.open("a", encoding="utf-8", newline="") as file:
-        csv.writer(file).writerow([lfdi, "device", home.name])
+    # py20305 0.16 sends no `doeModesEnabled`, so the table states the trial inverter's limits.
+    row = ClientRow(lfdi, "device", home.name, " ".join(LIMIT_BITS))
+    _write_table(directory, [*read_table(directory.client_table, ClientRow).rows, row])
     return home, config_file
+
+
+def _write_table(directory: GatewayDirectory, rows: list[ClientRow]) -> None:
+    text = io.StringIO()
+    csv.writer(text).writerows([ClientRow.__struct_fields__, *map(msgspec.structs.astuple, rows)])
+    write_file_atomically(directory.client_table, text.getvalue().encode())
 
 
 def _load_authority(directory: GatewayDirectory) -> bytes:
@@ -69,8 +78,6 @@ def _load_authority(directory: GatewayDirectory) -> bytes:
         server_pem = issue_certificate(authority, "localhost", LOOPBACK_ADDRESS)
         write_file_atomically(directory.certificate_file, server_pem)
         write_file_atomically(directory.authority_file, extract_certificate(authority))
-        write_file_atomically(
-            directory.client_table, f"{','.join(ClientRow.__struct_fields__)}\r\n".encode()
-        )
+        _write_table(directory, [])
         write_file_atomically(key_file, authority)
     return key_file.read_bytes()

@@ -1,9 +1,11 @@
 """A `py20305` connector that simulates a solar inverter. The gateway never imports it."""
 
 import time
-from typing import Any
+from typing import Any, Final
 
 from py20305.connectors.print_demo import PrintDemoConnector
+
+_MODES: Final = 0x48  # opModEnergize and opModFixedVar
 
 
 class TrialInverter(PrintDemoConnector):  # type: ignore[misc]
@@ -13,17 +15,29 @@ class TrialInverter(PrintDemoConnector):  # type: ignore[misc]
         super().__init__()
         self._solar_w = solar_w
         self._limits_w: dict[str, float | None] = {"export": 0, "generation": None}
+        self._is_energised = True
 
     @property
     def power_w(self) -> float:
         limits_w = [limit_w for limit_w in self._limits_w.values() if limit_w is not None]
-        return min([self._solar_w, *limits_w])
+        return min([self._solar_w, *limits_w]) * self._is_energised
 
     def reading_overrides(self) -> None:
         """Use the standard reading types."""
 
     async def fetch_monitoring(self) -> dict[str, Any]:
         return {"W": self.power_w, "Var": 0, "Hz": 50, "V": 234.6}
+
+    async def fetch_nameplate(self) -> dict[str, Any]:
+        return {"WMaxRtg": self._solar_w, "CtrlModes": _MODES}
+
+    async def fetch_configuration(self) -> dict[str, Any]:
+        return {"WMax": self._solar_w, "CtrlModes": _MODES}
+
+    async def update_connect(self, params: dict[str, Any]) -> None:
+        if params["connected"] != self._is_energised:
+            self._is_energised = params["connected"]
+            print(f"time={time.time():.1f} is_energised={self._is_energised}", flush=True)
 
     async def update_exp_lim(self, params: dict[str, Any]) -> None:
         self._set_limit("export", params.get("exp_lim_w"))

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
-from cellvpp.gateways.csip_aus.starts import assume_overdue_caps
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
@@ -41,7 +40,9 @@ class _ShardState:
     polled_version: int = ANY_VERSION
     envelopes_id: LeaseId = NO_LEASE_ID
     lease_end_s: float | None = None  # of `envelopes_id`
+    lease_checksum: int = 0
     setpoints_id: LeaseId = NO_LEASE_ID
+    setpoints_checksum: int = 0
     meter_period_s: float = 0.0
     periodic_reading: _PendingReading | None = None
     dispatch_reading: _PendingReading | None = None
@@ -58,7 +59,7 @@ class Uplink:
         """Return the replies to `node_id`."""
         shard = self._shards[frame.shard]
         if isinstance(frame, HomeRegister):
-            shard.registers[frame.model_version] = ShardRegister(frame, self._homes)
+            shard.registers[frame.model_version] = ShardRegister(frame, self._homes, now_s)
             shard.used_s[frame.model_version] = now_s
             return []
         is_any_version = isinstance(frame, Poll) and frame.model_version == ANY_VERSION
@@ -101,10 +102,15 @@ class Uplink:
             if frame.meter_period_s and shard.periodic_reading:
                 due_s = min(due_s, shard.periodic_reading.due_s)
             shard.periodic_reading = _PendingReading(due_s, node_id, register, None)
-        telemetry = self._create_report(register, now_s).build_telemetry(
+        telemetry = ShardReport(register, self._homes, now_s).build_telemetry(
             Token(self._boot_id, now_s), shard.envelopes_id, shard.setpoints_id
         )
-        return replace(telemetry, lease_end_s=shard.lease_end_s)
+        return replace(
+            telemetry,
+            lease_end_s=shard.lease_end_s,
+            lease_checksum=shard.lease_checksum,
+            setpoints_checksum=shard.setpoints_checksum,
+        )
 
     def _update_terms(self) -> None:
         """Take the timing of the newest polled version. One that is only received may abort."""
@@ -125,7 +131,7 @@ class Uplink:
         if frame.token.boot_id == self._boot_id:
             shard = self._shards[frame.shard]
             if is_newest := frame.lease_id > shard.envelopes_id:
-                shard.envelopes_id = frame.lease_id
+                shard.envelopes_id, shard.lease_checksum = frame.lease_id, frame.checksum
                 shard.lease_end_s = frame.token.time_s + float(frame.duration_s.min())
             self._homes.accept_leases(frame, register.frame, register.indices, is_newest)
 
@@ -139,15 +145,13 @@ class Uplink:
         if frame.lease_id > shard.setpoints_id:
             if (pending := shard.dispatch_reading) and pending.node_id == node_id:
                 replies.append(self._build_reading(pending, now_s))
-            shard.setpoints_id = frame.lease_id
+            shard.setpoints_id, shard.setpoints_checksum = frame.lease_id, frame.checksum
             shard.dispatch_reading = _PendingReading(
                 now_s + frame.meter_after_s, node_id, register, frame.lease_id.sequence
             )
-        return [*replies, self._create_report(register, now_s).build_acknowledgement(frame)]
+        return [*replies, ShardReport(register, self._homes, now_s).build_acknowledgement(frame)]
 
     def _build_reading(self, pending: _PendingReading, now_s: float) -> FieldFrame:
-        return self._create_report(pending.register, now_s).build_meter_reading(pending.sequence)
-
-    def _create_report(self, register: ShardRegister, now_s: float) -> ShardReport:
-        assume_overdue_caps(self._homes, register.indices, now_s)
-        return ShardReport(register, self._homes, now_s)
+        return ShardReport(pending.register, self._homes, now_s).build_meter_reading(
+            pending.sequence
+        )
