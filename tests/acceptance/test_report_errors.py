@@ -18,7 +18,6 @@ from cellvpp.simulator.virtual.run import VirtualRun
 from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=600, cells=3, feeders=1)
-OPPOSING_POWER = mark_known_issue("a new head understates opposing power", is_strict=False)
 
 
 def play_targets(targets_mw, *events, grid=GRID, **field):
@@ -51,10 +50,7 @@ def test_shortfall_is_not_understated_during_the_ramp_of_a_cloud():
     assert list_inaccuracies(outcomes[6:]) == []  # from 11 s after the onset
 
 
-@pytest.mark.parametrize(
-    "has_failover",
-    [False, pytest.param(True, marks=OPPOSING_POWER)],
-)
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_delivered_power_allows_for_earlier_commands_over_slow_and_lossy_links(has_failover):
     link = FieldLink(at_s=48, delay_s=6, loss=0.3)
     kills = [KillNode(at_s=55, node="cell_head")] * has_failover

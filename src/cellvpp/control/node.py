@@ -474,9 +474,7 @@ class ControlNode:
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:
         self._recovery.start_dispatcher_epoch(context, state)
-        head = self._roles.dispatcher(context, state)
-        head.inherit_beacon(*self._router.get_beacon())
-        return head
+        return self._roles.dispatcher(context, state)
 
     def _remove_replica(self, group: int) -> None:
         if group not in self.replicas.replicas:

@@ -52,7 +52,7 @@ class LeaseRound(Entry, frozen=True, tag=1):
 
 
 class UnreachableChildren(NamedTuple):
-    """What a head last knew of its unreachable children, which a new head cannot ask again."""
+    """Stored by 0.5.0 and earlier; `ChildEvidence` replaces it."""
 
     indices: Int64Array
     unreachable_for_s: Float64Array
@@ -134,6 +134,7 @@ class TrackingState(Entry, frozen=True, tag=15):
     posterior: bytes | None = None  # see `ResponseModel.encode_posterior`
     samples: Float64Array | None = None  # see `PlantObserver.describe_samples`
     probe_remaining_s: float = -math.inf
+    answer_samples: dict[int, tuple[int, int, float]] = {}  # an `AnswerSample` by gateway id
 
 
 class OpenLoop(Entry, frozen=True, tag=17):
@@ -216,7 +217,7 @@ class Reported(Entry, frozen=True, tag=5):
 
     report: Report
     unreachable_feeders: UnreachableChildren | None = None
-    baselines_w: Int64Array | None = None  # (feeders, fields) of `OfferTable`, if they have moved
+    baselines_w: Int64Array | None = None  # (feeders, fields); stored by 0.5.0 and earlier
 
 
 class Metered(Entry, frozen=True, tag=6):
@@ -235,7 +236,7 @@ class Barrier(Entry, frozen=True, tag=7):
 
 
 class UnreachableCells(Entry, frozen=True, tag=8):
-    """Replaces what a shard's feeders last knew of their unreachable cells."""
+    """Stored by 0.5.0 and earlier; `ChildEvidence` replaces it."""
 
     cells: UnreachableChildren | None
     baselines_w: Int64Array | None = None  # (cells, fields) of `OfferTable`, if they have moved

@@ -165,10 +165,6 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
     epoch: int
     token: Token
     last_sequence: int  # of the newest dispatch
-    lease_remaining_s: Float32Array  # (shards,) until a lapse is possible; for the next head
-    # Likewise: the magnitudes of `Offers.pending_lapse_w`, and the time since those offers.
-    pending_lapse_w: Float32Array  # (shards, expiry bins)
-    offer_age_s: Float32Array  # (shards,)
 
 
 class LimitCommand(HeadMessage, frozen=True):

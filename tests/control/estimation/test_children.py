@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.memory import TableMemory
+from cellvpp.control.estimation.offline_homes import Cohort, OfflineHomes
+from cellvpp.control.host.log_clock import Instant
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import create_offers
 from cellvpp.protocol.forecast import create_estimate, create_forecast
@@ -94,40 +97,54 @@ def test_fall_of_offers_is_remembered_longer_than_a_rise():
     assert (table.rise_w.round().tolist(), table.fall_w.round().tolist()) == ([[37, 0]], [[0, 281]])
 
 
+def restore_table(table, logged_s, now_s, logged=None):
+    restored, columns = create_empty_table(), table.describe_columns(logged_s).astype(np.float64)
+    restored.restore_columns(columns, logged or Instant(*[logged_s] * 3), now_s)
+    return restored
+
+
 def test_new_head_does_not_count_polled_homes_as_lapsed_when_direct_leases_expire():
-    baselines_w = create_table(polled_lapse_change_w=-200).describe_moved_baselines(None, 0.0)
-    table = create_empty_table()
-    table.inherit_estimates(baselines_w, None, 0.0)
+    table = restore_table(create_table(polled_lapse_change_w=-200), 0.0, 0.0)
     assert forecast_range_w(table, 30.0) == [-100] * 3
-    assert table.describe_moved_baselines(baselines_w, 30.0) is None
+
+
+def test_new_head_estimates_an_unreachable_child_as_its_predecessor_did():
+    table = create_table(polled_lapse_change_w=-100, common_w=(20, 30))
+    homes = OfflineHomes(10, 10, returned_count=8, cohorts=[Cohort(2, 9.0, 15.0)])
+    table.withdraw_offers(slice(None))
+    table.set_offline_homes(slice(None), homes)
+    restored = restore_table(table, 5.0, 5.0)
+    assert restored.get_offline_homes(slice(0, 1)) == homes
+    for time_s in range(5, 40):
+        assert forecast_range_w(restored, time_s) == forecast_range_w(table, time_s)
 
 
 @pytest.mark.parametrize("logged_w", [[1000, -300, -20], [1000, -300, -20, 0]], ids=["0.2", "0.3"])
 def test_baselines_of_earlier_versions_are_inherited(logged_w):
     table = create_empty_table()
-    table.inherit_estimates(np.array([logged_w]), None, 0.0)
+    context = SimpleNamespace(now_s=0.0, timing=Timing(), call_later=lambda *_: None)
+    TableMemory(context, table, None).restore_table(None, np.array([logged_w]))
     assert forecast_range_w(table, 30.0) == [-320] * 3
     assert table.get_offers(30.0).baseline_w.item() == 1000
 
 
-@pytest.mark.parametrize(
-    ("pending_w", "expected_w"), [(-200, -200), (-300, -200), (-50, -50), (0, 0)]
-)
-def test_new_heads_date_the_logged_lapses_that_the_first_head_had_pending(pending_w, expected_w):
-    """The rest becomes certain only with the longest lease, or as the other homes lapse."""
+@pytest.mark.parametrize("pending_w", [-200, -50, 0])
+def test_new_heads_date_the_logged_lapses_that_the_first_head_had_pending(pending_w):
+    """The rest becomes certain as the other homes lapse."""
     table, offers = create_empty_table(), create_offers(1)
     offers.lapse_change_w[0] = offers.unreachable_lapse_change_w[0] = -200
     offers.pending_lapse_w[0, 1] = pending_w
     table.update_offers(slice(None), create_summary(offers), 0.0)
-    baselines_w = table.describe_moved_baselines(None, 0.0)
     for now_s in (1.0, 2.0):
-        bins_w, binned_s = table.describe_pending_lapses(slice(None))
-        table = create_empty_table()
-        table.inherit_estimates(baselines_w, None, now_s)
-        table.inherit_pending_lapses(slice(None), bins_w, binned_s)
+        table = restore_table(table, now_s - 0.5, now_s)
 
     fallbacks_w = [forecast_range_w(table, time_s)[0] for time_s in (3.0, 12.0, 70.0)]
-    assert fallbacks_w == [0, expected_w, -200]
+    assert fallbacks_w == [0, pending_w, -200]
+
+
+def test_wall_clock_makes_no_lapse_certain_and_ends_no_setpoints():
+    table = restore_table(create_table(), 0.0, 100.0, Instant(-np.inf, 0.0, 100.0))
+    assert forecast_range_w(table, 101.0) == [0, -300, 200]
 
 
 def test_baseline_of_zero_is_known():

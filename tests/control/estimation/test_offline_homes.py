@@ -9,7 +9,6 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import FieldLink
 from tests.control.estimation.test_estimates import LOAD_NOISE_MW, check_range, measure_change_mw
 from tests.control.support import start_cluster
-from tests.known_issues import mark_known_issue
 
 
 def run_partition(event, cut_s, target_mw=-1.0, is_idle=False, failover_s=None):
@@ -90,7 +89,6 @@ def test_new_dispatcher_head_offsets_pending_lapses_when_they_are_due():
     assert true_mw[8:] == pytest.approx(-1.0, abs=LOAD_NOISE_MW)
 
 
-@mark_known_issue("a new cell head dates the lapses in its digest late", is_strict=False)
 def test_plant_does_not_overshoot_while_a_new_head_awaits_the_lapses():
     true_mw, _ = run_partition(FieldLink(at_s=2, offline=0.5), 12, failover_s=8)
     assert true_mw.min() > -1.0 - 2 * LOAD_NOISE_MW

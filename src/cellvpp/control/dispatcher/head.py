@@ -4,8 +4,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-import numpy as np
-
 from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
 from cellvpp.control.dispatcher.market import Market
@@ -58,12 +56,8 @@ class DispatcherHead:
         self.context = context
         self.state = state
         self.market = Market(context)
-        offers = self.market.offers
-        offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
-        if plan := state.reported_plan:
-            age = context.settings.read_wall_clock() - plan.request.issued_at
-            offers.inherit_shares(plan.share_w.astype(np.int64), age.total_seconds(), context.now_s)
-        self.lease_probe = LeaseProbe(context, offers)
+        self.market.memory.restore_table(state.feeders, state.baselines_w)
+        self.lease_probe = LeaseProbe(context, self.market.offers)
         self._metering = MeteringLog(context, state, self.market)
         self._schedules = ScheduleStore(context, state, lambda: self.sequencer.submit_scheduled())
         combiner = TargetCombiner(
@@ -135,18 +129,6 @@ class DispatcherHead:
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
 
-    def inherit_beacon(self, beacon: Beacon | None, received_s: float) -> None:
-        """Take the lease expiries of the previous head, which its log cannot date."""
-        if beacon and len(beacon.lease_remaining_s) == len(self.market.feeders):
-            feeder_counts = [len(shard.feeders) for shard in self.context.topology.shards]
-            expiry_s = received_s + beacon.lease_remaining_s.astype(np.float64)
-            self.market.offers.inherit_lease_expiries(expiry_s.repeat(feeder_counts))
-            for feeders, bins_w, age_s in zip(
-                self.market.feeders, beacon.pending_lapse_w, beacon.offer_age_s, strict=True
-            ):
-                offered_s = received_s - float(age_s)
-                self.market.offers.inherit_pending_lapses(feeders, bins_w, offered_s)
-
     def _handle_summary(self, summary: Summary) -> None:
         execution = self.sequencer.execution
         is_new_head = summary.epoch > self.market.links[summary.shard].epoch
@@ -188,14 +170,6 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _send_beacons(self) -> None:
-        context, first_feeders = self.context, [feeders.start for feeders in self.market.feeders]
-        remaining_s = self.market.offers.compute_first_expiries_s()[first_feeders] - context.now_s
-        token, sequence = context.create_token(), self.state.last_sequence
-        bins_w, offered_s = zip(
-            *map(self.market.offers.describe_pending_lapses, self.market.feeders), strict=True
-        )
-        arrays = remaining_s, bins_w, context.now_s - np.array(offered_s)
-        context.broadcast(
-            Beacon(context.epoch, token, sequence, *(np.array(each, np.float32) for each in arrays))
-        )
+        context = self.context
+        context.broadcast(Beacon(context.epoch, context.create_token(), self.state.last_sequence))
         context.call_later(_BEACON_PERIOD_S, self._send_beacons)

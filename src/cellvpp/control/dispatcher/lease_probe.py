@@ -45,7 +45,6 @@ class _Outage:
     answered_s: float = -np.inf
     lapsed_counts: dict[int, int] = field(default_factory=dict)  # by gateway
     counts: dict[int, _Counts] = field(default_factory=dict)  # likewise
-    is_counted: bool = False  # `offline_homes` has had an answer
     lease_ends_s: dict[int, float] = field(default_factory=dict)  # likewise, of the newest round
 
 
@@ -114,10 +113,9 @@ class LeaseProbe:
         outage.offline_homes.record_counts(
             sum(each.online_count for each in answers),
             sum(each.leased_count for each in answers),
-            self._offers.compute_offline_expiry_s(feeders.start, not outage.is_counted),
+            float(self._offers.earliest_expiry_s[feeders.start]) - timing.renewal_s,
             now_s + timing.envelope_lease_s if is_certain else np.inf,
         )
-        outage.is_counted = True
         self._offers.set_offline_homes(feeders, outage.offline_homes)
 
     def _poll_unreachable_shards(self) -> None:
@@ -133,8 +131,7 @@ class LeaseProbe:
             if is_late and (context.is_shed(Priority.METER_FEEDBACK) or context.is_renewal_late):
                 continue  # the shard is probably overloaded too
             if not (outage := self._outages.get(shard.id)) or outage.offered_s != offered_s:
-                unleased_count = len(shard.homes) - self._offers.count_leased_homes(feeders)
-                homes = OfflineHomes(len(shard.homes), max(unleased_count, 0))
+                homes = self._offers.get_offline_homes(feeders)
                 outage = self._outages[shard.id] = _Outage(offered_s, homes, now_s)
             if now_s >= outage.polled_s + context.timing.renewal_s / 2:
                 outage.polled_s = now_s

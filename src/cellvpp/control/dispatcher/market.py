@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.memory import TableMemory
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, ShareLink
@@ -47,6 +48,7 @@ class Market:
         self._context = context
         self.home_count = int(topology.layout.home_start[-1])
         self.offers = OfferTable(topology.index, slice(None), topology.layout.cell_start)
+        self.memory = TableMemory(context, self.offers, topology.index.ids.feeders)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
         self._health = HealthTable(len(self.offers.cell_counts), timing)
         # By shard, with the arrival time.

@@ -4,8 +4,8 @@
 
 `TargetCombiner` adds the running block to each, and says when a target is due without a post.
 
-A new head may inherit a plan without a report. It cannot tell how old that target is, so it sends
-the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
+A new head corrects the newest reported plan until it expires. It sends the shares of a plan without
+a report again only if the desk retries. Otherwise it reports them as unconfirmed.
 
 A conflict follows from committed entries, and no later entry ends it. So every copy of a refused
 target is refused too, at any node and by any later head.
@@ -18,7 +18,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from cellvpp.control.dispatcher.corrections import Corrector
+from cellvpp.control.dispatcher.corrections import Corrector, resume_corrections
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
@@ -127,6 +127,10 @@ class Sequencer:
             self._finish_inherited(plan)
         while self._targets and not self._is_busy:
             self._start_dispatch(next(iter(self._targets.values())))
+        if not (self.corrector or self._is_busy or self._state.open_plan):
+            self.corrector = resume_corrections(
+                self._context, self._market, self._state.reported_plan
+            )
 
     def _review_schedule(self) -> None:
         context, retry_s = self._context, self._context.timing.retry_s
@@ -259,11 +263,11 @@ class Sequencer:
             self.start_next()
 
         if self.execution:
-            self.execution, self.corrector = None, Corrector(self._context, self._market, execution)
-        offers = self._market.offers
-        unreachable_feeders = offers.describe_unreachable(self._context.now_s)
-        baselines_w = offers.describe_moved_baselines(self._state.baselines_w, self._context.now_s)
-        self._context.commit(Reported(report, unreachable_feeders, baselines_w), answer)
+            self.execution, share_w = None, execution.share_w * execution.has_answered
+            times_s = execution.end_s, execution.deadlines.expiry_s
+            self.corrector = Corrector(self._context, self._market, plan, share_w, *times_s)
+        self._market.memory.commit_table()
+        self._context.commit(Reported(report), answer)
 
 
 def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:

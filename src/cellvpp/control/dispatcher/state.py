@@ -14,11 +14,11 @@ from cellvpp.control.model_change.state import (
     find_old_positions,
     remap_array,
     remap_fields,
-    remap_unreachable,
 )
 from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.entries import (
     ActivateModel,
+    ChildEvidence,
     DispatcherEntry,
     DispatcherSnapshot,
     EpochStart,
@@ -31,7 +31,6 @@ from cellvpp.protocol.entries import (
     Plan,
     Reported,
     Schedule,
-    UnreachableChildren,
 )
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report
@@ -56,8 +55,8 @@ class DispatcherState:
         self._previous_client_sequence = 0  # the newest post of another client
         self.schedules: dict[str, Schedule] = {}  # by resource
         self.client_sequences = ClientSequences({}, [])
-        self.unreachable_feeders: UnreachableChildren | None = None  # as of the newest report
-        self.baselines_w: Int64Array | None = None
+        self.feeders: ChildEvidence | None = None
+        self.baselines_w: Int64Array | None = None  # of 0.5.0 or earlier; `feeders` replaces it
         self.archive = ReportArchive()
         self.unmetered_sequences: set[int] = set()  # of the reports that await a `Metered`
         self.operator_log = OperatorLog([])
@@ -68,13 +67,13 @@ class DispatcherState:
                 self.last_epoch, self.last_sequence = epoch, last_sequence
             case Plan() as plan:
                 self._open_dispatch(plan)
-            case Reported(report, unreachable_feeders, baselines_w):
+            case Reported(report, baselines_w=baselines_w):
                 self.archive.add(report)
                 self._await_metered(report)
                 self._close_dispatch()
-                self.unreachable_feeders = unreachable_feeders
-                if baselines_w is not None:
-                    self.baselines_w = baselines_w
+                self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
+            case ChildEvidence() as feeders:
+                self.feeders, self.baselines_w = feeders, None
             case Metered() as metered:
                 self._add_metered(metered)
             case LoggedOperation(operation):
@@ -109,8 +108,8 @@ class DispatcherState:
             len(client_segments),
             self.last_epoch,
             self.reported_plan,
-            self.unreachable_feeders,
-            self.baselines_w,
+            baselines_w=self.baselines_w,
+            feeders=self.feeders,
             model=self.model,
             change=self.change,
             change_ids=self.change_ids,
@@ -140,7 +139,7 @@ class DispatcherState:
             self._last_post = plan.request.client_id, plan.sequence
         archive_start = 1 + header.client_segment_count
         self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
-        self.unreachable_feeders, self.baselines_w = header.unreachable_feeders, header.baselines_w
+        self.feeders, self.baselines_w = header.feeders, header.baselines_w
         self.archive.restore_snapshot(parts[archive_start:])
         self.unmetered_sequences = set(header.unmetered_sequences or ())
         if header.unmetered_sequences is None:
@@ -178,7 +177,6 @@ class DispatcherState:
         self.open_plan = self.open_plan and remap_fields(self.open_plan, feeders, "share_w")
         if self.reported_plan:
             self.reported_plan = remap_fields(self.reported_plan, feeders, "share_w")
-        self.unreachable_feeders = remap_unreachable(self.unreachable_feeders, old, new)
         if self.baselines_w is not None:
             self.baselines_w = remap_array(self.baselines_w, feeders)
         # Only after a loss of entries can the open change be in another stage, or be another.

@@ -5,13 +5,14 @@ change. A child without a valid offer is unreachable, and is estimated cell by c
 shard renew together, and each one's leases end its own extension after the child's *base* expiry.
 """
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellvpp.control.estimation.offline_homes import MAX_COHORT_COUNT, OfflineHomes
+from cellvpp.control.estimation.offline_homes import MAX_COHORT_COUNT, Cohort, OfflineHomes
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
-from cellvpp.market.clearing import RELATIVE_TOLERANCE
+from cellvpp.control.host.log_clock import Instant
 from cellvpp.market.offers import (
     DOWN,
     EXPIRY_BIN_COUNT,
@@ -34,11 +35,11 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
 
 _FALL_MEMORY_S: Final = 60.0  # a cloud or a limit that lowers offers lasts about this long
+TIME_COLUMN_COUNT: Final = 5 + 2 * MAX_COHORT_COUNT  # the first of `describe_columns`
 
 
 class OfferTable:
@@ -69,8 +70,8 @@ class OfferTable:
         self.earliest_expiry_s, self.latest_expiry_s = np.full((2, child_count), -np.inf)
         # The `latest_expiry_s` on which corrections will act, if a child lapses as expected.
         self.predicted_expiry_s = np.full(child_count, np.inf)
-        self._is_inherited = np.ones(child_count, np.bool_)  # its offers are logged, and undated
-        self._binned_s = np.full(child_count, -np.inf)  # from which `pending_lapse_w` counts
+        # How much earlier and later than `offered_s` the offers may be, by the log clock.
+        self._offered_error_s = np.zeros((2, child_count))
         # See `OfflineHomes`.
         self._returned_fractions = np.zeros(child_count)
         self._cohort_fractions = np.zeros((child_count, MAX_COHORT_COUNT))
@@ -89,8 +90,11 @@ class OfferTable:
             peak_w[rows] = np.maximum(peak_w[rows] * np.exp(-age_s / memory_s), sign * step_w)
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
-        self._record_contact(rows, offered_s)
-        self._is_inherited[rows], self._binned_s[rows] = False, offered_s
+        # A summary follows a round of envelopes, and a cell can renew until its grant expires.
+        self.offered_s[rows], self._offered_error_s[:, rows] = offered_s, 0
+        self.earliest_expiry_s[rows] = offered_s + self._timing.envelope_lease_s
+        self.latest_expiry_s[rows] = offered_s + self._timing.grant_lease_s
+        self.predicted_expiry_s[rows] = np.inf
         self._returned_fractions[rows] = self._cohort_fractions[rows] = 0
         self.earliest_expiry_s[rows] -= summary.lease_age_s
         valid_until_s = offered_s + self._timing.offer_validity_s + summary.grace_s
@@ -112,17 +116,20 @@ class OfferTable:
         for index, (_, *expiries_s) in enumerate(homes.cohorts):
             self._cohort_expiries_s[children, index] = expiries_s
 
-    def compute_offline_expiry_s(self, child: int, is_first_count: bool) -> float:
-        """Return the earliest base expiry of homes that have gone offline since the last count."""
-        if is_first_count and self._is_inherited[child]:
-            return float(self.offered_s[child] - self._timing.lease_extension_s)
-        return float(self.earliest_expiry_s[child] - self._timing.renewal_s)
-
-    def compute_first_expiries_s(self) -> Float64Array:
-        """Return `earliest_expiry_s`, or that of an earlier cohort of material size."""
-        is_material = self._cohort_fractions > RELATIVE_TOLERANCE
-        expiry_s = self._cohort_expiries_s[..., 0].min(axis=1, where=is_material, initial=np.inf)
-        return np.asarray(np.minimum(self.earliest_expiry_s, expiry_s))
+    def get_offline_homes(self, children: slice) -> OfflineHomes:
+        """Return the homes of a shard as its offers or `set_offline_homes` have left them."""
+        home_count, child = int(self.home_counts[children].sum()), children.start
+        initial_count = max(home_count - int(self._offers.leased_home_count[children].sum()), 0)
+        returned_count = round(initial_count * self._returned_fractions[child])
+        counts = self._cohort_fractions[child] * (home_count - initial_count + returned_count)
+        cohorts = [
+            Cohort(round(count), *expiries_s)
+            for count, expiries_s in zip(
+                counts, self._cohort_expiries_s[child].tolist(), strict=True
+            )
+            if round(count)
+        ]
+        return OfflineHomes(home_count, initial_count, returned_count, cohorts)
 
     def record_shares(
         self, children: slice, share_w: Int64Array, expiry_s: float, now_s: float
@@ -155,10 +162,6 @@ class OfferTable:
             copy_rows(
                 estimate, ~has_answered, estimate_holders(holders, count, self._timing, end_s)
             )
-
-    def count_leased_homes(self, children: slice) -> int:
-        """Return the number in the last offers of `children`."""
-        return int(self._offers.leased_home_count[children].sum())
 
     def find_reachable(self, now_s: float) -> BoolArray:
         return np.asarray(self._valid_until_s > now_s)
@@ -246,79 +249,51 @@ class OfferTable:
             copy_rows(forecast, is_unreachable, map_fields(lambda rows: rows[:, :-1], estimate))
         return forecast
 
-    def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
-        """Return None unless a child that once offered is unreachable."""
-        indices = np.flatnonzero(~self.find_reachable(now_s) & np.isfinite(self.offered_s))
-        if not len(indices):
-            return None
-        range_w = np.array([self._low_w, self._high_w], np.int64) * (self._range_expiry_s > now_s)
-        ages_s = now_s + self._timing.grant_lease_s - self.latest_expiry_s[indices]
-        return UnreachableChildren(indices, ages_s, None, range_w[:, indices].copy())
+    def describe_columns(self, now_s: float) -> Float32Array:
+        """Return all that estimates an unreachable child. Times count from `now_s`."""
+        columns = np.array(self._list_columns(), np.float64)
+        # A reachable child may still be granted a whole lease.
+        columns[2, self.find_reachable(now_s)] = now_s + self._timing.grant_lease_s
+        columns[:TIME_COLUMN_COUNT] -= now_s
+        return columns.astype(np.float32)
 
-    def describe_moved_baselines(
-        self, logged_w: Int64Array | None, now_s: float
-    ) -> Int64Array | None:
-        """Return what a new head needs to estimate each child, unless `logged_w` is close."""
-        baselines_w = np.column_stack(_list_logged_fields(self._offers))
-        if logged_w is None or logged_w.shape != baselines_w.shape:
-            return baselines_w
-        change_w = np.abs(baselines_w - logged_w)
-        has_moved = change_w.sum() > RELATIVE_TOLERANCE * np.abs(baselines_w).sum()
-        return baselines_w if has_moved or change_w[~self.find_reachable(now_s)].any() else None
-
-    def inherit_estimates(
-        self, baselines_w: Int64Array | None, children: UnreachableChildren | None, now_s: float
-    ) -> None:
-        """Continue a previous head's estimates. The outage before this head has any length."""
-        if baselines_w is not None:
-            # Earlier versions logged fewer fields.
-            self._offers.leased_home_count[:] = self.home_counts
-            for values, logged in zip(
-                _list_logged_fields(self._offers), baselines_w.T, strict=False
-            ):
-                values[:] = logged
-            self._record_contact(np.flatnonzero(baselines_w.any(axis=1)), now_s)
-        if children:
-            self._record_contact(children.indices, now_s - children.unreachable_for_s)
-            self._low_w[children.indices], self._high_w[children.indices] = (
-                children.setpoint_range_w
+    def restore_columns(self, columns: Float64Array, logged: Instant, now_s: float) -> None:
+        """Continue from what `describe_columns` returned at `logged`."""
+        for values, column in zip(self._list_columns(), columns, strict=True):
+            values[:] = column
+        self._offered_error_s += np.abs(
+            np.c_[[logged.earliest_s, logged.latest_s]] - logged.expected_s
+        )
+        self.offered_s += logged.expected_s
+        self._setpoint_expiry_s += logged.expected_s
+        self._range_expiry_s += logged.latest_s
+        # A shard may have renewed its leases since then, for any length of time.
+        self.latest_expiry_s += now_s
+        self._cohort_expiries_s[..., 1] += logged.latest_s
+        # A lapse is expected at its earliest time, so an unbounded one is any recent time.
+        for expiry_s in (self.earliest_expiry_s, self._cohort_expiries_s[..., 0]):
+            recent_s = np.minimum(
+                expiry_s + logged.expected_s, now_s - self._timing.lease_extension_s
             )
-            self._range_expiry_s[children.indices] = now_s + self._timing.target_validity_s
-        self.earliest_expiry_s = self.earliest_expiry_s.clip(
-            max=now_s - self._timing.lease_extension_s
-        )
+            np.maximum(expiry_s + logged.earliest_s, recent_s, out=expiry_s)
 
-    def inherit_lease_expiries(self, earliest_expiry_s: Float64Array) -> None:
-        self.earliest_expiry_s = earliest_expiry_s.clip(
-            self.earliest_expiry_s, self.latest_expiry_s
-        )
-
-    def describe_pending_lapses(self, children: slice) -> tuple[Int64Array, float]:
-        """Return the summed magnitudes of `pending_lapse_w`, and the time from which they count."""
-        bins_w = np.abs(self._offers.pending_lapse_w[children]).sum(axis=0)
-        return bins_w, float(self._binned_s[children].max())
-
-    def inherit_pending_lapses(
-        self, children: slice, bins_w: Float32Array, binned_s: float
-    ) -> None:
-        """Date the logged lapses, as far as the previous head had them in `bins_w`."""
-        logged_w = self._offers.unreachable_lapse_change_w[children]
-        fractions = bins_w / max(bins_w.sum(), np.abs(logged_w).sum(), 1)
-        self._offers.pending_lapse_w[children] = np.outer(logged_w, fractions)
-        self._binned_s[children] = binned_s
-
-    def inherit_shares(self, share_w: Int64Array, age_s: float, now_s: float) -> None:
-        """Continue the last dispatch. Its `age_s` is by wall clocks, so the range ignores it."""
-        expiry_s = now_s + self._timing.target_validity_s
-        self._setpoint_w[:], self._setpoint_expiry_s[:] = share_w, expiry_s - max(age_s, 0)
-        self.record_shares(slice(None), share_w, expiry_s, now_s)
-
-    def _record_contact(self, children: Int64Array, offered_s: float | Float64Array) -> None:
-        """A summary follows a round of envelopes, and a cell can renew until its grant expires."""
-        self.offered_s[children] = offered_s
-        self.earliest_expiry_s[children] = offered_s + self._timing.envelope_lease_s
-        self.latest_expiry_s[children] = offered_s + self._timing.grant_lease_s
-        self.predicted_expiry_s[children] = np.inf
+    def _list_columns(self) -> list[NDArray[Any]]:
+        """Return views of the table. Their order is a stored format, so new ones go last."""
+        offers = self._offers
+        return [
+            *(self.offered_s, self.earliest_expiry_s, self.latest_expiry_s),
+            *(self._setpoint_expiry_s, self._range_expiry_s),
+            *self._cohort_expiries_s.reshape(len(self.offered_s), -1).T,
+            *(offers.baseline_w, offers.lapse_change_w, offers.fallback_w),
+            *(offers.polled_lapse_change_w, *offers.lapse_range_w.T, *offers.sun_range_w.T),
+            *(offers.committed_w, offers.unreachable_lapse_change_w, offers.leased_home_count),
+            *(offers.unknown_home_count, offers.recovery_wh, *offers.pending_lapse_w.T),
+            *(*offers.lost_w.T, *offers.available_w.reshape(len(self.offered_s), -1).T),
+            *(self._setpoint_w, self._low_w, self._high_w, self._share_w, *self._doubt_w.T),
+            self._forecast.polled_w[:, -1],
+            *(self._returned_fractions, *self._cohort_fractions.T),
+            *self._offered_error_s,
+        ]
 
     def _compute_block_expiries_s(self) -> Float64Array:
         """A home that cannot poll keeps its block until its lease ends."""
@@ -408,10 +383,7 @@ class OfferTable:
 
         The cells, at `rows`, have the change `lapse_w` and the range `excess_w` beyond it.
         """
-        timing, is_inherited = self._timing, self._is_inherited[is_listed]
-        bins_w = self._offers.pending_lapse_w[is_listed].astype(np.float64)
-        undated_w = self._offers.unreachable_lapse_change_w[is_listed] - bins_w.sum(axis=1)
-        bins_w = np.column_stack([bins_w, undated_w * is_inherited])
+        timing, bins_w = self._timing, self._offers.pending_lapse_w[is_listed].astype(np.float64)
         bins_w *= 1 - self._returned_fractions[is_listed, None]
         sums_w = np.array(
             [np.bincount(rows, each, len(bins_w)) for each in (lapse_w, *excess_w)], np.float64
@@ -423,19 +395,17 @@ class OfferTable:
         change_w, zeros = bins_w[rows, bins], np.zeros(len(rows))
         range_w = split_by_side(change_w).T + excess_w[:, rows] * fractions[rows, bins]
         bin_s = timing.longest_envelope_lease_s / EXPIRY_BIN_COUNT
-        offered_s, is_undated = self.offered_s[is_listed][rows], bins == EXPIRY_BIN_COUNT
-        start_s = np.where(is_undated, offered_s, self._binned_s[is_listed][rows] + bins * bin_s)
-        # Logged offers may be older than the bins, so that their lapses have already begun.
-        first_s = np.where(is_inherited[rows], np.minimum(offered_s, start_s), start_s)
+        start_s = self.offered_s[is_listed][rows] + bins * bin_s
+        early_s, late_s = self._offered_error_s[:, is_listed][:, rows]
         holders = Holders(
             rows,
             *(zeros, zeros - np.inf, zeros, zeros, zeros - np.inf),  # no setpoints
             lapse_change_w=change_w,
             lapse_low_w=-range_w[DOWN],
             lapse_high_w=range_w[UP],
-            earliest_expiry_s=first_s - timing.renewal_s,  # the last round may not have arrived
+            earliest_expiry_s=start_s - early_s - timing.renewal_s,  # the last round may be lost
             expected_expiry_s=start_s,
-            latest_expiry_s=start_s + np.where(is_undated, timing.longest_grant_lease_s, bin_s),
+            latest_expiry_s=start_s + late_s + bin_s,
             return_s=zeros + np.inf,
             common_weather=zeros + 1,
             is_common=zeros == 0,
@@ -491,11 +461,3 @@ def _scale_lapse(holders: Holders, factors: Float64Array) -> Holders:
         lapse_low_w=holders.lapse_low_w * factors,
         lapse_high_w=holders.lapse_high_w * factors,
     )
-
-
-def _list_logged_fields(offers: Offers) -> list[Int64Array]:
-    """Return views of `offers`. Their order is a stored format, so new ones go last."""
-    lapses_w = offers.lapse_change_w, offers.fallback_w, offers.polled_lapse_change_w
-    ranges_w = *offers.lapse_range_w.T, *offers.sun_range_w.T
-    offline = offers.unreachable_lapse_change_w, offers.leased_home_count
-    return [offers.baseline_w, *lapses_w, *ranges_w, offers.committed_w, *offline]

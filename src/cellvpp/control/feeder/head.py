@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp.control.estimation.memory import TableMemory
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder.inspector import FeederInspector
@@ -16,7 +17,7 @@ from cellvpp.control.limits.identity import describe_lost_derate
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import sum_by_parent, sum_children
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.entries import Derate, UnreachableCells
+from cellvpp.protocol.entries import Derate
 from cellvpp.protocol.forecast import compute_leads_s
 from cellvpp.protocol.grid_health import HealthTable, summarise_feeders
 from cellvpp.protocol.messages import (
@@ -44,9 +45,8 @@ class FeederHead:
         self.model = model
         self.grants = GrantLoop(context, state, model)
         self.dispatch = DispatchLoop(context, model)
-        self.dispatch.offers.inherit_estimates(
-            state.baselines_w, state.unreachable_cells, context.now_s
-        )
+        self._memory = TableMemory(context, self.dispatch.offers, model.shard.cells)
+        self._memory.restore_table(state.cells, state.baselines_w)
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
         self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
@@ -109,14 +109,8 @@ class FeederHead:
         self._send_summary()
         if is_new_head:
             self.dispatch.send_shares()
-        self._log_unreachable_cells()
-
-    def _log_unreachable_cells(self) -> None:
-        offers = self.dispatch.offers
-        cells = offers.describe_unreachable(self.context.now_s)
-        baselines_w = offers.describe_moved_baselines(self.state.baselines_w, self.context.now_s)
-        if cells or self.state.unreachable_cells or baselines_w is not None:
-            self.context.commit(UnreachableCells(cells, baselines_w), lambda: None)
+        if not summary.present.all():
+            self._memory.commit_table()
 
     def _forward_metering(self, message: Metering) -> None:
         present = self.dispatch.all_feeders

@@ -9,7 +9,6 @@ from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
     remap_array,
-    remap_unreachable,
 )
 from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT, add_leased_rows
 from cellvpp.leases.image import (
@@ -23,6 +22,7 @@ from cellvpp.model.topology import Shard
 from cellvpp.numerics.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.protocol.entries import (
     ActivateModel,
+    ChildEvidence,
     Derate,
     FeederEntry,
     FeederSnapshot,
@@ -30,7 +30,6 @@ from cellvpp.protocol.entries import (
     ModelEntry,
     ModelState,
     UnreachableCells,
-    UnreachableChildren,
 )
 
 _ENTRY_DECODER: Final = create_decoder(FeederEntry)
@@ -56,8 +55,10 @@ class FeederState:
         self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
         self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
-        self.unreachable_cells: UnreachableChildren | None = None
-        self.baselines_w: Int64Array | None = None
+        self.cells: ChildEvidence | None = None
+        self.baselines_w: Int64Array | None = (
+            None  # logged by 0.5.0 or earlier; `cells` replaces it
+        )
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
@@ -68,10 +69,10 @@ class FeederState:
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
                 self.rating_version[feeder] += 1
-            case UnreachableCells(cells, baselines_w):
-                self.unreachable_cells = cells
-                if baselines_w is not None:
-                    self.baselines_w = baselines_w
+            case ChildEvidence() as cells:
+                self.cells, self.baselines_w = cells, None
+            case UnreachableCells(baselines_w=baselines_w) if baselines_w is not None:
+                self.baselines_w = baselines_w
             case entry if isinstance(entry, ModelEntry):
                 self.model = apply_model_entry(self.model, entry)
                 if isinstance(entry, ActivateModel):
@@ -83,8 +84,8 @@ class FeederState:
             ledger,
             self.rating_factor,
             self.rating_version,
-            self.unreachable_cells,
-            self.baselines_w,
+            baselines_w=self.baselines_w,
+            cells=self.cells,
             model=self.model,
             cell_count=self.ledger.limits.shape[1],
             grant_row_count=len(self.ledger.limits),
@@ -96,7 +97,7 @@ class FeederState:
         shape = snapshot.grant_row_count, snapshot.cell_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, shape)
         self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version
-        self.unreachable_cells, self.baselines_w = snapshot.unreachable_cells, snapshot.baselines_w
+        self.cells, self.baselines_w = snapshot.cells, snapshot.baselines_w
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids, entry.ids
@@ -104,7 +105,6 @@ class FeederState:
         self.ledger = decode_image(entry.grant_ledger, (entry.grant_row_count, len(new.cells)))
         self.rating_factor = remap_array(self.rating_factor, feeders, fill=1)
         self.rating_version = remap_array(self.rating_version, feeders)
-        self.unreachable_cells = remap_unreachable(self.unreachable_cells, old.cells, new.cells)
         if self.baselines_w is not None:
             self.baselines_w = remap_array(
                 self.baselines_w, find_old_positions(old.cells, new.cells)

@@ -92,10 +92,6 @@ class Router:
         if not previous or beacon.epoch > previous.epoch:
             self.handle_new_head(DISPATCHER_GROUP)
 
-    def get_beacon(self) -> tuple[Beacon | None, float]:
-        """Return the newest beacon and its arrival time."""
-        return self._beacon, self._beacon_received_s
-
     def handle_new_head(self, group: int) -> None:
         for call_id, call in self._calls.items():
             if call.group == group:

@@ -18,7 +18,6 @@ from cellvpp.protocol.entries import (
     ModelState,
     OldLeasesExpired,
     PrepareModel,
-    UnreachableChildren,
 )
 from cellvpp.protocol.model_change import MovedHomes
 
@@ -73,21 +72,6 @@ def remap_shares(
         is_added |= np.isin(old_homes, shares.added_homes)
     shares = remap_fields(shares, old_cells, "addressed", "share_w", "offered_w", "band_w")
     return replace(shares, added_homes=np.flatnonzero(is_added).astype(np.int32))
-
-
-def remap_unreachable(
-    children: UnreachableChildren | None, old_ids: IdList, new_ids: IdList
-) -> UnreachableChildren | None:
-    if children is None:
-        return None
-    positions = new_ids.find_positions(old_ids.select_ids(children.indices))
-    is_kept = positions != ABSENT
-    return UnreachableChildren(
-        positions[is_kept].astype(np.int64),
-        children.unreachable_for_s[is_kept],
-        None,
-        children.setpoint_range_w[:, is_kept],
-    )
 
 
 def scatter_limits(homes: MovedHomes, ids: IdList, fill: int) -> Arrivals:

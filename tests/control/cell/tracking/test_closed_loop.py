@@ -25,7 +25,6 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.cell.test_validation import alter_frames
 from tests.control.estimation.test_estimates import measure_change_mw
-from tests.known_issues import mark_known_issue
 
 HELD_TARGET = (Target(0, -1.2),)  # more than batteries and chargers offer
 
@@ -277,7 +276,6 @@ def test_slow_field_links_get_no_healthy_device_listed():
     assert get_cell_head(run).envelopes.offering.compliance.counts.sum() < 30  # 1% of the homes
 
 
-@mark_known_issue("a home counts as timely as soon as its link recovers")
 def test_intermittent_field_delay_gets_no_healthy_device_listed():
     events = [FieldLink(at_s=30 + 32 * index, duration_s=22, delay_s=10) for index in range(4)]
     run = start_run(160, (Target(0, -3),), events=events, unresponsive_fraction=0.0)

@@ -53,7 +53,6 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
         cluster.run_for(3.6)
     tracker = cluster.list_heads(CELL_GROUP)[-1].dispatch._tracker
     tracker._answer_samples.clear()  # as after a failover, which keeps only the mean delay
-    tracker._link_delays_s.clear()
     report = cluster.post_target(0.04)
     assert report.delivered_mw < -0.01 < 0 < report.expected_mw
 

@@ -37,9 +37,10 @@ from cellvpp.protocol.gateway_frames import LEASED
 
 _COMPARED_COUNT: Final = 17  # the later columns of a home are readings, which telemetry repeats
 _TIME_TOLERANCE_S: Final = 0.5  # by which a gateway's ages move a polled home's expiry; below 1 W
-# The columns of a group: three expiries, the lapse change, and the record's `means` of its cell.
+# The columns of a group: three expiries, the lapse change, and its cell's means and restart event.
 _LAPSE_CHANGE: Final = 3
-_GROUP_COLUMN_COUNT: Final = 7
+_RESTART_TIME: Final = 7
+_GROUP_COLUMN_COUNT: Final = 11
 _LEASE_MARGIN: Final = 1.1  # of a lease over its lapse change, so that weather can raise that
 
 
@@ -92,8 +93,9 @@ class EvidenceMemory:
             lapse_change_w,
             float(record.round_s),
         )
-        means = [mean.describe_values()[self._group_cells] for mean in record.means]
-        self._group_columns, self._sent_id = np.vstack([sums, *means]), self._state.sent_id
+        means = [mean.describe_values() for mean in record.means]
+        cell_columns = np.vstack([*means, record.restarts.columns])[:, self._group_cells]
+        self._group_columns, self._sent_id = np.vstack([sums, cell_columns]), self._state.sent_id
         self.commit_homes(is_forced=True)
 
     def commit_homes(self, is_forced: bool = False) -> None:
@@ -121,7 +123,7 @@ class EvidenceMemory:
             self._group_columns.copy(),
         )
         columns[:HOME_TIME_COUNT] -= now_s
-        groups[:_LAPSE_CHANGE] -= now_s
+        groups[[*range(_LAPSE_CHANGE), _RESTART_TIME]] -= now_s
         entry = HomeEvidence(
             self._context.create_log_time(),
             self._sent_id,
@@ -156,8 +158,13 @@ class EvidenceMemory:
             logged = unpack_columns(entry.group_columns, _GROUP_COLUMN_COUNT)
             _, new, old = np.intersect1d(self._keys, entry.group_keys, True, return_indices=True)
             columns[:, new] = logged[:, old]
-            columns[:_LAPSE_CHANGE] += np.c_[list(self._context.convert_log_time(entry.logged_at))]
-        for mean, values in zip(record.means, columns[_LAPSE_CHANGE + 1 :], strict=True):
+            logged_at = self._context.convert_log_time(entry.logged_at)
+            columns[:_LAPSE_CHANGE] += np.c_[list(logged_at)]
+            columns[_RESTART_TIME] += logged_at.expected_s
+            record.restarts.columns[:, self._group_cells[new]] = columns[_RESTART_TIME:, new]
+        for mean, values in zip(
+            record.means, columns[_LAPSE_CHANGE + 1 : _RESTART_TIME], strict=True
+        ):
             mean.restore_values(self._group_cells, values)
         record.weather.update_values()
         # A round that `entry` lacks was sent at some time before this head started.

@@ -6,11 +6,12 @@ import numpy as np
 
 from cellvpp.control.cell.evidence import arrays
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
+from cellvpp.control.cell.evidence.restarts import RestartEvents
 from cellvpp.control.cell.evidence.weather import Weather
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.leases.terms import LeaseId
+from cellvpp.leases.terms import LeaseClass, LeaseId
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -49,6 +50,8 @@ class EvidenceRecord:
         self.weather = Weather(model.register, telemetry.table.home_start)
         self.default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
         self.means = (*self.weather.means, self.default_export_w)
+        poll_interval_s = (context.timing.polled or LeaseClass()).renewal_s
+        self.restarts = RestartEvents(telemetry, model.register.is_polled, poll_interval_s)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )
@@ -88,6 +91,8 @@ class EvidenceRecord:
         if has_polled_homes := self._register.is_polled.any():
             state = self._apply_fetches(state)
         self._record_departures(state)
+        if has_polled_homes:
+            self.restarts.record_statuses(self.evidence, self.has_reading, status, now_s)
         homes = np.flatnonzero((status != OFFLINE) > self.has_reading)
         # A home may lack the device to which `EvidenceMemory` has given its power.
         self.has_reading[homes], self.evidence.readings.preferred_w[:, homes] = True, 0

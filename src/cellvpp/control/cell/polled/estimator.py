@@ -15,7 +15,6 @@ import numpy as np
 from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.polled.devices import PolledDevices
-from cellvpp.control.cell.polled.reboots import RebootEstimator
 from cellvpp.control.cell.polled.responses import ResponseMonitor
 from cellvpp.control.cell.polled.terms import (
     BlockTerms,
@@ -56,7 +55,6 @@ class PolledEstimator:
     ) -> None:
         self._context, self._record, self._telemetry = context, record, telemetry
         self._class, self.devices = lease_class, PolledDevices(telemetry, register)
-        self._reboots = RebootEstimator(record, telemetry, register.is_polled)
         self.responses = ResponseMonitor(self.devices, lease_class)
         count = len(self.devices.homes)
         self._no_terms = create_terms(len(BLOCK_FIELDS), count)
@@ -64,7 +62,9 @@ class PolledEstimator:
         self.sent_terms: BlockTerms | None = None  # of this head's newest round
         self._fetched_s = self._polls_s = np.full(count, -np.inf)
         self._is_online = np.zeros(count, np.bool_)
-        self._lapse_change_w, self._reboot_probabilities = np.zeros((2, count))
+        self._lapse_change_w, self._reboot_probabilities, self._expected_reboots = np.zeros(
+            (3, count)
+        )
         none_w, zeros_w = np.zeros(count, np.int32), np.zeros((2, count), np.int32)
         # In the present weather, and as reported.
         self.powers = self._reported = PolledPowers(none_w, none_w, none_w, zeros_w, zeros_w)
@@ -87,7 +87,10 @@ class PolledEstimator:
         offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased).astype(np.int64)
         self._lapse_change_w = (flexibility.lapse_change_w[homes] * is_leased).astype(np.float64)
         offers.polled_lapse_change_w[:] = devices.sum_by_cell(self._lapse_change_w)
-        probabilities = self._reboots.update_probabilities(self._class.renewal_s, now_s)
+        probabilities = self._record.restarts.compute_probabilities(self._record.evidence, now_s)
+        self._expected_reboots = (
+            probabilities * is_leased * self._record.restarts.restart_probability
+        )
         self._reboot_probabilities = np.where(is_leased, probabilities, 1)
         self._record_fetches()
         read_s = self._telemetry.compute_reading_times_s()[homes]
@@ -112,6 +115,10 @@ class PolledEstimator:
         times_s = self._context.now_s + compute_leads_s(self._context.timing)
         forecast.polled_w[:] = np.column_stack([self._predict_cells_w(each) for each in times_s])
         offers.committed_w[:] = self._compute_committed_w()
+        # A plan counts expected reboots as possible lapses, so it errs towards too little.
+        reboot_w = self.devices.sum_by_cell(self._lapse_change_w * self._expected_reboots)[:, None]
+        forecast.low_w[:] += reboot_w.clip(max=0)
+        forecast.high_w[:] += reboot_w.clip(min=0)
 
     def apply_blocks(self, preferred_w: Float32Array) -> None:
         """Replace `preferred_w`, (homes of the shard,), by the power of each home in a block."""
@@ -229,10 +236,13 @@ class PolledEstimator:
         return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
 
     def _add_reboots(self, estimate: Estimate, change_w: Float64Array) -> None:
-        """Widen the range by each home's `change_w` on a reboot. Its mean is common doubt."""
+        """Add each home's `change_w` on a reboot. All homes or none in an event may have one."""
         probabilities = self._reboot_probabilities
         if (change_w := change_w * (probabilities > 0)).any():
-            estimate.common_w[:] += self._sum_spans_w(change_w * probabilities)
+            expected_w = change_w * self._expected_reboots
+            estimate.expected_w[:] += self.devices.sum_by_cell(expected_w)
+            estimate.common_w[:] += self._sum_spans_w(change_w * probabilities - expected_w)
+            estimate.common_w[:] += self._sum_spans_w(-expected_w)
             estimate.independent_w[:] += self._sum_spans_w(change_w * (1 - probabilities))
             # A squared span stands for four times a variance.
             variances = change_w**2 * probabilities * (1 - probabilities)

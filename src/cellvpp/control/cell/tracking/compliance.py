@@ -190,9 +190,10 @@ def _count_misses(
             if responses[device] >= _MIN_DEVICE_RESPONSE:
                 count = max(int(miss_counts[device]), _ROUND_WEIGHT) - _ROUND_WEIGHT
                 miss_counts[device] = count * is_unresponsive[device]
+            elif not readings.is_timely[table.home[device]]:
+                # Its setpoints may expire in between, so its response starts again.
+                miss_counts[device] *= is_unresponsive[device]
             elif responses[device] < _MIN_DEVICE_RESPONSE and is_due:
-                if not readings.is_timely[table.home[device]]:
-                    continue
                 is_limited = readings.baseline_w[device] != readings.preferred_w[device]
                 weight = 1 if is_limited else _ROUND_WEIGHT
                 miss_counts[device] = min(miss_counts[device] + weight, _MAX_MISS_COUNT)

@@ -4,11 +4,14 @@ A gateway's final acknowledgement shows which fraction of its homes has a round 
 that it waited. If round trips are uniform from zero, the longest is that time over the fraction.
 """
 
+from collections.abc import Iterable
+from statistics import fmean
 from typing import Final, NamedTuple
 
 import numpy as np
 
 _DEVIATION_COUNT: Final = 2.0  # standard deviations, for a one-sided confidence of 97.7%
+MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
 
 
 class AnswerSample(NamedTuple):
@@ -17,6 +20,16 @@ class AnswerSample(NamedTuple):
     home_count: int
     answer_count: int
     waited_s: float
+
+
+def estimate_link_delay_s(samples: Iterable[AnswerSample]) -> float | None:
+    """Return the mean one-way delay of the gateways that have had answers, or else None."""
+    delays_s = [
+        min(waited_s * home_count / answer_count / 4, MAX_LINK_DELAY_S)
+        for home_count, answer_count, waited_s in samples
+        if answer_count
+    ]
+    return fmean(delays_s) if delays_s else None
 
 
 def compute_late_fraction(samples: list[AnswerSample], elapsed_s: float) -> float:

@@ -12,6 +12,7 @@ import numpy as np
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.control_law import ControlLaw
+from cellvpp.control.cell.tracking.late_homes import AnswerSample
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import (
@@ -38,6 +39,7 @@ class TrackerMemory:
     ) -> None:
         self._context, self._home_count = context, state.ledger.limits.shape[1]
         self._observer, self._law, self._compliance = observer, law, compliance
+        self.answer_samples: dict[int, AnswerSample] = {}  # by gateway id; the tracker writes them
         if state.unresponsive:
             compliance.restore_flags(state.unresponsive.home_flags)
         self._logged_devices, self._flags_logged_s = compliance.unresponsive, context.now_s
@@ -60,6 +62,7 @@ class TrackerMemory:
             posterior=observer.model.encode_posterior(),
             samples=observer.describe_samples(now_s),
             probe_remaining_s=self._law.probe_end_s - now_s,
+            answer_samples=dict(self.answer_samples),
         )
         self._context.commit(entry, lambda: None)
         self._commit_flags()
@@ -79,6 +82,9 @@ class TrackerMemory:
         else:  # of 0.5.0 or earlier
             model.restore_values(entry.response)
         self._law.probe_end_s = logged_s + entry.probe_remaining_s
+        self.answer_samples = {
+            key: AnswerSample(*each) for key, each in entry.answer_samples.items()
+        }
         for age_s, share_w in entry.recent_shares:
             self._law.record_share(share_w, logged_s - age_s)
 

@@ -8,7 +8,6 @@ residual zero, so setpoints sum to the shares. While it learns, it reads the met
 """
 
 from copy import copy
-from statistics import fmean
 from typing import Final
 
 import numpy as np
@@ -24,7 +23,12 @@ from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceReadings
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
-from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_fraction
+from cellvpp.control.cell.tracking.late_homes import (
+    MAX_LINK_DELAY_S,
+    AnswerSample,
+    compute_late_fraction,
+    estimate_link_delay_s,
+)
 from cellvpp.control.cell.tracking.memory import TrackerMemory
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.cell.tracking.readings import (
@@ -55,7 +59,6 @@ from cellvpp.protocol.messages import MeteredBaseline
 _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, not slow links
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
-_MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
 
 
 class Tracker:
@@ -90,9 +93,8 @@ class Tracker:
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
         self._detector = FieldDetector(self._is_direct, context.timing.dispatch_interval_s)
-        self._link_delays_s: dict[int, float] = {}  # by gateway id
-        self._answer_samples: dict[int, AnswerSample] = {}  # likewise
-        self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
+        self._answer_samples = self._memory.answer_samples
+        self._timed_dispatches_s: dict[int, float] = {}  # by gateway id, their starts
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
         self._reading: ShardReading | None = None
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
@@ -111,12 +113,8 @@ class Tracker:
         home_count = int(np.count_nonzero(is_offering))
         answer_count = int(np.count_nonzero(is_offering & (confirmed_w != NO_ANSWER)))
         self._answer_samples[gateway.id] = AnswerSample(home_count, answer_count, waited_s)
-        if not answer_count:
-            return
-        fraction = answer_count / home_count
-        # If round trips are uniform from zero, the longest is `waited_s / fraction`.
-        self._link_delays_s[gateway.id] = min(waited_s / fraction / 4, _MAX_LINK_DELAY_S)
-        self._set_link_delay(fmean(self._link_delays_s.values()))
+        if (delay_s := estimate_link_delay_s(self._answer_samples.values())) is not None:
+            self._set_link_delay(delay_s)
 
     def record_late_answers(self, answers: Answers) -> None:
         """Devices that once answered promptly stay instant if only their links slow down."""
@@ -284,9 +282,10 @@ class Tracker:
         bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
         bias_w = np.outer(weights, bias_w + max(loss_w, -fall_w))
         bias_w += split_by_side(self._unexplained_w * fractions)
-        if not self._link_delays_s and answers.unacknowledged_count.any():
+        is_measured = any(sample.answer_count for sample in self._answer_samples.values())
+        if not is_measured and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
-            late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
+            late_w = observer.predict_bands_w(end_s - MAX_LINK_DELAY_S).sum(axis=1) * fractions
             bias_w += split_by_side(late_w - delivered_w)
         # A ramp may also end halfway, and the corrections that follow it then do too.
         step_w = self._trend.predict_step_w(end_s)
@@ -364,7 +363,7 @@ class Tracker:
             return
         age_s = self.observer.model.link_delay_s
         # A gateway that follows the protocol of 0.3.0 includes polled homes in the age.
-        has_age = reading.age_s < np.where(self._has_polled_homes, _MAX_LINK_DELAY_S, np.inf)
+        has_age = reading.age_s < np.where(self._has_polled_homes, MAX_LINK_DELAY_S, np.inf)
         if (cells := is_usable & has_age).any():
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
@@ -403,7 +402,6 @@ class Tracker:
 
     def _reset_response(self) -> None:
         self.observer.reset_response()
-        self._link_delays_s.clear()
         self._answer_samples.clear()
         self._set_link_delay(0.0)
         if not len(self._offering.compliance.unresponsive):

@@ -1,0 +1,91 @@
+"""Infers the restarts of polled homes, which no telemetry shows before their next poll.
+
+Invariant: if direct homes lose their leases together, the same fraction of their polled neighbours
+may have. That is *expected* only as far as the direct homes prove to have restarted.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.control.cell.evidence.arrays import Evidence
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.market.offers import sum_spans
+from cellvpp.numerics.arrays import BoolArray, Float64Array, UInt8Array
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+
+# With fewer of its direct homes still leased, a gateway may itself have restarted.
+_MIN_LEASED_FRACTION: Final = 0.1
+
+
+class RestartEvents:
+    """`columns`, of shape (4, cells), describes the newest event. It is a stored format."""
+
+    def __init__(self, telemetry: TelemetryStore, is_polled: BoolArray, interval_s: float) -> None:
+        self._telemetry, self._is_direct, self._interval_s = telemetry, ~is_polled, interval_s
+        self._homes = np.flatnonzero(is_polled)
+        self.columns = np.zeros((4, len(telemetry.home_counts)))
+        # Its time, the fraction of the power that left, and the direct homes that have returned.
+        self._event_s, self._fractions, self._return_counts, self._restart_counts = self.columns
+        self._event_s[:] = -np.inf
+
+    @property
+    def restart_probability(self) -> float:
+        """The probability that a home in the event has restarted. One restart is no event."""
+        return float(max(self._restart_counts.sum() - 1, 0) / max(self._return_counts.sum(), 1))
+
+    def record_statuses(
+        self, evidence: Evidence, has_reading: BoolArray, status: UInt8Array, now_s: float
+    ) -> None:
+        """Compare `status` with that in `evidence`. Without `has_reading`, that is a logged one."""
+        telemetry, previous = self._telemetry, evidence.readings.status
+        is_compared, is_lapsed = has_reading.copy(), status == LAPSED
+        for gateway, _ in telemetry.list_requests():  # the others have yet to answer a new head
+            is_compared[gateway.homes] = True
+        was_leased = self._is_direct & is_compared & (previous == LEASED)
+        has_left = was_leased & (is_lapsed | ((status == OFFLINE) & evidence.is_common))
+        if has_left.any():
+            weights = evidence.leases.lapse_range_w.sum(axis=0, dtype=np.int32).clip(1)
+            left, total = (
+                sum_spans(weights * each, telemetry.table.home_start)
+                for each in (has_left, was_leased)
+            )
+            # Each cell also counts one home of the shard's mean.
+            count = np.count_nonzero(was_leased)
+            self._add_event((left + left.sum() / count) / (total + total.sum() / count), now_s)
+        has_returned = (previous == OFFLINE) & (is_lapsed | (has_reading & (status == LEASED)))
+        has_returned &= (
+            self._is_direct & evidence.is_common & (evidence.leases.latest_expiry_s > -np.inf)
+        )
+        has_returned |= has_left & is_lapsed
+        if has_returned.any():
+            # A home that has only lapsed still reports the last lease in which it settled.
+            has_restarted = has_returned & is_lapsed & (telemetry.settled_id == 0)
+            for gateway in telemetry.gateways.values():
+                statuses = status[gateway.homes][self._is_direct[gateway.homes]]
+                if np.count_nonzero(statuses == LEASED) < _MIN_LEASED_FRACTION * len(statuses):
+                    has_restarted[gateway.homes] = False
+            self._return_counts += telemetry.count_homes(has_returned)
+            self._restart_counts += telemetry.count_homes(has_restarted)
+
+    def compute_probabilities(self, evidence: Evidence, now_s: float) -> Float64Array:
+        """Return each polled home's probability of being in an event since its last poll."""
+        fetched_s, cells = (
+            self._telemetry.fetched_s[self._homes],
+            self._telemetry.find_cells(self._homes),
+        )
+        prior = self._fractions[cells] * (fetched_s < self._event_s.max())
+        if not prior.any():
+            return np.asarray(prior)
+        # Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
+        churn = ((evidence.readings.status != LEASED) & ~evidence.is_common)[self._is_direct].mean()
+        posterior = prior / np.maximum(prior + (1 - prior) * churn, np.finfo(float).tiny)
+        return np.asarray(np.where(now_s > fetched_s + self._interval_s, posterior, prior))
+
+    def _add_event(self, fractions: Float64Array, now_s: float) -> None:
+        """The larger of the new event and the unpolled rest of the previous one dates both."""
+        remaining = max(1 - (now_s - self._event_s.max()) / self._interval_s, 0)
+        if fractions.sum() > remaining * self._fractions.sum():
+            self.columns[1:] *= remaining
+            self._event_s[:] = now_s
+        self._fractions += (1 - self._fractions) * fractions
