@@ -17,7 +17,7 @@ import ssl
 import struct
 import sys
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice
@@ -32,6 +32,7 @@ UNKNOWN = {INT32: -(2**31), NARROW_INT32: -(2**15)}
 MAX_INT32 = 2**31 - 1
 COUNTERS = ("net_export_ws", "change_ws", "curtailed_dispatch_ws")
 COUNTER_MODULUS = 2**31
+CHANGE_POINT_INTERVAL_S, CHANGE_POINT_COUNT = 0.5, 60
 OFFLINE, LAPSED, LEASED = 0, 1, 2
 VOLT_VAR_DISABLED = 4
 POLLED_CLASS = 1
@@ -110,6 +111,7 @@ class Home:
             dict.fromkeys(KINDS, 0) for _ in range(4)
         )
         self.energy_ws, self.counted_w = dict.fromkeys(COUNTERS, 0.0), {}
+        self.reported_change_ws = 0  # in its shard's change series
         self.counted_s, self.counter_epoch = read_clock_s(), secrets.randbits(31)
         self.control_devices()
 
@@ -253,6 +255,11 @@ class Register:
             for index, home_id in enumerate(frame["home_ids"])
         ]
         self.lease_classes = frame["lease_class"]
+        self.direct_homes = [
+            home
+            for home, lease_class in zip(self.homes, self.lease_classes, strict=True)
+            if lease_class != POLLED_CLASS
+        ]
         remaining_homes = iter(self.homes)
         self.cells = [list(islice(remaining_homes, count)) for count in frame["home_counts"]]
         self.cell_indices = [index for index, cell in enumerate(self.cells) for _ in cell]
@@ -283,6 +290,7 @@ class Shard:
         self._pending_reading = None  # the time that it is due, and the call that sends it
         self._periodic_reading = None  # its period, and the call that sends it
         self._periodic_sent_s = 0.0
+        self._change_series = deque([(read_clock_s(), 0, 0)], CHANGE_POINT_COUNT)
 
     def handle_frame(self, frame, send):
         version = frame["model_version"] or self._polled_version
@@ -307,6 +315,20 @@ class Shard:
         if self._periodic_reading and now_s >= self._periodic_sent_s + self._periodic_reading[0]:
             self._periodic_sent_s = now_s
             self._periodic_reading[1]()
+        if now_s >= self._change_series[-1][0] + CHANGE_POINT_INTERVAL_S:
+            self._add_change_point()
+
+    def _add_change_point(self):
+        register, change_ws, home_count = self._registers.get(self._polled_version), 0, 0
+        for home in register.direct_homes if register else ():
+            previous_ws, home.reported_change_ws = (
+                home.reported_change_ws,
+                round(home.energy_ws["change_ws"]),
+            )
+            change_ws += home.reported_change_ws - previous_ws
+            home_count += home.is_online
+        if (now_s := read_clock_s()) > self._change_series[-1][0]:
+            self._change_series.append((now_s, change_ws, home_count))
 
     def _add_register(self, frame):
         for version in self._registers.keys() - {self._polled_version}:
@@ -349,6 +371,7 @@ class Shard:
             setpoints_checksum=self._newest_setpoints[1],
             status=encode_array(UINT8, [home.get_status() for home in homes]),
             capabilities=encode_array(UINT8, capabilities),
+            change_series=list(self._change_series),
             stored_wh=register.sum_by_cell(lambda home: home.stored_wh),
             storable_wh=register.sum_by_cell(lambda home: home.storable_wh),
             **{name: encode_readings(values) for name, values in readings.items()},
@@ -394,6 +417,7 @@ class Shard:
             home.control_devices()
             has_answer = frame["addressed"][cell] or home.setpoints.id == lease_id
             confirmed_w.append(home.get_confirmed_w(lease_id) if has_answer else None)
+        self._add_change_point()
         confirmed = encode_readings(confirmed_w)
         reply("Acknowledgement", lease_id=lease_id, is_final=True, confirmed_w=confirmed)
 

@@ -17,7 +17,7 @@ import numpy as np
 
 from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array
-from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS
+from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS, subtract_counters
 from cellvpp.protocol.history import (
     MAX_SAMPLE_INTERVAL_S,
     CounterColumn,
@@ -91,7 +91,7 @@ class HomeCounters(NamedTuple):
         has_moved = (counters_ws != self.counters_ws).any(axis=0)
         is_later = elapsed_s > np.where(has_moved, 0, _TIME_TOLERANCE_S)
         is_new = has_reading & (is_later | ~is_same_epoch)
-        step_ws = ((counters_ws - self.counters_ws) << 1 >> 1).astype(np.float64)
+        step_ws = subtract_counters(counters_ws, self.counters_ws).astype(np.float64)
         is_paired = is_known & (self.counters_ws != UNKNOWN) & is_new & is_same_epoch
         is_paired &= _is_plausible(step_ws, elapsed_s, power_w)
 

@@ -17,7 +17,7 @@ them, all in the shard's order. Power is in watts and export is positive.
 """
 
 from collections.abc import Iterator, Mapping
-from typing import Annotated, Any, Final, Literal, get_args, get_type_hints
+from typing import Annotated, Any, Final, Literal, NamedTuple, get_args, get_type_hints
 
 import msgspec
 import numpy as np
@@ -55,6 +55,8 @@ NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothin
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
 COUNTER_FIELDS: Final = ("net_export_ws", "change_ws", "curtailed_dispatch_ws")  # of `Telemetry`
 COUNTER_MODULUS: Final = 1 << 31  # a counter is never negative, and so never `UNKNOWN`
+CHANGE_SERIES_S: Final = 20.0  # the time that `Telemetry.change_series` should cover
+MAX_CHANGE_POINT_COUNT: Final = 256
 REVISION_COUNT: Final = 16
 ANY_VERSION: Final = 0  # in `Poll.model_version`: the one in which the gateway last sent telemetry
 
@@ -69,6 +71,14 @@ OptionalFlagPerHome = Annotated[UInt8Array | None, "homes"]  # 0 or 1
 OptionalPerBand = Annotated[Int32Array | None, "bands"]
 OptionalPerHome = Annotated[Int32Array | None, "homes"]
 OptionalPerDevice = Annotated[Int32Array | None, "devices"]
+
+
+class ChangePoint(NamedTuple):
+    """What a gateway's reachable direct homes have done since the previous point."""
+
+    time_s: float  # on the clock of the tokens
+    change_ws: int  # the sum of the increments of their counters
+    home_count: int
 
 
 class GatewayFrame(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
@@ -175,6 +185,7 @@ class Telemetry(GatewayFrame, frozen=True):
     next_block_export_limit_w: OptionalPerHome = None
     next_block_import_limit_w: OptionalPerHome = None
     next_block_battery_w: OptionalPerHome = None
+    change_series: list[ChangePoint] = []  # the first point is only a start
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -274,6 +285,11 @@ _POLLED_TELEMETRY: Final = (
     *("fetch_age_ms", "fetched_duration_ms", "export_limit_w", "import_limit_w"),
     "opposite_voltage_mpu",
 )
+
+
+def subtract_counters(later_ws: Int32Array, earlier_ws: Int32Array) -> Int32Array:
+    """Return the difference of least magnitude, modulo `COUNTER_MODULUS`."""
+    return (later_ws - earlier_ws) << 1 >> 1
 
 
 def iterate_arrays(frame: GatewayFrame) -> Iterator[tuple[str, Axis, NDArray[Any]]]:

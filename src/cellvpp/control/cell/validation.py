@@ -9,6 +9,7 @@ A fault raises an alarm, and affects only the gateway, cell or home that it belo
     an impossible load or optional reading      it is unknown
     a confirmation beyond the home's ratings    the home has not answered
     a meter reading beyond the cell's ratings   the cell has no reading
+    an impossible `change_series`               the gateway has none
 
 An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that offers nothing.
 """
@@ -55,11 +56,13 @@ from cellvpp.protocol.gateway_frames import (
     BLOCK_CONTROL,
     BLOCK_FIELDS,
     LEASED,
+    MAX_CHANGE_POINT_COUNT,
     OFFLINE,
     REACTIVE_CONTROL,
     VOLT_VAR_DISABLED,
     Acknowledgement,
     ChangeNotice,
+    ChangePoint,
     FieldFrame,
     MeterReading,
     RegisterRequest,
@@ -71,6 +74,7 @@ _STATUS: Final = create_exact_range(OFFLINE, LEASED)
 _VOLTAGE_MPU: Final = create_exact_range(500, 1500)
 _LIMIT_W: Final = create_exact_range(0, MAX_HOME_POWER_W)
 _EXPORT_LIMIT_W: Final = create_exact_range(NO_GENERATION_W, MAX_HOME_POWER_W)
+_MAX_SERIES_AGE_S: Final = 86_400
 _AGE_MS: Final = create_exact_range(0, 86_400_000)
 _BLOCK_TIME_MS: Final = create_exact_range(-2 * 86_400_000, 2 * 86_400_000)
 _BATTERY_CHANGE_W: Final = create_exact_range(-MAX_HOME_POWER_W, MAX_HOME_POWER_W)
@@ -146,10 +150,28 @@ class FrameValidator:
                 for name, valid in _select_ranges(gateway, frame, self._default_ranges)
             },
             load_w=load_w,
+            change_series=self._validate_change_series(gateway, frame),
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),
         )
+
+    def _validate_change_series(self, gateway: Gateway, frame: Telemetry) -> list[ChangePoint]:
+        if len(frame.change_series) < 2:
+            return []
+        times_s, energy_ws, home_counts = np.array(frame.change_series, np.float64).T
+        # Each home's energy is rounded.
+        largest_w = self._ranges.sums.cell_change_w.high_threshold[gateway.cells].sum()
+        largest_ws = largest_w * np.diff(times_s) + len(gateway.home_indices)
+        is_valid = (np.diff(times_s) > 0) & (abs(energy_ws[1:]) <= largest_ws)
+        is_valid &= (home_counts[1:] >= 0) & (home_counts[1:] <= len(self._telemetry.status))
+        ages_s = frame.token.time_s - times_s
+        is_timely = ((ages_s >= 0) & (ages_s <= _MAX_SERIES_AGE_S)).all()
+        if is_valid.all() and is_timely and len(times_s) <= MAX_CHANGE_POINT_COUNT:
+            return frame.change_series
+        message = "sent a change_series with an impossible time, energy or home count"
+        self._alarms.set_gateway_alarm(gateway, "change_series", message)
+        return []
 
     def _validate_releases(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray

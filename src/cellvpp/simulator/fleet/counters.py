@@ -1,5 +1,6 @@
 """The homes' energy counters. They integrate measured power, and a reboot resets them."""
 
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -8,12 +9,12 @@ from cellvpp.audit.true_state import ControllerState, HomePowers, compute_baseli
 from cellvpp.numerics.arrays import SOLAR, BoolArray, Int32Array
 from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel
 from cellvpp.numerics.vectorisation import narrow_int32
-from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS
+from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS, subtract_counters
 from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
 
 # Rows, in the order of `COUNTER_FIELDS`.
 _NET_EXPORT: Final = 0
-CHANGE: Final = 1
+_CHANGE: Final = 1
 _CURTAILED_DISPATCH: Final = 2
 _RECOVERED_FRACTION: Final = 0.97  # of its baseline, at which solar is back from a dispatch
 
@@ -21,8 +22,8 @@ _RECOVERED_FRACTION: Final = 0.97  # of its baseline, at which solar is back fro
 class EnergyCounters:
     """Arrays have shape (counters, homes).
 
-    Devices with a lag are integrated by the trapezoidal rule. The simulator moves instant devices
-    lazily, so their newest power counts for the whole time since the previous update.
+    A device with a lag keeps its power from one physics step to the next. The simulator moves
+    instant devices lazily, so their newest power counts for the time since the previous update.
     """
 
     def __init__(self, home_count: int, has_lag: bool, now_s: float) -> None:
@@ -32,16 +33,25 @@ class EnergyCounters:
         self.reboot_count = np.zeros(home_count, np.int16)
         self.updated_s, self._has_lag = now_s, has_lag
         self._previous_w = np.zeros(shape, np.int32) if has_lag else None
+        # Each is called with the homes' energy of change in a span, its start and its end.
+        self.observers: list[Callable[[Int32Array, float, float], None]] = []
         self._is_dispatched = np.zeros(home_count, np.bool_)
 
     def integrate_powers(
         self, measured: HomePowers, state: ControllerState, now_s: float, is_step: bool
     ) -> None:
         """Devices with a lag are measured only at physics steps."""
-        if is_step or not self._has_lag:
-            duration_s, self.updated_s = np.float32(now_s - self.updated_s), now_s
+        if is_step or (not self._has_lag and now_s > self.updated_s):
+            start_s, self.updated_s, start_ws = (
+                self.updated_s,
+                now_s,
+                self.energy_ws[_CHANGE].copy(),
+            )
             arrays = self._is_dispatched, self._previous_w, self.energy_ws
-            _integrate_powers(measured, state, duration_s, *arrays)
+            _integrate_powers(measured, state, np.float32(now_s - start_s), *arrays)
+            change_ws = subtract_counters(self.energy_ws[_CHANGE], start_ws)
+            for observe_energy in self.observers:
+                observe_energy(change_ws, start_s, now_s)
         if is_step and not self._has_lag:
             self.read_ws[:] = self.energy_ws
 
@@ -61,8 +71,7 @@ def _add_energy(
 ) -> None:
     mean_w = np.float32(power_w)
     if previous_w is not None:
-        mean_w = np.float32(0.5) * (mean_w + np.float32(previous_w[row, home]))
-        previous_w[row, home] = power_w
+        mean_w, previous_w[row, home] = np.float32(previous_w[row, home]), power_w
     total_ws = narrow_int32(energy_ws[row, home] + np.int32(np.rint(mean_w * duration_s)))
     energy_ws[row, home] = total_ws & (COUNTER_MODULUS - 1)
 
@@ -82,7 +91,7 @@ def _integrate_powers(
         net_export_w = narrow_int32(total_w - measured.load_w[home])
         _add_energy(energy_ws, previous_w, _NET_EXPORT, home, net_export_w, duration_s)
         change_w = narrow_int32(total_w - compute_baseline_w(measured, state, home))
-        _add_energy(energy_ws, previous_w, CHANGE, home, change_w, duration_s)
+        _add_energy(energy_ws, previous_w, _CHANGE, home, change_w, duration_s)
     for home in range(len(is_dispatched)):
         baseline_w = compute_baseline(measured, state.applied_w, home).power_w[SOLAR]
         solar_w = measured.actual_w[SOLAR, home]

@@ -74,6 +74,7 @@ class ShardGateway:
         self.meters = Meters(
             homes.sensors.powers, homes.leases.state, self._home_start, homes.polled.is_direct
         )
+        homes.counters.observers.append(self.meters.record_energy)
         self._meter_period_s, self._has_meter_timer = 0.0, False
         self._head_node: int | None = None  # that sent the newest poll of a named version
         self._every_home = np.ones(len(shard.homes), np.bool_)
@@ -167,7 +168,9 @@ class ShardGateway:
 
     def _send_telemetry(self, node_id: int) -> None:
         token = Token(self._settings.boot_id, self._scheduler.now_s)
-        self._send(node_id, self.telemetry.create_telemetry(self._scope.header, token))
+        frame = self.telemetry.create_telemetry(self._scope.header, token)
+        points = self.meters.list_change_points(token.time_s - self.link.max_delay_s)
+        self._send(node_id, replace(frame, change_series=points))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if self._dispatch and self._dispatch.is_delivering(node_id, frame):

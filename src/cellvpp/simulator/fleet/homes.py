@@ -176,6 +176,8 @@ class SimulatedHomes:
         self._deferred, self._deferred_frame = [], None
 
     def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
+        if not self.leases.has_new_commands:  # the present powers have lasted until `time_s`
+            self.counters.integrate_powers(self.sensors.powers, self.leases.state, time_s, False)
         is_accepted = self.leases.accept_setpoints(
             frame, self.equipment.table, is_delivered & self.polled.is_direct, time_s
         )

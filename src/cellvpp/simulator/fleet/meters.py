@@ -11,6 +11,7 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
+from cellvpp.market.offers import sum_spans
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
     UNKNOWN,
@@ -22,11 +23,13 @@ from cellvpp.numerics.arrays import (
 )
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, MAX_CHANGE_POINT_COUNT, ChangePoint
 from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.uplink import Uplink, compute_buckets
 
 CHANGE_THRESHOLD_W: Final = 100
+_KEPT_SERIES_S: Final = CHANGE_SERIES_S + 5  # its end lags by the link delay
 
 # Rows of a reading.
 _CHANGE: Final = 0
@@ -75,6 +78,7 @@ class Meters:
         self._noticed_w = np.zeros(home_start[-1], np.int32)
         self._factor = np.ones(len(home_start) - 1, np.float32)
         self._is_frozen = np.zeros(len(self._factor), np.bool_)
+        self.change_points: list[ChangePoint] = []
         self._frozen_sums = np.zeros((_KIND_CHANGE.stop, len(self._factor)), np.int32)
 
     @property
@@ -105,6 +109,21 @@ class Meters:
         )
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
+
+    def record_energy(self, change_ws: Int32Array, start_s: float, end_s: float) -> None:
+        """Add a span of the reachable direct homes' energy, and drop the oldest."""
+        cell_ws = sum_spans(change_ws * self._is_reachable, self._home_start) * self._factor
+        frozen_ws = self._frozen_sums[_CHANGE] * (end_s - start_s)
+        total_ws = round(np.where(self._is_frozen, frozen_ws, cell_ws).sum())
+        points = self.change_points or [ChangePoint(start_s, 0, 0)]
+        if end_s > points[-1].time_s:
+            points.append(ChangePoint(end_s, total_ws, int(np.count_nonzero(self._is_reachable))))
+        self.change_points = [each for each in points if each.time_s > end_s - _KEPT_SERIES_S]
+
+    def list_change_points(self, arrived_s: float) -> list[ChangePoint]:
+        """Return the spans that ended by `arrived_s`, whose readings every link has delivered."""
+        points = [each for each in self.change_points if each.time_s <= arrived_s]
+        return points[-MAX_CHANGE_POINT_COUNT:]
 
     def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
         """Replace the reports of the polled homes that are due. One that is not served has none."""

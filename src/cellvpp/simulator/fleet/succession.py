@@ -56,6 +56,8 @@ class ShardSuccession:
             self._move_telemetry(old, copier)
         old, copier = self._sources[0]
         for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
+            points = old.gateways.members[gateway_id].meters.change_points
+            new.gateways.members[gateway_id].meters.change_points = points
             if frame := old.gateways.members[gateway_id].polled_envelopes:
                 new.gateways.members[gateway_id].polled_envelopes = self._remap_envelopes(frame)
 
