@@ -35,7 +35,7 @@ def read_power_w(path):
     return int(float(re.findall(r"power_w=(\S+)", path.read_text())[-1]))
 
 
-def test_client_follows_its_lease_and_lapses_with_the_gateway(tmp_path, port):
+def test_client_follows_its_lease_and_a_block_and_lapses_with_the_gateway(tmp_path, port):
     data, log, gateway_log = tmp_path / "data", tmp_path / "inverter.log", tmp_path / "gateway.log"
     scenario = write_scenario(tmp_path, grid={"homes": 100, "cells": 1, "feeders": 1})
     options = ("--data-dir", data, "--port", port)
@@ -95,6 +95,13 @@ def test_client_follows_its_lease_and_lapses_with_the_gateway(tmp_path, port):
         assert min(limit_w for _, limit_w in limits[first:]) > default_w
         assert "HTTP 4" not in log.read_text()
         assert not wait_for_json(f"cells/{home['cell']}")["alarms"]
+
+        schedule = ("--data-dir", data, "--duration", 300, "--net-export-mw", -1)
+        assert run_command("schedule", "add", *schedule).returncode == 0
+        wait_for_limits("export", lambda limits: limits[-1][1] == 0)
+        wait_for_json(home_path, lambda home: home["net_export_w"] == 0)
+        assert run_command("schedule", "cancel", "--data-dir", data).returncode == 0
+        first = len(wait_for_limits("export", lambda limits: limits[-1][1] > default_w)) - 1
 
         gateway.kill()
         limits = wait_for_limits("export", lambda limits: limits[-1][1] <= default_w)

@@ -2,7 +2,7 @@ import pytest
 
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.errors import RequestError
-from checks.harness.csip_aus import CLIENT, Gateway, create_register, encode_device
+from checks.harness.csip_aus import CLIENT, OTHER_CLIENT, Gateway, create_register, encode_device
 
 DEVICE = "C" * 40
 
@@ -52,3 +52,25 @@ def test_device_that_chose_its_home_stays_there_while_that_row_is_invalid(tmp_pa
     gateway.send_request("GET", f"/edev/{DEVICE}/derc", client=DEVICE)
 
     assert ">000002<" in gateway.send_request("GET", path, client=DEVICE)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_registered_client_of_a_home_in_no_register_is_served_a_default_without_power(
+    tmp_path, has_restarted
+):
+    """A restore can lose the model that added the home, and then no ledger charges its default."""
+    gateway = Gateway(tmp_path, (OTHER_CLIENT, CLIENT))
+    gateway.send_lease(1, export_w=4000, default_export_w=1500, default_import_w=1500)
+    assert gateway.get_default().DERControlBase_.opModExpLimW.value == 1500
+
+    if has_restarted:
+        gateway = Gateway(tmp_path, (OTHER_CLIENT, CLIENT), gateway.now_s, home_count=1)
+    gateway.header = 0, 0, 60_000_000
+    gateway.uplink.receive_frame(0, create_register(gateway.header, ["000000"]), gateway.now_s)
+    for _ in range(3):
+        gateway.get_telemetry()
+        gateway.now_s += 4
+
+    base = gateway.get_default().DERControlBase_
+    assert [base.opModExpLimW.value, base.opModImpLimW.value, base.opModGenLimW.value] == [0] * 3
+    assert not gateway.list_controls()
