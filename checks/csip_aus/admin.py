@@ -15,10 +15,11 @@ from envoy_schema.server.schema.sep2.event import EventStatusType
 
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, Schedule, ServedDefault
+from cellvpp.gateways.csip_aus.controls import ControlIssuer, Schedule, ServedDefault
 from cellvpp.gateways.csip_aus.documents import ControlBase, Event
 from cellvpp.gateways.csip_aus.evidence import Declarations
 from cellvpp.gateways.csip_aus.homes import HomeTable
+from cellvpp.gateways.csip_aus.planning import Control
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.gateways.csip_aus.resources import Resources
 from cellvpp.leases.terms import LeaseClass

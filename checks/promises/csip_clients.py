@@ -90,8 +90,11 @@ class CsipClient:
             await self._send_request(session, f"{device_path}/mup/01", self._encode_reading())
             await asyncio.sleep(POLLED_TERMS["renewal_s"])
 
+    def _get_export_w(self) -> int:
+        return min(self._solar_w, self.schedule.get_export_limit_w(time.time()))
+
     def _encode_reading(self) -> bytes:
-        export_w = min(self._solar_w, self.schedule.get_export_limit_w(time.time()))
+        export_w = self._get_export_w()
         return encode_document(
             "MirrorMeterReadingList",
             f"<MirrorMeterReading><mRID>{self._lfdi[:30]}00</mRID>"

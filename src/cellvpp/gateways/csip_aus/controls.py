@@ -1,21 +1,17 @@
-"""Turns leases into controls, and decides when a control releases the older leases.
+"""Tracks the controls and defaults that each client holds, and releases the older leases.
 
-A lease becomes one control, or with blocks several that follow each other without a gap:
-
-    now ---- envelope ---- block start ---- block limits ---- block end ---- envelope ---- lease end
-
-No control allows more than its lease's envelope, or ends after that lease.
+A lease is released only after a later control has started, its ramp has ended, a dated reading is
+inside its envelope, and the client has received that control's default.
 """
 
 import math
-import secrets
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.gateways.csip_aus.documents import ControlBase, Event
+from cellvpp.gateways.csip_aus.documents import ControlBase
 from cellvpp.gateways.csip_aus.evidence import (
     ENERGISE_MODE,
     FIXED_VAR_MODE,
@@ -23,54 +19,20 @@ from cellvpp.gateways.csip_aus.evidence import (
     Declarations,
     set_fault,
 )
-from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W, HomeTable
+from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W
+from cellvpp.gateways.csip_aus.planning import NO_POWER, Control, ControlPlanner, Limits
 from cellvpp.gateways.csip_aus.ramps import record_replaced_limits, record_started_limits
-from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
+from cellvpp.numerics.arrays import IMPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol import home_faults
 
-_STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
-_MAX_RAMP_RATE: Final = 2**16 - 1
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
 _UNCONFIRMED_POLL_COUNT: Final = 2  # after which a default without proof of receipt is a fault
-
-
-class Limits(NamedTuple):
-    """Magnitudes, except that `export_w` can be negative."""
-
-    export_w: int
-    import_w: int
-    is_energised: bool = True
-
-    @property
-    def forbids_generation(self) -> bool:
-        return self.export_w < 0 or not self.is_energised
-
-
-_NO_POWER: Final = Limits(0, 0)
-
-
-@dataclass(slots=True)
-class Control:
-    event: Event
-    limits: Limits = _NO_POWER
-    envelope: Limits = _NO_POWER  # differs from `limits` in a block
-    block_slot: int | None = None
-    served_s: float = -math.inf
-    shard: int = -1
-    lease_id: int = 0  # packed; 0 if the control must release nothing
-    default_version: int = 0
-    is_received: bool = False
-    started_s: float = math.inf  # when the client's response arrived, on the monotonic clock
-
-    @property
-    def is_live(self) -> bool:
-        return self.event.status in (EventStatusType.Scheduled, EventStatusType.Active)
 
 
 class ServedDefault(NamedTuple):
     base: ControlBase
     ramp_rate: int
-    limits: Limits = _NO_POWER
+    limits: Limits = NO_POWER
     version: int = -1
     enabled_modes: int = 0
 
@@ -88,48 +50,7 @@ class Schedule:
     confirmed_s: float = math.inf  # of the first
 
 
-class ControlIssuer:
-    """Unix time is the monotonic time plus `unix_offset_s`.
-
-    A step of the system clock therefore cannot extend the controls of clients that follow this
-    server's time.
-    """
-
-    def __init__(self, homes: HomeTable, unix_offset_s: float) -> None:
-        self._homes, self.unix_offset_s = homes, unix_offset_s
-
-    def compute_unix_time(self, monotonic_s: float) -> int:
-        return math.floor(monotonic_s + self.unix_offset_s)
-
-    def create_base(
-        self, home: int | None, declarations: Declarations, limits: Limits
-    ) -> ControlBase:
-        """The generation and load limits are always present, because py20305 keeps an omitted one.
-
-        `opModExpLimW` is a magnitude, so a negative export limit becomes a generation limit of 0.
-        """
-        installed_w, modes = self._get_installed_w(home), declarations.get_served_modes()
-        generation_w = declarations.rating_w or installed_w[EXPORT]
-        return ControlBase(
-            export_w=0 if limits.forbids_generation else limits.export_w,
-            import_w=limits.import_w,
-            generation_w=0 if limits.forbids_generation else generation_w,
-            load_w=max(*installed_w, declarations.rating_w or 1),
-            is_energised=limits.is_energised if modes & ENERGISE_MODE else None,
-            is_zero_var=bool(modes & FIXED_VAR_MODE),
-        )
-
-    def _get_installed_w(self, home: int | None) -> list[int]:
-        return [0, 0] if home is None else self._homes.rows["installed_w"][home].tolist()
-
-    def _compute_ramp_rate(self, home: int | None, declarations: Declarations) -> int:
-        """`setGradW` refers to the inverter's rating, but a limit can span every device's."""
-        installed_w = self._get_installed_w(home)
-        span_w = max(*installed_w, declarations.rating_w or 1)
-        least_rating_w = declarations.compute_least_rating_w(installed_w)
-        ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._homes.terms.settle_s, 1))
-        return min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
-
+class ControlIssuer(ControlPlanner):
     def serve_default(
         self, schedule: Schedule, home: int | None, declarations: Declarations, now_s: float
     ) -> ServedDefault:
@@ -148,7 +69,7 @@ class ControlIssuer:
             version = int(row["default_version"])
         default = ServedDefault(
             self.create_base(home, declarations, limits),
-            self._compute_ramp_rate(home, declarations),
+            self.compute_ramp_rate(home, declarations),
             limits,
             version,
             declarations.get_enabled_modes(),
@@ -273,7 +194,7 @@ class ControlIssuer:
         row = self._homes.rows[home]
         site_w, device_w = float(row["site_export_w"]), float(row["device_export_w"])
         export_w = device_w if math.isnan(site_w) else site_w
-        import_w = min(-site_w, row["installed_w"][1]) if math.isnan(device_w) else -device_w
+        import_w = min(-site_w, row["installed_w"][IMPORT]) if math.isnan(device_w) else -device_w
         export_limit_w = import_limit_w = 0
         has_forbidden_generation = device_w > POWER_TOLERANCE_W or not row["is_reading_complete"]
         for control in reversed(schedule.controls):
@@ -294,47 +215,13 @@ class ControlIssuer:
                     confirmed_time = schedule.confirmed_s + self.unix_offset_s
                     row["is_volt_var_disabled"] |= control.event.creation_time + 1 > confirmed_time
 
-    def _plan_controls(
-        self, home: int, declarations: Declarations, is_leaving_block: bool, now_s: float
-    ) -> list[Control]:
-        """Return the controls of the home's newest lease, in the order of time."""
-        row, now = self._homes.rows[home], self.compute_unix_time(now_s)
-        if row["expiry_s"] + self.unix_offset_s < now + 1:
-            return []
-        # The ledger charges the lease for `settle_s` after its end, so the client's ramp must fit.
-        limits_w = np.minimum(row["limits_w"], row["default_w"].clip(0) + row["ramp_span_w"])
-        envelope = Limits(int(limits_w[0]), int(limits_w[1]), bool(row["is_energised"]))
-        periods: list[tuple[float, Limits, int | None]] = []  # the end, limits and block of each
-        for slot, ((start_s, end_s), block_w) in enumerate(
-            zip(row["block_spans_s"], row["block_limits_w"], strict=True)
-        ):
-            if (block_w != UNKNOWN).any() and max(start_s, now_s) < end_s:
-                export_w, import_w = np.where(
-                    block_w == UNKNOWN, limits_w, block_w.clip(max=limits_w)
-                )
-                block = Limits(int(export_w), int(import_w), envelope.is_energised)
-                periods += (start_s, envelope, None), (end_s, block, slot)
-        controls: list[Control] = []
-        start, ramp_s = now, float(min(row["block_ramp_s"], self._homes.terms.settle_s))
-        for end_s, limits, block_slot in [*periods, (math.inf, envelope, None)]:
-            end = self.compute_unix_time(min(max(end_s, now_s), row["expiry_s"]))
-            if start < end:
-                base = self.create_base(home, declarations, limits)
-                if is_leaving_block or block_slot is not None:
-                    base = base._replace(ramp_s=ramp_s)
-                status = EventStatusType.Active if start == now else EventStatusType.Scheduled
-                event = Event(secrets.token_hex(12).upper(), base, now, start, end, now, status)
-                controls.append(Control(event, limits, envelope, block_slot, now_s))
-                start, is_leaving_block = end, block_slot is not None
-        return controls
-
     def _issue_controls(
         self, schedule: Schedule, home: int, declarations: Declarations, now_s: float
     ) -> None:
         row, terms, now = self._homes.rows[home], self._homes.terms, self.compute_unix_time(now_s)
         live = [each for each in schedule.controls if each.is_live and each.event.end_time > now]
         is_in_block = bool(live) and live[0].block_slot is not None
-        controls = self._plan_controls(home, declarations, is_in_block, now_s)
+        controls = self.plan_controls(home, declarations, is_in_block, now_s)
         if not controls or _list_terms(controls) == _list_terms(live):
             return
         for event in (control.event for control in live):

@@ -257,7 +257,7 @@ def interpret_measurement(
     return measurement._replace(
         values=values,
         is_complete=measurement.is_complete and not (has_unknown_sign or is_impossible),
-        may_release=measurement.may_release and not is_impossible,
+        is_trusted=measurement.is_trusted and not is_impossible,
     )
 
 

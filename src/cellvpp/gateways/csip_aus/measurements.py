@@ -35,7 +35,7 @@ class Measurement(NamedTuple):
     expiry_time: float
     is_complete: bool  # it has each declared active power, and all are of the same period
     is_site_signed: bool  # the site meter has shown that its power is no magnitude
-    may_release: bool  # each of its powers has a time of its own
+    is_trusted: bool  # each power is dated and possible, so it may release leases and count energy
     has_silent_meter: bool
     energy: SiteEnergy | None
 
@@ -120,8 +120,8 @@ class Meters:
     def _find_site_energy(
         self, site_ids: list[str], site: list[Sample], now: float
     ) -> SiteEnergy | None:
-        """Return None while a dated power, or a declared register of the same time, is missing."""
-        if not site or not all(sample.is_dated for sample in site):
+        """Return None while the power, or a declared register of the same time, is missing."""
+        if not site:
             return None
         time, duration_s = site[0].time, site[0].duration_s
         has_registers = any(_list_flows(self._points[mrid], "site_export_ws") for mrid in site_ids)

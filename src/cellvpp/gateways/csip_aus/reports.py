@@ -272,7 +272,7 @@ class ShardReport:
         is_solar_limited = (self._site_w >= export_limit_w) | np.isnan(self._solar_w)
         may_generate = get_followed_limits_w(rows, self._now_s)[:, EXPORT] >= 0
         is_solar_limited &= ~(rows["is_disconnected"] & may_generate)
-        may_lease = rows["is_leasable"] | (rows["faults"] == 0)
+        may_lease = rows["faults"] & (home_faults.UNKNOWN_LIMITS | home_faults.DISABLED_LIMIT) == 0
         return is_solar_limited & may_lease, (-self._site_w >= import_limit_w) & may_lease
 
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from cellvpp.gateways.csip_aus import discovery, evidence, schema
 from cellvpp.gateways.csip_aus.access import compute_sfdi
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer
+from cellvpp.gateways.csip_aus.controls import ControlIssuer
 from cellvpp.gateways.csip_aus.documents import (
     ProgramRenderer,
     parse_document,
@@ -29,6 +29,7 @@ from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable
 from cellvpp.gateways.csip_aus.loads import record_load
 from cellvpp.gateways.csip_aus.measurements import Meters, confirm_point
+from cellvpp.gateways.csip_aus.planning import Control
 from cellvpp.gateways.csip_aus.readings import (
     UsagePoint,
     define_channels,
@@ -478,8 +479,8 @@ class Resources:
         row["reading_expiry_s"] = measurement.expiry_time - offset_s
         row["is_reading_complete"] = measurement.is_complete
         record_load(row, self._homes.terms)
-        advance_counter(row, measurement.energy, offset_s)
-        if measurement.may_release:
+        if measurement.is_trusted:
+            advance_counter(row, measurement.energy, offset_s)
             self._issuer.release_leases(device.schedule, home)
 
 
