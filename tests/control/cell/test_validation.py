@@ -20,6 +20,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
     iterate_arrays,
 )
+from cellvpp.protocol.home_faults import ALARM_TEXTS, SLOW_RAMP, UNKNOWN_SIGN
 from cellvpp.protocol.requests import GetCapacity, GetCell, GetHome, GetReport, ListFeeders
 from cellvpp.protocol.views import Capacity, CellView, FeederTable, HomeView, Report
 from cellvpp.simulator.field_events import CutCells
@@ -285,6 +286,19 @@ def test_random_values_cost_only_their_gateway(seed):
         and (limits_w[:, 1] >= 0).all()
         and (limits_w <= largest_w[:, : limits_w.shape[2]]).all()
     )
+
+
+def test_each_fault_that_a_gateway_reports_of_a_home_is_an_alarm(tmp_path):
+    cluster = start_single_home(tmp_path, solar_w=5000)
+    faults = np.uint8([UNKNOWN_SIGN | SLOW_RAMP])
+    alter_frames(cluster, Telemetry, lambda frame: replace(frame, faults=faults))
+    cluster.run_for(8)
+    assert cluster.send_request(GetCell(0), CellView).alarms == [
+        f"home 0 (8 Hill Road) {ALARM_TEXTS[bit]}" for bit in (SLOW_RAMP, UNKNOWN_SIGN)
+    ]
+    cluster.network.drop_rules.clear()
+    cluster.run_for(17)
+    assert list_alarms(cluster) == []
 
 
 def test_homes_that_return_over_slow_links_raise_no_alarm():

@@ -46,6 +46,7 @@ from cellvpp.numerics.arrays import (
     UNKNOWN,
     BoolArray,
     Int32Array,
+    UInt8Array,
 )
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.vectorisation import narrow_int32
@@ -69,6 +70,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
     check_lengths,
 )
+from cellvpp.protocol.home_faults import ALARM_TEXTS
 
 _STATUS: Final = create_exact_range(OFFLINE, LEASED)
 _VOLTAGE_MPU: Final = create_exact_range(500, 1500)
@@ -134,6 +136,8 @@ class FrameValidator:
         for name, valid in (("status", _STATUS), ("voltage_mpu", _VOLTAGE_MPU)):
             status[self._report_faults(gateway, frame, name, valid, status != OFFLINE)] = OFFLINE
         is_online = status != OFFLINE
+        if frame.faults is not None:
+            self._report_home_faults(gateway, frame.faults * is_online)
         energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
         possible_w = self._ranges.home_load_w.select_rows(gateway.homes)
         load_w = self._clip_values(gateway, frame, "load_w", possible_w, is_online)
@@ -172,6 +176,12 @@ class FrameValidator:
         message = "sent a change_series with an impossible time, energy or home count"
         self._alarms.set_gateway_alarm(gateway, "change_series", message)
         return []
+
+    def _report_home_faults(self, gateway: Gateway, faults: UInt8Array) -> None:
+        homes = np.flatnonzero(faults)
+        for bit, text in ALARM_TEXTS.items():
+            if len(affected := homes[faults[homes] & bit != 0]):
+                self._alarms.set_alarm(gateway, "home", gateway.home_indices[affected], text)
 
     def _validate_releases(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
