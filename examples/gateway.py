@@ -22,6 +22,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -101,9 +102,18 @@ class Lease:
         return self.value if read_clock_s() + CONTROL_INTERVAL_S < self.expiry_s else None
 
 
+class Listing(NamedTuple):
+    """The newest register that had a home."""
+
+    shard: int | None
+    model_version: int
+    initial_export_w: int
+
+
 class Home:
-    def __init__(self, name, ratings_w, default_limits_w=(0, 0)):
+    def __init__(self, name, ratings_w, default_limits_w=(0, 0), listing=(None, 0, 0)):
         self.name, self.ratings_w, self.default_limits_w = name, ratings_w, tuple(default_limits_w)
+        self.listing = Listing(*listing)
         self.envelope, self.setpoints = Lease(), Lease()
         self.load_w = self.voltage_mpu = self.stored_wh = self.storable_wh = 0
         self.has_volt_var = True
@@ -221,17 +231,27 @@ class HomeStore:
         entries = json.loads(path.read_text()) if path.exists() else []
         self.homes = {home_id: Home(*fields) for home_id, *fields in entries}
 
-    def register_home(self, home_id, name, ratings_w, initial_export_w):
+    def register_home(self, home_id, name, ratings_w, listing):
         if home_id not in self.homes:
-            self.homes[home_id] = Home(name, ratings_w, (initial_export_w, 0))
+            self.homes[home_id] = Home(name, ratings_w, (listing.initial_export_w, 0))
         home = self.homes[home_id]
         home.name, home.ratings_w = name, ratings_w
+        if listing.model_version >= home.listing.model_version:
+            home.listing = listing
         return home
+
+    def reset_unlisted_homes(self, shard, model_version):
+        """No ledger charges a home that has left the model, as after a restore of an older one."""
+        for home in self.homes.values():
+            if home.listing.shard == shard and home.listing.model_version < model_version:
+                export_w = min(home.default_limits_w[0], home.listing.initial_export_w)
+                home.default_limits_w = export_w, 0
+        self.save_homes()
 
     def save_homes(self):
         """Exit on a failure, because a home must never report a default that is not stored."""
         entries = [
-            (home_id, home.name, home.ratings_w, home.default_limits_w)
+            (home_id, home.name, home.ratings_w, home.default_limits_w, home.listing)
             for home_id, home in self.homes.items()
         ]
         try:
@@ -250,7 +270,11 @@ class Register:
                 home_id,
                 names.read(frame["name_lengths"][index]).decode(),
                 {kind: frame[f"{kind}_w"][index] for kind in KINDS},
-                frame["initial_export_w"][index] if "initial_export_w" in frame else 0,
+                Listing(
+                    frame["shard"],
+                    frame["model_version"],
+                    frame["initial_export_w"][index] if "initial_export_w" in frame else 0,
+                ),
             )
             for index, home_id in enumerate(frame["home_ids"])
         ]
@@ -337,6 +361,8 @@ class Shard:
         self._store.save_homes()
 
     def _answer_poll(self, frame, register, reply):
+        if frame["model_version"] not in (ANY_VERSION, self._polled_version):
+            self._store.reset_unlisted_homes(frame["shard"], frame["model_version"])
         if frame["model_version"] != ANY_VERSION:
             self._polled_version, period_s = frame["model_version"], frame.get("meter_period_s")
             send_reading = partial(send_meter_reading, register, reply, None)

@@ -113,6 +113,35 @@ def test_home_keeps_its_lease_in_a_new_model_version(tmp_path):
     assert head.list_exports_w() == [4000, 0]
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_home_that_a_restored_model_lacks_gets_a_default_that_needs_no_charge(
+    tmp_path, monkeypatch, has_restarted
+):
+    head = ScriptedHead(tmp_path, [7, 8])
+    head.send_envelopes([2, 5], [4000] * 2, default_export_w=[1500] * 2, default_import_w=[900] * 2)
+    if has_restarted:
+        head.store = gateway.HomeStore(tmp_path / "homes")
+        head._shard = gateway.Shard(head.store)
+
+    head.change_model([7])
+
+    stored_homes = gateway.HomeStore(tmp_path / "homes").homes
+    assert [home.default_limits_w for home in stored_homes.values()] == [(1500, 900), (0, 0)]
+    monkeypatch.setattr(gateway, "read_clock_s", lambda: head.replies["token"][1] + 13)
+    for home in head.store.homes.values():
+        home.control_devices()
+    assert head.list_exports_w() == [1500, 0]
+
+
+def test_poll_of_an_earlier_version_resets_no_default(tmp_path):
+    head = ScriptedHead(tmp_path, [7])
+    head.change_model([7, 8])
+    head.send_envelopes([2, 5], [4000] * 2, default_export_w=[1500] * 2, default_import_w=[0] * 2)
+    head.send_frame("Poll", model_version=1)
+    assert head.replies["model_version"] == 1
+    assert head.store.homes[8].default_limits_w == (1500, 0)
+
+
 def test_home_moves_only_to_the_shard_of_a_newer_model_version(tmp_path):
     head = ScriptedHead(tmp_path, [7])
     head.send_envelopes([5, 5], [4000])
