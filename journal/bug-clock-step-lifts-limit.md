@@ -15,5 +15,6 @@ by that much, or until the next failover.
 
 **Test.** `tests/control/limits/test_expiry.py`.
 
-**Open.** A head that starts while most clocks are already ahead has no time that it can trust, and ends the limit early:
-`test_limit_outlasts_a_failover_while_every_clock_is_ahead`. No fix was tried.
+**A failover while most clocks were ahead** still ended a limit early, because the new head measured the remaining time by its wall
+clock. The table now has the `LogTime` of each limit, which replicas convert without wall clocks. After a restart of every replica, a step
+of the clocks and an outage of that length look the same.

@@ -17,6 +17,7 @@ import msgspec
 
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.messages import ConsensusMessage, is_bulk
+from cellvpp.consensus.storage import DrainFlags
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cluster.operations import ClusterOperations
 from cellvpp.control.cluster.placement import place_groups
@@ -157,6 +158,7 @@ class Cluster:
         self.checks_safety = True
         self.message_counts = Counter()
         self._events = []
+        self._drains = DrainFlags()  # stands for the dispatcher's log
         self._counter = itertools.count()
         for node in range(node_count):
             self.schedule_call(self.random.uniform(0, 0.05), self.start_node, node)
@@ -184,6 +186,16 @@ class Cluster:
     def start_node(self, node):
         self.processes[node] = Process(self, node)
         self._step_process(self.processes[node])
+
+    def set_drained(self, deciding_node, node, is_drained):
+        """Decide and announce a drain, as the dispatcher's head would on `deciding_node`."""
+        process = self.processes[deciding_node]
+        process.host.peers.merge_drains(self._drains)
+        self.announce_drains(deciding_node, process.operations.plan_drains(node, is_drained))
+
+    def announce_drains(self, node, drained_nodes):
+        self._drains = DrainFlags(self._drains.version + 1, frozenset(drained_nodes))
+        self.get_host(node).peers.merge_drains(self._drains)
 
     def add_node(self):
         self.infos.append(create_node_info(len(self.infos)))

@@ -10,7 +10,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.control.dispatcher import operator_log
 from cellvpp.protocol.operator_log import Operation
-from cellvpp.protocol.requests import DrainNode, ListOperations, Refusal
+from cellvpp.protocol.requests import ConfirmDisconnection, ListOperations, Refusal
 from cellvpp.runtime.tokens import add_personal_token
 from checks.harness.api import START_TIME, TOKENS, start_fake_cluster
 from checks.harness.processes import run_async
@@ -20,6 +20,10 @@ NAMED_TOKENS, PERSONAL_TOKEN = add_personal_token(TOKENS, "=operator-1", "operat
 
 def send_drain(cluster, **options):
     return cluster.send_request("POST", "/v1/nodes/2/drain", json={"is_drained": True}, **options)
+
+
+def send_disconnection(cluster):
+    return cluster.send_request("POST", "/v1/homes/2/disconnection", json={})
 
 
 def create_operation(index):
@@ -58,9 +62,9 @@ async def test_requests_are_listed_with_their_operator_time_and_outcome():
 async def test_without_a_quorum_only_urgent_requests_run_and_a_restarted_node_logs_them():
     async with start_fake_cluster() as cluster:
         node, cluster.has_log_quorum = cluster.nodes[0], False
-        assert (await send_drain(cluster))[0] == 200
+        assert (await send_disconnection(cluster))[0] == 200
         assert (await cluster.send_request("DELETE", "/v1/limits/north"))[0] == 503
-        assert node.requests == [DrainNode(2)]
+        assert node.requests == [ConfirmDisconnection(2)]
         await node.stop_server()
         cluster.has_log_quorum = True
         recorder = OperationRecorder(node, node.node_directory / "operations")
@@ -68,7 +72,7 @@ async def test_without_a_quorum_only_urgent_requests_run_and_a_restarted_node_lo
         await asyncio.sleep(0)
         task.cancel()
     assert {(each.kind, each.outcome) for each in cluster.operator_log.operations} == {
-        ("drain", "done"),
+        ("confirm_disconnection", "done"),
         ("lift_limit", "refused"),
     }
 
@@ -78,13 +82,15 @@ async def test_record_of_an_urgent_request_survives_the_loss_of_its_node():
     async with start_fake_cluster(3) as cluster:
         log, cluster.has_log_quorum = cluster.operator_log, False
         await cluster.nodes[2].stop_server()
-        assert (await send_drain(cluster))[0] == 200
+        assert (await send_disconnection(cluster))[0] == 200
         await cluster.nodes[0].stop_server()
         cluster.has_log_quorum = True
         async with asyncio.timeout(30):
             while list(cluster.nodes[1].node_directory.rglob("*.json")):
                 await asyncio.sleep(0.05)
-    assert [(each.kind, each.outcome) for each in log.operations] == [("drain", "done")]
+    assert [(each.kind, each.outcome) for each in log.operations] == [
+        ("confirm_disconnection", "done")
+    ]
 
 
 @run_async
@@ -93,7 +99,7 @@ async def test_only_a_recovery_runs_with_its_record_on_one_disk():
         cluster.has_log_quorum = False
         for node in cluster.nodes[1:]:
             await node.stop_server()
-        status, error = await send_drain(cluster)
+        status, error = await send_disconnection(cluster)
         assert (status, error["outcome_unknown"], cluster.nodes[0].requests) == (503, False, [])
         status, _ = await cluster.send_request("POST", "/v1/recovery", json={"lost_nodes": [1, 2]})
         assert status == 200

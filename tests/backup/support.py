@@ -7,7 +7,7 @@ from cellvpp.backup.layout import BackupDirectory
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Snapshot
-from cellvpp.consensus.storage import DrainRecord, generate_checkpoint
+from cellvpp.consensus.storage import DrainCounts, generate_checkpoint
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.state import FeederState
@@ -38,7 +38,7 @@ def write_backup(operator, path, age=timedelta(hours=1), drained_node_ids=(), hi
         states += [FeederState(shard), CellState(shard)]
     for group, nodes in enumerate(operator.load_config().placement):
         snapshot = Snapshot(Position(1, 1), Membership(nodes), states[group].create_snapshot())
-        records = [DrainRecord(dict.fromkeys(drained_node_ids, 1))]
+        records = [DrainCounts(dict.fromkeys(drained_node_ids, 1))]  # as up to 0.5.0
         records += generate_checkpoint(group, 1, snapshot)
         content = encode_frame(records, EXPORTED_SEGMENT)
         write_file_atomically(backup.get_checkpoint_file(group), content)

@@ -141,7 +141,7 @@ class FaultInjector:
     def toggle_drain(self, node):
         process = self.cluster.processes[node]
         with contextlib.suppress(InputError):
-            process.operations.set_drained(node, not process.host.peers.is_drained(node))
+            self.cluster.set_drained(node, node, not process.host.peers.is_drained(node))
 
     def repair_faults(self, _=None):
         cluster = self.cluster

@@ -41,13 +41,13 @@ def test_disk_and_memory_stay_flat_and_checkpoints_add_little(cluster):
 
 def test_idle_group_and_drain_flags_survive_segment_reuse(cluster):
     commit_commands(cluster, 1, group=1)
-    cluster.call_host(0, lambda host: host.set_drained(7, True))
+    cluster.announce_drains(0, [7])
     commit_commands(cluster, 400)
     state = log_store.LogStore(
         next(iter(cluster.disks[1].durable_files)).parent, cluster.disks[1]
     ).recover()
     assert min(cluster.disks[1].durable_files).stem != "0000000001"
-    assert state.drain_counts == {7: 1}
+    assert state.drains.drained_nodes == {7}
     for group, replica in cluster.get_host(1).replicas.items():
         stored = state.groups[group]
         assert (stored.term, stored.log.last) == (replica.term, replica.log.last)

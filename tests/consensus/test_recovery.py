@@ -208,7 +208,7 @@ def test_restarted_nodes_name_and_recover_a_lost_node_that_was_added_later():
         cluster.add_node()
     cluster.run_for(3.0)
     for node in (0, 1):
-        cluster.processes[2].operations.set_drained(node, True)
+        cluster.set_drained(2, node, True)
     cluster.run_until(lambda: not (cluster.get_host(0).replicas or cluster.get_host(1).replicas))
     cluster.run_for(1.0)
     cluster.kill_node(4)
@@ -252,7 +252,7 @@ def test_restarted_node_reports_that_a_moved_group_waits_for_dead_nodes():
         cluster.add_node()
     cluster.run_for(1.0)
     for node in range(3):
-        cluster.processes[3].operations.set_drained(node, True)
+        cluster.set_drained(3, node, True)
     cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
     cluster.run_for(1.0)
     for node in range(3, 6):
@@ -272,7 +272,7 @@ def test_group_that_left_its_first_nodes_restarts_after_the_loss_of_every_replic
     cluster = start_cluster(0, 7, heartbeat_s=0.2)
     first_nodes = set(cluster.placement[0])
     for node in first_nodes:
-        cluster.processes[node].operations.set_drained(node, True)
+        cluster.set_drained(node, node, True)
     cluster.run_for(20)
     for node in first_nodes:
         cluster.kill_node(node)
@@ -311,12 +311,11 @@ def move_group_and_restart_first_nodes(drained_nodes=()):
         cluster.add_node()
     cluster.run_for(3.0)
     for node in range(3):
-        cluster.processes[3].operations.set_drained(node, True)
+        cluster.set_drained(3, node, True)
     cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
     for node in range(3, 6):
         cluster.kill_node(node)
-    for node in [0, 1, 2, *drained_nodes]:
-        cluster.call_host(0, lambda host, node=node: host.set_drained(node, node in drained_nodes))
+    cluster.announce_drains(0, drained_nodes)
     cluster.run_for(3.0)
     del cluster.infos[3:]
     for node in range(3):
@@ -373,7 +372,7 @@ def upgrade_after_a_move(is_outdated=False):
         cluster.add_node()
     cluster.run_for(3.0)
     for node in range(3):
-        cluster.processes[3].operations.set_drained(node, True)
+        cluster.set_drained(3, node, True)
     cluster.run_until(lambda: sorted(describe_group(cluster, 3).replicas) == [3, 4, 5], 120)
     cluster.run_for(1.0)
     cluster.commit_command()
@@ -474,8 +473,7 @@ def test_tombstone_on_an_old_disk_does_not_count_as_an_unknown_node():
 
     def move_replica(node):
         expected_nodes = sorted({0, 1, 2, 3} - {node})
-        operations = cluster.processes[expected_nodes[0]].operations
-        operations.set_drained(node, True)
+        cluster.set_drained(expected_nodes[0], node, True)
         cluster.run_until(
             lambda: sorted(describe_group(cluster, expected_nodes[0]).replicas) == expected_nodes,
             120,
@@ -484,7 +482,7 @@ def test_tombstone_on_an_old_disk_does_not_count_as_an_unknown_node():
 
     move_replica(first)
     old_disks = {node: copy.deepcopy(cluster.disks[node]) for node in range(4) if node != second}
-    cluster.processes[second].operations.set_drained(first, False)
+    cluster.set_drained(second, first, False)
     cluster.run_for(1.0)
     move_replica(second)
     cluster.checks_safety = False

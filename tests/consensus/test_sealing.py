@@ -107,12 +107,12 @@ def test_group_that_was_sealed_while_a_replica_moved_survives_a_failure():
     cluster = start_cluster(0, 4, replace_after_s=5.0)
     leader, follower, drained = cluster.placement[0]
     [learner] = {0, 1, 2, 3}.difference(cluster.placement[0])
-    operations, log = cluster.processes[leader].operations, cluster.get_host(leader).replicas[0].log
-    operations.set_drained(drained, True)
+    log = cluster.get_host(leader).replicas[0].log
+    cluster.set_drained(leader, drained, True)
     cluster.run_until(lambda: learner in log.membership.nodes, step_s=1e-4)
     cluster.kill_node(learner)
     cluster.run_until(lambda: log.membership.is_sealed)
-    operations.set_drained(drained, False)
+    cluster.set_drained(leader, drained, False)
     cluster.run_until(cluster.is_healthy)
     cluster.kill_node(follower)
     cluster.run_for(1.0)

@@ -1,5 +1,6 @@
 """A refused write never takes effect, whichever copies of it are delayed or lost."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -165,4 +166,5 @@ def test_drain_that_applied_and_was_reversed_is_not_reported_as_refused():
     for is_drained in (True, False):
         cluster.submit_request(0, DrainNode(3, is_drained), responses.append)
     cluster.wait_until(lambda: len(responses) == 2)
-    assert responses[0].reason == "outcome_unknown"
+    states = [msgspec.json.decode(each, type=Status).nodes[3].state for each in responses]
+    assert states == ["draining", "up"]

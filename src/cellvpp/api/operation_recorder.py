@@ -30,7 +30,7 @@ _RETRY_INTERVAL_S: Final = 1.0
 _FLUSH_TIMEOUT_S: Final = 3.0
 _MAX_LISTED_ID_COUNT: Final = 100
 # These protect the network or repair the cluster, so they must not need the dispatcher's quorum.
-_URGENT_KINDS: Final = ("derate", "confirm_disconnection", "drain", "recover")
+_URGENT_KINDS: Final = ("derate", "confirm_disconnection", "recover")
 
 _logger = logging.getLogger(__name__)
 

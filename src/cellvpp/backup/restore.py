@@ -27,7 +27,6 @@ from cellvpp.consensus.log import Log
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Snapshot
 from cellvpp.consensus.storage import (
-    DrainRecord,
     HighWaterMarks,
     Record,
     RecoveredState,
@@ -114,9 +113,9 @@ def _read_checkpoints(
     """
     checkpoints = list(map(backup.read_checkpoint, range(len(config.placement))))
     placement = _get_placement(checkpoints)
-    drain_counts = checkpoints[DISPATCHER_GROUP].drain_counts
+    drains = checkpoints[DISPATCHER_GROUP].drains
     used_ids = {node_id for node_ids in placement.values() for node_id in node_ids}
-    undrained = [node for node in config.active_nodes if drain_counts.get(node.id, 0) % 2 == 0]
+    undrained = [node for node in config.active_nodes if not drains.includes_node(node.id)]
     used = [node for node in undrained if node.id in used_ids]  # the others may have been down
     nodes = next(
         each for each in (used, undrained, config.active_nodes) if len(each) >= config.replicas
@@ -169,12 +168,12 @@ def restore_logs(
     version = advance_counter(index.version)
     index = renumber_index(index, version, floor)
     dispatcher.model = dispatcher.model._replace(active=ModelId(version, save_index(store, index)))
-    terms, recoveries, drain_counts = {}, {}, {}
+    terms, recoveries, drains = {}, {}, read_checkpoint(DISPATCHER_GROUP).drains
     for group in range(Topology(index).group_count):
         checkpoint = read_checkpoint(group)
         stored = checkpoint.groups[group]
         if group == DISPATCHER_GROUP:
-            parts, drain_counts = dispatcher.create_snapshot(), checkpoint.drain_counts
+            parts = dispatcher.create_snapshot()
         else:
             parts = _restore_shard_group(store, index, group, stored.snapshot_parts or [])
         membership = Membership(stored.log.membership.nodes, stored.log.membership.voters)
@@ -190,9 +189,7 @@ def restore_logs(
         )
     sequence = advance_counter(dispatcher.last_sequence, counters.SEQUENCES_PER_EPOCH)
     for log in logs.values():
-        _write_records(
-            log, [DrainRecord(drain_counts), HighWaterMarks(terms, sequence, recoveries)]
-        )
+        _write_records(log, [drains, HighWaterMarks(terms, sequence, recoveries)])
     return index
 
 

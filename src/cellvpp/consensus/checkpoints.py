@@ -14,7 +14,6 @@ from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.snapshots import ChunkReader
 from cellvpp.consensus.storage import (
-    DrainRecord,
     EntriesRecord,
     TombstoneRecord,
     WriteBatch,
@@ -78,7 +77,7 @@ class Checkpointer:
         """Rewrite all durable state. Yield the group after each chunk."""
         self._log_bytes = self._checkpoint_bytes = 0
         self._outbox.records += [
-            DrainRecord(self._peers.drain_counts),
+            self._peers.drains,
             self._peers.high_water.marks,
             *self._tombstones.values(),
         ]

@@ -33,7 +33,6 @@ from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.recovery import Recovery
 from cellvpp.consensus.replica_table import ReplicaTable
 from cellvpp.consensus.storage import (
-    DrainRecord,
     HighWaterMarks,
     Record,
     RecoveredState,
@@ -94,7 +93,6 @@ class ReplicaHost:
         self.high_water = peers.high_water
         self._table = ReplicaTable(placement, recovered, create_machine, outbox, self.high_water)
         self.replicas = replicas = self._table.replicas
-        self._batch_drain_counts = peers.drain_counts  # as of the newest write batch
         self._first_nodes = {node for nodes in placement.values() for node in nodes}
         for node in sorted(self._first_nodes | self.high_water.marks.added_nodes):
             peers.add_node(node)
@@ -150,7 +148,6 @@ class ReplicaHost:
 
     def confirm_durable(self, batch_id: int, now_s: float) -> None:
         self._outbox.confirm_batch(batch_id)
-        self.peers.confirm_drain_counts(self._batch_drain_counts)
         self._write_ticks, self._is_withdrawn = 0, False
         self._deliver_own_messages(now_s)
 
@@ -176,7 +173,6 @@ class ReplicaHost:
         may_write = self._group_commit.admit_write(outbox.records, now_s)
         if batch := outbox.take_batch() if may_write else None:
             self._checkpointer.written_batches.append(batch)
-            self._batch_drain_counts = self.peers.drain_counts
         return Ready(
             self._pauses.filter_messages(outbox.take_messages()),
             batch,
@@ -204,7 +200,7 @@ class ReplicaHost:
         if not (replica and replica.leader and replica.leader.is_serving):
             return None
         checkpoint = generate_checkpoint(group, replica.term, replica.create_snapshot())
-        return itertools.chain([DrainRecord(self.peers.drain_counts)], checkpoint)
+        return itertools.chain([self.peers.drains], checkpoint)
 
     def describe_cluster(self) -> ClusterHealth:
         return describe_cluster(self.replicas, self.peers, self._directory, self.recovery)
@@ -237,11 +233,6 @@ class ReplicaHost:
         self._directory.targets = targets
         self._maintenance.succession.update_ranks()
         self._maintenance.unsettled_groups.update(self.replicas)
-
-    def set_drained(self, node: int, is_drained: bool) -> None:
-        """Set a flag that every node learns and stores."""
-        if self.peers.is_drained(node) != is_drained:
-            self.peers.merge_drain_counts({node: self.peers.drain_counts.get(node, 0) + 1})
 
     def report_lost_logs(self, used_term: int) -> None:
         """Stop every group until an operator accepts that logs up to `used_term` are lost."""

@@ -7,7 +7,7 @@ import msgspec
 from cellvpp.consensus.log import Entry, Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Chunk
-from cellvpp.consensus.storage import HighWaterMarks
+from cellvpp.consensus.storage import DrainFlags, HighWaterMarks
 
 
 class GroupMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -144,16 +144,12 @@ class HeadRank(NamedTuple):
 
 
 class Announcement(msgspec.Struct, frozen=True, array_like=True):
-    """All that a node tells the cluster. It replaces the node's lower versions.
-
-    `drain_counts` is how often each node's drain flag has been toggled: odd means drained. The
-    sender has stored these counts.
-    """
+    """All that a node tells the cluster. It replaces the node's lower versions."""
 
     version: int
     claims: list[Claim]
     is_stopping: bool
-    drain_counts: dict[int, int]
+    drains: DrainFlags
     declined_groups: dict[int, int] = {}  # costs; a replica with a lower one should lead instead
     load: NodeLoad = NodeLoad()
     survey: Survey | None = None

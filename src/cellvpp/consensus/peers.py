@@ -19,7 +19,7 @@ from cellvpp.consensus.messages import (
 )
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.rollback import advance_bound, check_progress, merge_heartbeat
-from cellvpp.consensus.storage import DrainRecord, RecoveredState, RecoveryDecision
+from cellvpp.consensus.storage import DrainFlags, RecoveredState, RecoveryDecision
 from cellvpp.consensus.timing import ConsensusTiming
 
 # No election depends on a peer that shares no group, so it gets fewer heartbeats. An idle one
@@ -52,7 +52,6 @@ class Peer:
     head_ranks: dict[int, HeadRank] = field(default_factory=dict)
     groups_without_model: frozenset[int] = frozenset()
     load: NodeLoad = field(default_factory=NodeLoad)
-    stored_drain_counts: dict[int, int] | None = None
     survey: Survey | None = None
     latency: LinkLatency = field(default_factory=LinkLatency)
     silent_ticks: int = 0
@@ -84,7 +83,7 @@ class Peers:
         self.tick_count = 0
         self.now_s = -math.inf
         self.takeover_ticks = 0  # what remains of this node's time to start its new heads
-        self.drain_counts = self._stored_drain_counts = recovered.drain_counts
+        self.drains = recovered.drains
         self.high_water = HighWaterTracker(outbox, recovered.high_water_marks, read_term_floor)
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
@@ -98,7 +97,7 @@ class Peers:
         self._timing = timing
         period_ticks = max(timing.missed_heartbeat_limit // _HEARTBEATS_PER_TIMEOUT, 1)
         self._neighbour_period_ticks = min(period_ticks, _MAX_NEIGHBOUR_PERIOD_TICKS)
-        self._announcement = Announcement(1, [], False, self.drain_counts)
+        self._announcement = Announcement(1, [], False, self.drains)
         self.sent_sequence = 0
 
     def add_node(self, node: int) -> None:
@@ -127,7 +126,7 @@ class Peers:
         )
 
     def is_drained(self, node: int) -> bool:
-        return self.drain_counts.get(node, 0) % 2 == 1
+        return self.drains.includes_node(node)
 
     def accepts_heads(self, node: int) -> bool:
         peer = self.by_node.get(node)
@@ -198,24 +197,11 @@ class Peers:
         fast_count = sum(not (peer and peer.latency.is_slow) for peer in peers)
         return fast_count < membership.quorum_size <= len(peers)
 
-    def merge_drain_counts(self, counts: dict[int, int]) -> None:
-        known = self.drain_counts
-        if newer := {node: count for node, count in counts.items() if count > known.get(node, 0)}:
-            self.drain_counts = known | newer
-            self._outbox.records.append(DrainRecord(self.drain_counts))
-
-    def confirm_drain_counts(self, stored_counts: dict[int, int]) -> None:
-        """Announce `stored_counts`, which are now durable, if they are new."""
-        if stored_counts is not self._stored_drain_counts:
-            self._stored_drain_counts, self.is_announcement_stale = stored_counts, True
-
-    def count_drain_copies(self, node: int) -> int:
-        """Return how many reachable nodes have stored this node's drain flag for `node`."""
-        copies = [peer.stored_drain_counts for peer in self.by_node.values() if peer.is_reachable]
-        return sum(
-            counts is not None and counts.get(node) == self.drain_counts.get(node)
-            for counts in (self._stored_drain_counts, *copies)
-        )
+    def merge_drains(self, drains: DrainFlags) -> None:
+        """Store `drains` and pass them on, unless they are known."""
+        if (merged := self.drains.merge_flags(drains)) != self.drains:
+            self.drains, self.is_announcement_stale = merged, True
+            self._outbox.records.append(merged)
 
     def announce_groups_without_model(self, groups: frozenset[int]) -> None:
         if groups != self.groups_without_model:
@@ -226,7 +212,7 @@ class Peers:
             self._announcement.version + 1,
             claims,
             self.is_stopping,
-            self._stored_drain_counts,
+            self.drains,
             self.declined_groups,
             self._load,
             self.survey,
@@ -317,9 +303,8 @@ class Peers:
             return None
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
         peer.declined_groups, peer.load = announcement.declined_groups, announcement.load
-        peer.stored_drain_counts = announcement.drain_counts
         peer.groups_without_model = announcement.groups_without_model
-        self.merge_drain_counts(announcement.drain_counts)
+        self.merge_drains(announcement.drains)
         peer.survey, peer.head_ranks = announcement.survey, announcement.head_ranks
         if peer.survey:
             self._add_members(peer.survey)

@@ -138,7 +138,9 @@ class Recovery:
             group in survey.removals and not (log and log.last >= survey.removals[group])
             for _, survey in self._list_surveys()
         )
-        candidate_count = 1 + len(self._peers.by_node) - removal_count
+        peers = self._peers
+        known_nodes = {peers.identity.node, *peers.by_node, *peers.drains.revoked_nodes}
+        candidate_count = len(known_nodes) - removal_count
         replica_count = len(self._directory.get_first_membership(group).nodes)
         return removal_count > 0 and candidate_count < replica_count
 

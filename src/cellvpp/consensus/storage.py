@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from cellvpp.consensus.log import ORIGIN, Entry, Log, Position
 from cellvpp.consensus.membership import Membership
@@ -50,10 +51,31 @@ class TombstoneRecord(GroupRecord, frozen=True, tag=4):
     vote_floor: Position
 
 
-class DrainRecord(msgspec.Struct, frozen=True, array_like=True, tag=5):
-    """The cluster's drain flags, as in `Announcement`."""
+class DrainCounts(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    """The drain flags as releases up to 0.5.0 stored them. Counts only rose; odd means drained."""
 
-    drain_counts: dict[int, int]
+    counts: dict[int, int]
+
+    def convert_to_flags(self) -> "DrainFlags":
+        revoked = frozenset(node for node, count in self.counts.items() if count == 2**62 - 1)
+        counts = {node: count for node, count in self.counts.items() if node not in revoked}
+        drained = frozenset(node for node, count in counts.items() if count % 2)
+        return DrainFlags(sum(counts.values()), drained, revoked)
+
+
+class DrainFlags(msgspec.Struct, frozen=True, array_like=True, tag=7):
+    """The nodes that must hold no replica. A higher `version` replaces `drained_nodes`."""
+
+    version: int = 0
+    drained_nodes: frozenset[int] = frozenset()
+    revoked_nodes: frozenset[int] = frozenset()  # from the cluster files, so they only grow
+
+    def merge_flags(self, other: "DrainFlags") -> "DrainFlags":
+        newest = max(self, other, key=lambda flags: (flags.version, sorted(flags.drained_nodes)))
+        return replace(newest, revoked_nodes=self.revoked_nodes | other.revoked_nodes)
+
+    def includes_node(self, node: int) -> bool:
+        return node in self.drained_nodes or node in self.revoked_nodes
 
 
 class RecoveryDecision(NamedTuple):
@@ -98,7 +120,15 @@ class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
     reformations: dict[int, Reformation] = {}  # by group
 
 
-Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord | HighWaterMarks
+Record = (
+    TermRecord
+    | EntriesRecord
+    | ChunkRecord
+    | TombstoneRecord
+    | DrainCounts
+    | DrainFlags
+    | HighWaterMarks
+)
 
 
 def generate_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[ChunkRecord]:
@@ -148,7 +178,7 @@ class RecoveredState:
 
     def __init__(self) -> None:
         self.groups: dict[int, StoredGroup] = {}
-        self.drain_counts: dict[int, int] = {}
+        self.drains = DrainFlags()
         self.high_water_marks = HighWaterMarks({}, 0)
         self.incarnation: int | None = None  # as the log's marker has chosen it
         self.log_bytes = 0
@@ -156,8 +186,8 @@ class RecoveredState:
         self._assemblers: defaultdict[int, ChunkAssembler] = defaultdict(ChunkAssembler)
 
     def replay_record(self, record: Record) -> None:
-        if isinstance(record, DrainRecord):
-            self.drain_counts = record.drain_counts
+        if isinstance(record, DrainCounts | DrainFlags):
+            self.drains = record.convert_to_flags() if isinstance(record, DrainCounts) else record
             return
         if isinstance(record, HighWaterMarks):
             self.high_water_marks = record

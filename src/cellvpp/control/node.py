@@ -73,9 +73,10 @@ from cellvpp.protocol.messages import (
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import (
     BackgroundRead,
+    DrainNode,
     LogOperation,
-    OperatorRequest,
     PostTarget,
+    RecoverGroups,
     Refusal,
     Request,
     Response,
@@ -150,7 +151,7 @@ class ControlNode:
             self._estimate_takeover_s,
             lambda: compute_epoch_floor(settings.read_wall_clock()),
         )
-        self.cluster = Cluster(settings, self.replicas, self._scheduler)
+        self.cluster = Cluster(settings, self.replicas)
         self._connectivity = Connectivity(settings, self.replicas, self._scheduler)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
@@ -227,7 +228,7 @@ class ControlNode:
 
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
         self._scheduler.now_s = now_s
-        if isinstance(request, OperatorRequest):
+        if isinstance(request, RecoverGroups):
             self.cluster.handle_request(request, lambda result: respond(_encode_response(result)))
         else:
             self._router.submit(request, respond)
@@ -397,6 +398,8 @@ class ControlNode:
         if group != call.group:
             if isinstance(group, Refusal) and topology.index.version >= call.model_version:
                 respond(group)
+        elif isinstance(call.request, DrainNode) and self.cluster.drains:
+            self.cluster.drains.handle_call(call, call.request, respond)
         elif isinstance(call.request, WriteRequest | LogOperation):
             head.handle_call(call, respond)
         else:
@@ -474,6 +477,7 @@ class ControlNode:
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:
         self._recovery.start_dispatcher_epoch(context, state)
+        self.cluster.start_dispatcher_epoch(context, state)
         return self._roles.dispatcher(context, state)
 
     def _remove_replica(self, group: int) -> None:

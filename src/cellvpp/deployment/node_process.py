@@ -17,8 +17,7 @@ import uvloop
 
 from cellvpp.consensus.migration import add_forced_terms, add_restore_decisions
 from cellvpp.consensus.rollback import RollbackError
-from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control.cluster.operations import REVOKED_DRAIN_COUNT
+from cellvpp.consensus.storage import DrainFlags, RecoveredState
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
 from cellvpp.control.warm_up import compile_kernels
@@ -134,8 +133,8 @@ def _drain_revoked_nodes(recovered: RecoveredState, config: ClusterConfig) -> No
 
     It then hands over its heads. Otherwise no restarted node could catch up in their groups.
     """
-    revoked_counts = dict.fromkeys(config.revoked_nodes, REVOKED_DRAIN_COUNT)
-    recovered.drain_counts = recovered.drain_counts | revoked_counts
+    revoked = DrainFlags(revoked_nodes=frozenset(config.revoked_nodes))
+    recovered.drains = recovered.drains.merge_flags(revoked)
 
 
 def _create_settings(

@@ -285,7 +285,7 @@ class OldLeasesExpired(Entry, frozen=True, tag=23):
 class ModelChange(Entry, frozen=True, tag=24):
     """Replaces the dispatcher's record of the newest change."""
 
-    id: int  # a packed `LeaseId`, so it also grows after a loss of entries
+    id: int  # from `compute_first_version`, so it also grows after a loss
     request_id: str
     model: ModelId
     options: ChangeOptions
@@ -306,12 +306,13 @@ class ModelChange(Entry, frozen=True, tag=24):
 class LimitTable(Entry, frozen=True, tag=30):
     """Replaces the operator limits. They name ids, so they hold in every model version."""
 
-    version: int = 0  # a packed `LeaseId`, so it also grows after a loss of entries
+    version: int = 0  # from `compute_first_version`, so it also grows after a loss
     limits: dict[int, OperatorLimit] = {}  # by the version that set each
     deletion_version: int = 0  # the newest that lifted one
     repeat_versions: dict[int, int] = {}  # by key of `limits`: the newest that set it unchanged
     lift_versions: dict[str, int] = {}  # by name, of the newest lifts, oldest first
     unnamed_lift_version: int = 0  # the newest that `lift_versions` omits, unless that is empty
+    set_times: dict[int, LogTime] = {}  # by key of `limits`; 0.5.0 stored none
 
 
 class OfflineLoads(Entry, frozen=True, tag=32):
@@ -329,9 +330,7 @@ class FrozenReadings(Entry, frozen=True, tag=34):
 
 
 class FalseIds(Entry, frozen=True, tag=35):
-    """Replaces the telemetry fields in which gateways have lately reported an unissued id."""
-
-    fields: tuple[tuple[int, str], ...] = ()  # (gateway id, field name)
+    """Changes nothing. Only the logs of version 0.5.0 contain it."""
 
 
 class SampleTime(Entry, frozen=True, tag=40):
@@ -345,6 +344,13 @@ class LoggedOperation(Entry, frozen=True, tag=60):
     """Adds an operator's request, or its outcome, to the operator log."""
 
     operation: Operation
+
+
+class Drains(Entry, frozen=True, tag=61):
+    """Replaces the nodes that an operator has drained."""
+
+    version: int = 0
+    node_ids: frozenset[int] = frozenset()
 
 
 class CurtailmentDigest(Entry, frozen=True, tag=31):
@@ -399,6 +405,7 @@ DispatcherEntry = (
     | EpochStart
     | ChildEvidence
     | LoggedOperation
+    | Drains
     | Schedule
 )
 
@@ -421,7 +428,6 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     sent_id: LeaseId | None = None
     sample_time: SampleTime | None = None
     frozen_readings: FrozenReadings | None = None
-    false_ids: FalseIds = FalseIds()
     commands: list[tuple[CommandTerms, Int32Array]] | None = None  # None from 0.5.0 and earlier
     homes: HomeEvidence | None = None
     blocks: AcceptedBlocks | None = None
@@ -461,6 +467,7 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     change_ids: dict[str, int] = {}  # by the id of each request that started or joined a change
     previous_client_sequence: int = 0
     unmetered_sequences: list[int] | None = None  # None from 0.4.0 and earlier
+    drains: Drains = Drains()
     feeders: ChildEvidence | None = None
     schedules: dict[str, Schedule] = {}  # by resource
     last_post: tuple[str, int] | None = None  # its client and sequence; None from 0.5.0 and earlier

@@ -221,7 +221,6 @@ WriteRequest = (
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome | RankElements
-OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget
     | GetReport
@@ -239,10 +238,11 @@ HeadRequest = (
     | ModelRequest
     | LimitRequest
     | ScheduleRequest
+    | DrainNode
     | LogOperation
     | ListOperations
 )
-Request = HeadRequest | OperatorRequest
+Request = HeadRequest | RecoverGroups
 
 
 class Refusal(msgspec.Struct, frozen=True):

@@ -33,7 +33,7 @@ def test_drained_node_stays_empty_through_a_full_restart_until_it_is_undrained()
     cluster = start_cluster(0, 4, shard_count=4, head_return_s=1.0)
     initial = describe_nodes(cluster)
     cluster.start_load(0.5)
-    cluster.processes[0].operations.set_drained(1, True)
+    cluster.set_drained(0, 1, True)
     cluster.run_until(lambda: describe_nodes(cluster, 2)[1].state == "drained")
     cluster.run_for(0.1)
     for node in range(4):
@@ -41,7 +41,7 @@ def test_drained_node_stays_empty_through_a_full_restart_until_it_is_undrained()
     cluster.run_for(5.0)
     assert cluster.is_healthy()
     assert cluster.get_host(1).replicas == {}
-    cluster.processes[3].operations.set_drained(1, False)
+    cluster.set_drained(3, 1, False)
     cluster.run_until(lambda: describe_nodes(cluster) == initial)
 
 
@@ -62,7 +62,7 @@ def test_former_nodes_cannot_form_a_group_that_has_moved_away():
         cluster.add_node()
     cluster.run_for(1.0)
     for node in range(3):
-        cluster.processes[3].operations.set_drained(node, True)
+        cluster.set_drained(3, node, True)
     cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
     cluster.commit_command()
     cluster.cut_links = {(new, old) for new in range(3, 6) for old in range(3)}
@@ -105,9 +105,9 @@ def test_unsafe_commands_are_refused():
     cluster = start_cluster()
     operations = cluster.processes[0].operations
     with pytest.raises(InputError, match="there is no node 9"):
-        operations.set_drained(9, True)
+        operations.plan_drains(9, True)
     with pytest.raises(InputError, match="leave 2 reachable nodes for 3 replicas"):
-        operations.set_drained(1, True)
+        operations.plan_drains(1, True)
     with pytest.raises(InputError, match="node 1 is reachable"):
         cluster.processes[0].force_recovery([1])
     cluster.kill_node(1)
@@ -183,7 +183,7 @@ def test_refused_drain_names_the_looping_node_and_the_remaining_time():
     restart_periodically(cluster, 3, 5, 3.0)
     operations = cluster.processes[0].operations
     with pytest.raises(InputError, match=r"2 stable nodes .* node 3 has restarted .* [78] s; wait"):
-        operations.set_drained(2, True)
+        operations.plan_drains(2, True)
     cluster.run_for(9.0)
     assert operations.describe_node_shortage(2) is None
 
@@ -200,7 +200,7 @@ def test_brief_or_infrequent_restarts_move_no_replica(count, period_s):
 
 def test_drained_node_does_not_replace_a_dead_one():
     cluster = start_cluster(0, 4, shard_count=4, replace_after_s=2.0)
-    cluster.processes[0].operations.set_drained(1, True)
+    cluster.set_drained(0, 1, True)
     cluster.run_until(lambda: describe_nodes(cluster)[1].state == "drained")
     cluster.kill_node(3)
     cluster.run_for(10.0)

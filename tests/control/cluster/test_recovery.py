@@ -1,17 +1,13 @@
 """A cluster that has lost committed entries reuses no epoch and no sequence."""
 
-from functools import partial
-
 import pytest
 
-from cellvpp.control.cluster.operations import REVOKED_DRAIN_COUNT
 from cellvpp.leases.terms import NO_LEASE_ID
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import LEASED, GatewayFrame
-from cellvpp.protocol.requests import DrainNode, ListReports, RecoverGroups, Refusal
+from cellvpp.protocol.requests import ListReports, RecoverGroups
 from cellvpp.protocol.views import Report, ReportPage, Status
 from tests.control.support import hold_messages, restart_every_node, start_cluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S, hold_packets
 
 pytestmark = pytest.mark.usefixtures("current_clock")
@@ -174,74 +170,6 @@ def test_restart_with_one_empty_disk_needs_no_recover():
     assert [each.sequence for each in stored] == [sequence, report.sequence]
 
 
-def test_confirmed_drain_survives_the_loss_of_the_answering_node():
-    cluster = start_cluster(nodes=5)
-    cluster.nodes[0].fsync_s = 0.1
-    packets = hold_packets(cluster, lambda packet: packet.source == 0)
-    cluster.loop.call_later(0.15, cluster.network.drop_rules.clear)
-    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=0), Status)
-    cluster.kill_node(0)
-    cluster.run_for(1)
-    assert packets
-    assert cluster.get_status().nodes[4].state in ("draining", "drained")
-
-
-def test_drain_flag_that_no_other_node_can_store_is_not_confirmed():
-    cluster = start_cluster(nodes=5)
-    isolate_nodes(cluster, [0])
-    cluster.run_for(2)
-    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=1), Status)
-    response = cluster.send_request(DrainNode(4, is_drained=False), Status, node_id=0)
-    assert response.reason == "outcome_unknown"
-
-
-def test_concurrent_drains_leave_enough_nodes_for_the_replicas():
-    cluster, responses = start_cluster(nodes=4), []
-    for node_id in (0, 1):
-        cluster.submit_request(node_id, DrainNode(node_id), responses.append)
-    cluster.wait_until(lambda: len(responses) == 2)
-    assert any(isinstance(response, Refusal) for response in responses)
-
-
-@pytest.mark.parametrize(("node_count", "drain_count"), [(4, 2), (4, 4), (5, 2), (5, 3), (6, 4)])
-def test_as_many_concurrent_drains_succeed_as_the_replicas_allow(node_count, drain_count):
-    cluster, responses = start_cluster(nodes=node_count), {}
-    cluster.nodes[-1].fsync_s = 0.1
-    for node_id in range(drain_count):
-        cluster.submit_request(node_id, DrainNode(node_id), partial(responses.__setitem__, node_id))
-    cluster.wait_until(lambda: len(responses) == drain_count)
-    accepted = {node_id for node_id, response in responses.items() if isinstance(response, bytes)}
-    assert len(accepted) == node_count - 3
-    assert all(responses[node_id].reason == "conflict" for node_id in responses.keys() - accepted)
-    expected_states = ["drained" if each in accepted else "up" for each in range(node_count)]
-    cluster.wait_until(
-        lambda: [each.state for each in cluster.get_status().nodes] == expected_states
-    )
-
-
-@mark_known_issue("a drain needs no majority of the nodes, so it can miss another")
-def test_drains_in_both_halves_of_a_partition_leave_enough_nodes():
-    cluster = start_cluster(nodes=6)
-    cluster.network.drop_rules.append(
-        lambda packet: (
-            {packet.source, packet.destination} <= set(range(6))
-            and packet.source // 3 != packet.destination // 3
-        )
-    )
-    cluster.run_for(2)
-    responses = [
-        cluster.send_request(DrainNode(drained), Status, node_id)
-        for drained, node_id in ((3, 0), (4, 0), (0, 3), (1, 3))
-    ]
-    assert any(isinstance(response, Refusal) for response in responses)
-
-
-def test_drain_is_confirmed_although_another_node_cannot_store_its_flag():
-    cluster = start_cluster(nodes=5)
-    cluster.nodes[3].fsync_s = 8.0
-    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=0), Status)
-
-
 def test_old_copies_on_every_disk_reuse_no_sequence():
     cluster = start_cluster()
     cursor = cluster.post_target(-0.1).sequence
@@ -332,19 +260,6 @@ def test_restart_with_late_gateways_needs_no_recover():
     cluster.run_for(5)
 
     assert post_and_verify_target(cluster).sequence > sequence
-
-
-def test_revoked_node_stays_drained():
-    cluster = start_cluster(nodes=4)
-    for is_drained in (True, False):
-        assert isinstance(cluster.send_request(DrainNode(3, is_drained), Status), Status)
-    cluster.nodes[0].process.machine.replicas.peers.merge_drain_counts({3: REVOKED_DRAIN_COUNT})
-    cluster.run_for(10)
-
-    for node_id in range(3):
-        refusal = cluster.send_request(DrainNode(3, is_drained=False), Status, node_id=node_id)
-        assert "node 3 is revoked" in refusal.message
-    assert cluster.get_status().nodes[3].state == "drained"
 
 
 def test_old_copies_on_the_disks_of_the_dispatcher_alone_wait_for_recover():

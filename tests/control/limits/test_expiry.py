@@ -7,7 +7,6 @@ import pytest
 
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
-from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -46,7 +45,6 @@ def offset_clock(cluster, node, ahead_nodes):
     node.settings = dataclasses.replace(node.settings, read_wall_clock=read_wall_clock)
 
 
-@mark_known_issue("a new head has no clock that it can trust")
 def test_limit_outlasts_a_failover_while_every_clock_is_ahead():
     cluster, ahead_nodes = start_cluster(), set()
     for node in cluster.nodes:
@@ -62,3 +60,7 @@ def test_limit_outlasts_a_failover_while_every_clock_is_ahead():
 
     [head] = cluster.list_heads(DISPATCHER_GROUP)
     assert head.state.limit_table.limits
+    cluster.run_for((expires_at - cluster.read_wall_clock()).total_seconds() - 1)
+    assert head.state.limit_table.limits
+    cluster.run_for(3)
+    assert not head.state.limit_table.limits

@@ -38,7 +38,6 @@ from cellvpp.protocol.entries import (
     CellSnapshot,
     CurtailmentDigest,
     EnergyDigest,
-    FalseIds,
     FrozenReadings,
     HeldBlocks,
     HomeEvidence,
@@ -73,7 +72,6 @@ class CellState:
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
         self.frozen_readings: FrozenReadings | None = None
-        self.false_ids = FalseIds()
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
         self.tracking: TrackingState | None = None
@@ -94,7 +92,7 @@ class CellState:
                 self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
-            case OfflineLoads() | FrozenReadings() | FalseIds() as record:
+            case OfflineLoads() | FrozenReadings() as record:
                 self._apply_telemetry_record(record)
             case SampleTime() as sample_time:
                 self.sample_time = sample_time
@@ -130,7 +128,6 @@ class CellState:
             sent_id=self.sent_id,
             sample_time=self.sample_time,
             frozen_readings=self.frozen_readings,
-            false_ids=self.false_ids,
             blocks=self.blocks,
         )
         return [ENCODER.encode(snapshot)]
@@ -144,7 +141,7 @@ class CellState:
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
-        self.frozen_readings, self.false_ids = snapshot.frozen_readings, snapshot.false_ids
+        self.frozen_readings = snapshot.frozen_readings
         self.blocks = snapshot.blocks
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
         self.commands, self.homes = snapshot.commands or [], HomeTable()
@@ -153,14 +150,12 @@ class CellState:
         if snapshot.homes:
             self.homes.apply_entry(snapshot.homes)
 
-    def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings | FalseIds) -> None:
+    def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings) -> None:
         match record:
             case OfflineLoads():
                 self.offline_loads = record
             case FrozenReadings():
                 self.frozen_readings = record
-            case FalseIds():
-                self.false_ids = record
 
     def _apply_digest(
         self, digest: HomeEvidence | CurtailmentDigest | EnergyDigest | AcceptedBlocks

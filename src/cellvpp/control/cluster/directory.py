@@ -2,46 +2,38 @@
 
 from cellvpp.consensus.health import NodeHealth
 from cellvpp.consensus.host import ReplicaHost
-from cellvpp.control.cluster.drains import PendingDrain
+from cellvpp.control.cluster.drains import DrainCoordinator
 from cellvpp.control.cluster.operations import ClusterOperations, UnknownNodeError
 from cellvpp.control.cluster.recovery import force_recovery
-from cellvpp.control.host.context import Respond
-from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.host.shedding import list_shed_work
 from cellvpp.errors import InputError
 from cellvpp.model.topology import DISPATCHER_GROUP, get_role
-from cellvpp.protocol.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
+from cellvpp.protocol.requests import RecoverGroups, Refusal
 from cellvpp.protocol.views import GroupStatus, NodeStatus, Status
 
 
 class Cluster:
-    """Answers status and operator requests, which need no group to have a head."""
+    """Answers status and recovery requests, which need no group to have a head."""
 
-    def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
+    def __init__(self, settings: NodeSettings, replicas: ReplicaHost) -> None:
         self._settings = settings
         self._replicas = replicas
-        self._scheduler = scheduler
+        self.drains: DrainCoordinator | None = None  # of this node's newest dispatcher head
         self.operations = ClusterOperations(settings, replicas)
         self.nodes = self.operations.nodes
         self.nodes[settings.node_id] = self.nodes[settings.node_id]._replace(pid=settings.pid)
 
-    def handle_request(self, request: OperatorRequest, respond: Respond) -> None:
+    def start_dispatcher_epoch(self, context: HeadContext, state: DispatcherState) -> None:
+        peers = self._replicas.peers
+        self.drains = DrainCoordinator(context, state, self.operations, peers, self.get_status)
+
+    def handle_request(self, request: RecoverGroups, respond: Respond) -> None:
         try:
-            match request:
-                case DrainNode():
-                    PendingDrain(
-                        self.operations,
-                        self._replicas.peers,
-                        self._scheduler,
-                        self.get_status,
-                        request,
-                        respond,
-                        self._settings.timing.request_timeout_s,
-                    ).start_request()
-                case RecoverGroups(lost_nodes):
-                    force_recovery(self._replicas, lost_nodes, self._settings.read_wall_clock())
-                    respond(self.get_status())
+            force_recovery(self._replicas, request.lost_nodes, self._settings.read_wall_clock())
+            respond(self.get_status())
         except UnknownNodeError as error:
             respond(Refusal("not_found", str(error)))
         except InputError as error:

@@ -1,7 +1,7 @@
 """Changes to the set of nodes: growth, draining and replacement.
 
 Every node computes the same target placement from the nodes that may hold replicas, and moves the
-groups that it leads towards it. No operation needs a quorum to start.
+groups that it leads towards it.
 """
 
 from typing import Final
@@ -15,7 +15,6 @@ from cellvpp.errors import InputError
 from cellvpp.model.topology import DISPATCHER_GROUP
 
 REVIEW_INTERVAL_S: Final = 1.0
-REVOKED_DRAIN_COUNT: Final = 2**62 - 1  # odd, and above any count that `set_drained` takes
 
 
 class UnknownNodeError(InputError):
@@ -29,7 +28,7 @@ def check_node(peers: Peers, node: int) -> None:
 
 
 class ClusterOperations:
-    """A command that raises `InputError` has changed nothing."""
+    """Knows which nodes may hold replicas."""
 
     def __init__(self, settings: NodeSettings, replicas: ReplicaHost) -> None:
         self.nodes: dict[int, NodeInfo] = {}
@@ -74,17 +73,15 @@ class ClusterOperations:
             )
             self._replicas.set_targets(targets)
 
-    def set_drained(self, node: int, is_drained: bool) -> None:
-        """Move every replica off `node`, or let it hold replicas again."""
-        if not is_drained and self._peers.drain_counts.get(node) == REVOKED_DRAIN_COUNT:
+    def plan_drains(self, node: int, is_drained: bool) -> frozenset[int]:
+        """Return the drained nodes with or without `node`, or raise `InputError`."""
+        drains = self._peers.drains
+        if not is_drained and node in drains.revoked_nodes:
             raise InputError(f"node {node} is revoked, so it cannot hold replicas again")
         check_node(self._peers, node)
         if is_drained and (shortage := self.describe_node_shortage(node)):
             raise InputError(shortage)
-        self._replicas.set_drained(node, is_drained)
-        # The count also rises with the clock, to override older requests that have not arrived.
-        time_ms = int(1000 * self._settings.read_wall_clock().timestamp())
-        self._peers.merge_drain_counts({node: 2 * time_ms + is_drained})
+        return drains.drained_nodes | {node} if is_drained else drains.drained_nodes - {node}
 
     def describe_node_shortage(self, node: int) -> str | None:
         """Return why `node` cannot be drained, if too few nodes would remain."""
@@ -104,27 +101,6 @@ class ClusterOperations:
             f"{'stable' if exclusions else 'reachable'} nodes for "
             f"{self._replica_count} replicas{''.join(exclusions)}; {advice}"
         )
-
-    def has_heard_earlier_drains(self, node: int) -> bool:
-        """Return whether each remaining node has announced the flag of `node`, with its others."""
-        count, by_node = self._peers.drain_counts[node], self._peers.by_node
-        return all(
-            (by_node[other].stored_drain_counts or {}).get(node) == count
-            for other in by_node.keys() & self._list_remaining_nodes(node)
-        )
-
-    def is_newest_drain(self, node: int) -> bool:
-        """Return whether no later request has drained another node. A tie goes by the node's id."""
-        counts = self._peers.drain_counts
-        return all(
-            (count, other) <= (counts[node], node)
-            for other, count in counts.items()
-            if self._peers.is_drained(other) and count != REVOKED_DRAIN_COUNT
-        )
-
-    def is_drain_flag_durable(self, node: int) -> bool:
-        """Return whether the drain flag of `node` is on as many disks as a committed entry."""
-        return 2 * self._peers.count_drain_copies(node) > self._replica_count
 
     def _list_remaining_nodes(self, drained_node: int) -> list[int]:
         nodes = filter(self._peers.is_reachable, self._list_eligible_nodes())

@@ -116,7 +116,10 @@ class LimitCoordinator:
                 self._refuse_request(refusal, respond)
                 return
             version = self._compute_next_version()
-            table = replace(table, version=version, limits=others | {version: limit})
+            set_times = {key: time for key, time in table.set_times.items() if key in others}
+            set_times[version] = self._context.create_log_time()
+            limits = others | {version: limit}
+            table = replace(table, version=version, limits=limits, set_times=set_times)
         elif not is_outdated:
             # The limit keeps its key, but a delayed request for other terms must now conflict.
             next_version = self._compute_next_version()
@@ -190,7 +193,7 @@ class LimitCoordinator:
         self._progress = {
             key: pair for key, pair in self._progress.items() if pair[1] > context.now_s
         }
-        expired_versions = self._expiry.find_expired_versions(self._proposed.limits)
+        expired_versions = self._expiry.find_expired_versions(self._proposed)
         if expired_versions and not self._is_comparing_tables():
             self._delete_limits(expired_versions, lambda: None)
         self._send_table()

@@ -1,14 +1,14 @@
 """Decides when an operator limit has expired, so that no step of one wall clock lifts it.
 
 Its time must have passed on a majority of the dispatcher's nodes. Those may share a machine, so the
-time that remained when this head first saw it must also have passed on the monotonic clock.
+time that remained when it was set must also have passed on the heads' monotonic clocks. Only after
+a restart of every replica do the wall clocks say how much of that has passed.
 """
 
-from collections.abc import Mapping
 from datetime import datetime
 
 from cellvpp.control.host.context import HeadContext
-from cellvpp.protocol.limits import OperatorLimit
+from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.messages import ClockQuery, ClockReading
 
 
@@ -23,12 +23,12 @@ class LimitExpiry:
     def handle_reading(self, reading: ClockReading) -> None:
         self._readings[reading.node] = reading.time
 
-    def find_expired_versions(self, limits: Mapping[int, OperatorLimit]) -> set[int]:
+    def find_expired_versions(self, table: LimitTable) -> set[int]:
         """Call this periodically, because the other nodes' readings arrive after a call."""
         context, now = self._context, self._context.settings.read_wall_clock()
-        expiries = {key: limit.expires_at for key, limit in limits.items() if limit.expires_at}
+        expiries = {key: each.expires_at for key, each in table.limits.items() if each.expires_at}
         self._deadlines_s = {
-            key: self._deadlines_s.get(key, context.now_s + (expires_at - now).total_seconds())
+            key: self._deadlines_s.get(key) or self._compute_deadline_s(table, key, expires_at)
             for key, expires_at in expiries.items()
         }
         due = {
@@ -47,3 +47,8 @@ class LimitExpiry:
             for key, expires_at in due.items()
             if 2 * sum(expires_at <= time for time in times) > len(nodes)
         }
+
+    def _compute_deadline_s(self, table: LimitTable, key: int, expires_at: datetime) -> float:
+        set_time = table.set_times.get(key) or self._context.create_log_time()
+        set_s = self._context.convert_log_time(set_time).expected_s
+        return set_s + expires_at.timestamp() - set_time.unix_s

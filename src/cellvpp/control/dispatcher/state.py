@@ -21,6 +21,7 @@ from cellvpp.protocol.entries import (
     ChildEvidence,
     DispatcherEntry,
     DispatcherSnapshot,
+    Drains,
     EpochStart,
     LimitTable,
     LoggedOperation,
@@ -60,6 +61,7 @@ class DispatcherState:
         self.archive = ReportArchive()
         self.unmetered_sequences: set[int] = set()  # of the reports that await a `Metered`
         self.operator_log = OperatorLog([])
+        self.drains = Drains()
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
@@ -76,12 +78,8 @@ class DispatcherState:
                 self.feeders, self.baselines_w = feeders, None
             case Metered() as metered:
                 self._add_metered(metered)
-            case LoggedOperation(operation):
-                self.operator_log.store_operation(operation)
-            case LimitTable() as table:
-                self.limit_table = table
-            case Schedule() as schedule:
-                self.schedules[schedule.resource] = schedule
+            case LoggedOperation() | Drains() | LimitTable() | Schedule() as command:
+                self._apply_command(command)
             case ModelChange() as change:
                 self.change, self.change_ids[change.request_id] = change, change.id
             case entry if isinstance(entry, ModelEntry):
@@ -114,6 +112,7 @@ class DispatcherState:
             change=self.change,
             change_ids=self.change_ids,
             limit_table=self.limit_table,
+            drains=self.drains,
             operations=self.operator_log.operations,
             previous_client_sequence=self._previous_client_sequence,
             unmetered_sequences=sorted(self.unmetered_sequences),
@@ -129,7 +128,7 @@ class DispatcherState:
         self.change_ids = header.change_ids
         if self.change:  # releases up to 0.4.0 stored no other request id
             self.change_ids[self.change.request_id] = self.change.id
-        self.limit_table = header.limit_table
+        self.limit_table, self.drains = header.limit_table, header.drains
         self.operator_log = OperatorLog(header.operations)
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
@@ -145,6 +144,17 @@ class DispatcherState:
         if header.unmetered_sequences is None:
             for report in self.archive.list_page(ListReports(1000, descending=True)).dispatches:
                 self._await_metered(report)
+
+    def _apply_command(self, entry: LoggedOperation | Drains | LimitTable | Schedule) -> None:
+        match entry:
+            case LoggedOperation(operation):
+                self.operator_log.store_operation(operation)
+            case Drains():
+                self.drains = entry
+            case LimitTable():
+                self.limit_table = entry
+            case Schedule():
+                self.schedules[entry.resource] = entry
 
     def _await_metered(self, report: Report) -> None:
         # A report without `expected_mw` is from before 0.3.0, and stays unchanged.
