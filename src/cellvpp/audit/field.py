@@ -91,7 +91,6 @@ class FieldAudit:
 
     def start_step(self, injections: Injections, load_var: Float32Array, now_s: float) -> None:
         """`load_var` is the part of `injections.reactive_var` that no device exports."""
-        self.network.observe_curves(now_s)
         for failure in self._steps.start_step(injections, load_var, now_s):
             self._record_failure(failure)
 

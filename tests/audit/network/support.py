@@ -64,7 +64,9 @@ def compute_export_w(voltage_pu, source_pu=SOURCE_PU):
 class NetworkHarness:
     """A test sets `load_w`, `device_w` and `source_pu`. Failures of both checkers accumulate."""
 
-    def __init__(self, grid, records=None, noncompliant_homes=(), curve_var=None, **planning):
+    def __init__(
+        self, grid, records=None, noncompliant_homes=(), curve_var=None, has_curve=None, **planning
+    ):
         count = grid.home_count
         self._powers = HomePowers(np.zeros(count, np.int32), *np.zeros((5, 3, count), np.int32))
         self.state = ControllerState(None, *np.zeros((5, 2, count), np.int32))
@@ -77,6 +79,7 @@ class NetworkHarness:
             grid, bool(records), np.int64(noncompliant_homes), lambda: self.clear_sky_w, curve_var
         )
         planning = {"direct_change": ChangeBound(load_step_kw=12)} | planning
+        world = world._replace(has_curve=None if has_curve is None else np.array(has_curve))
         limits = derive_network_limits(grid, Planning(power_factor=1, **planning))
         self.network = ShardNetwork(records or grid, world, limits, TIMING)
         recorder = Recorder(0, lambda: self.time_s, self.records.append)
@@ -99,7 +102,6 @@ class NetworkHarness:
                 load_w=self.load_w, status=self.status, token=Token(0, self.time_s)
             )
             self.network.reported_loads.record_loads(frame, np.arange(len(self.load_w)))
-            self.network.observe_curves(self.time_s)
             self.failures += self.steps.start_step(injections, load_var, self.time_s)
             solution = self._flow.try_solve_feeders(injections, range(1))
             self.failures += self.steps.check_feeders(solution, injections, range(1))

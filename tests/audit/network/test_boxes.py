@@ -191,35 +191,34 @@ def test_zero_import_near_a_voltage_collapse_is_no_worse_than_load_alone(load_w)
     assert harness.issue_limits(0) == []
 
 
+def build_curve_cell(source_pu):
+    """Return `build_three_phase_cell` with 10 kVA of solar at each home."""
+    grid = build_three_phase_cell(source_pu)
+    homes = grid.homes._replace(solar_w=np.full(3, 10_000, np.int32), battery_w=np.zeros(3, "i4"))
+    return grid._replace(homes=homes)
+
+
 @pytest.mark.parametrize(
-    ("curve_var", "limits_w", "is_safe"),
-    [(0, (23_000, 0), False), (-3000, (23_000, 0), True), (3000, (0, 12_000), False)],
+    ("has_curve", "export_w", "is_safe"),
+    [(False, 12_000, False), (True, 12_000, True), (True, 18_000, False)],
 )
-def test_volt_var_response_counts_only_for_the_upper_limit(curve_var, limits_w, is_safe):
+def test_settled_curve_relieves_the_upper_limit(has_curve, export_w, is_safe):
     grid = build_single_cell([-1], [5e-6 + 3e-6j], [0])
+    homes = grid.homes._replace(solar_w=np.int32([20_000]), battery_w=np.int32([0]))
+    grid = grid._replace(homes=homes, source_voltage_pu=np.float32([1.06]))
 
-    details = start_harness(grid, curve_var=np.float32([curve_var])).issue_limits(*limits_w)
+    details = start_harness(grid, has_curve=[has_curve]).issue_limits(export_w)
 
-    assert (not details) == is_safe
-
-
-@pytest.mark.parametrize("export_w", [400, 700])
-def test_limits_may_add_nothing_to_volt_var_response_that_breaks_another_phase(export_w):
-    grid, curve_var = build_three_phase_cell(source_pu=1.098), np.float32([-4000, 0, 0])
-    harness = start_harness(grid, curve_var=curve_var)
-
-    details = harness.issue_limits([0, export_w, export_w])
-
-    assert any("held envelopes" in detail for detail in details)
+    assert all("held envelopes" not in detail for detail in details) == is_safe
 
 
-def test_weaker_recent_response_excuses_no_box_that_the_strongest_breaks():
-    curve_var = np.zeros(3, np.float32)
-    harness = start_harness(build_three_phase_cell(source_pu=1.095), curve_var=curve_var)
-    curve_var[0] = -4000
-    harness.run_for(1)
+@pytest.mark.parametrize("has_curve", [False, True])
+def test_limits_may_add_nothing_to_a_settled_curve_that_breaks_another_phase(has_curve):
+    harness = start_harness(build_curve_cell(1.098), has_curve=[has_curve, False, False])
 
-    assert any("held envelopes" in detail for detail in harness.issue_limits([0, 100, 100]))
+    details = harness.issue_limits([0, 100, 100])
+
+    assert any("held envelopes" in detail for detail in details) == has_curve
 
 
 def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():

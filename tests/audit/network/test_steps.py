@@ -141,6 +141,18 @@ def test_volt_var_response_that_breaks_another_phase_is_a_violation(device_w):
     assert len(harness.list_excursions()) == 1
 
 
+@pytest.mark.parametrize(("source_pu", "passed_s"), [(1.098, 0), (1.04, 10)])
+def test_only_a_curve_that_lags_is_excused_and_only_for_10_s(source_pu, passed_s):
+    """At 1.04 pu the curve would absorb nothing. A source of 1.098 pu keeps it absorbing."""
+    curve_var, grid = np.float32([-4000, 0, 0]), build_three_phase_cell(source_pu)
+    harness = NetworkHarness(
+        grid, curve_var=curve_var, has_curve=[True, False, False], voltage_max_pu=source_pu + 0.002
+    )
+
+    assert harness.run_for(passed_s) == []
+    assert len(harness.run_for(2)) == 1
+
+
 def test_commanded_absorption_is_not_excused_as_volt_var_response():
     no_var = np.zeros(3, np.float32)
     harness = NetworkHarness(build_three_phase_cell(source_pu=1.098), curve_var=no_var)

@@ -177,6 +177,7 @@ def test_moved_homes_that_are_offline_bring_their_leases_to_the_new_shard():
 
 def test_offline_removed_home_blocks_until_it_is_confirmed_disconnected():
     cluster = start_cluster(CutCells(at_s=0, cells=6, link="devices"))
+    cluster.run_for(cluster.scenario.timing.lease_expiry_s)  # a live lease can block too
     index = compile_change(cluster, removed_homes=3)
     start_change(cluster, index, timeout_s=25)
     assert {home.is_removed for home in wait_for_stage(cluster, "aborted").blocking_homes} == {True}

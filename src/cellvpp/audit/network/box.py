@@ -32,6 +32,7 @@ class Box(NamedTuple):
     maximum_w: Int32Array
     absorbed_var_per_kw: Int32Array | None = None  # of net export inside the limit
     curve_var: Float32Array | None = None  # exported by volt-var response
+    curve_va: Float32Array | None = None  # the rating of the running inverters with a curve
 
     @classmethod
     def from_ratings(cls, grid: Grid, limits_w: Int32Array) -> "Box":
@@ -46,6 +47,14 @@ class Box(NamedTuple):
 
     def select_homes(self, homes: slice) -> "Box":
         return Box._make(None if array is None else array[homes] for array in self)
+
+    def add_responses(self, fractions: Float32Array) -> "Box":
+        """Export `fractions` of `curve_va` as var, which has priority within that rating."""
+        if (rating_va := self.curve_va) is None:
+            return self
+        ceiling_w = np.where(rating_va > 0, rating_va * np.sqrt(1 - fractions**2), np.inf)
+        maximum_w = np.minimum(self.maximum_w, ceiling_w).astype(np.int32)
+        return self._replace(curve_var=fractions * rating_va, maximum_w=maximum_w)
 
     def list_corners(self) -> list[int]:
         """Return all-import, then the mixed corners, then all-export."""

@@ -147,7 +147,7 @@ class Feeder:
                 detail = self._describe_constraint(worst, case, abs(load_alone.values[worst]))
                 yield Failure(kind, int(self.find_cells(mask).sum()), f"{detail} {context}")
 
-    def _solve_home_voltages_pu(self, injections: Injections) -> Float32Array:
+    def solve_home_voltages_pu(self, injections: Injections) -> Float32Array:
         self._flow.try_solve_feeders(injections, range(1))
         return self._flow.measure_home_voltages_pu()
 

@@ -7,6 +7,7 @@ from itertools import chain
 import numpy as np
 
 from cellvpp.audit.network.conditions import HISTORY_S, Conditions
+from cellvpp.audit.network.curves import settle_curves
 from cellvpp.audit.network.feeder import Feeder, intersect_masks
 from cellvpp.audit.network.load_bounds import (
     BranchTree,
@@ -33,11 +34,36 @@ class FeederStep:
         self.is_outside_band: BoolArray = is_lv_voltage & (self._voltage_excess_pu > 0)
         self.excess_pu = band.compute_excess_pu(self.actual.extremes_pu)  # by cell
 
-    def find_persistent(self, is_checked: BoolArray, duration_s: float) -> BoolArray:
-        """Mark what these device powers violate under every load and source of `duration_s`."""
+    def find_persistent(
+        self, is_checked: BoolArray, duration_s: float, may_lag: BoolArray | bool
+    ) -> BoolArray:
+        """Mark what these device powers violate under every load and source of `duration_s`.
+
+        A constraint that `may_lag` must also be violated with the curves settled.
+        """
         history, band = self._network.history, self._network.limits.normal
         past = history.iterate_past(self.feeder, history.now_s - duration_s)
-        return self._find_always_violated(is_checked & self.is_violated, band, past, duration_s)
+        is_found = self._find_always_violated(is_checked & self.is_violated, band, past, duration_s)
+        if (is_found & may_lag).any():
+            is_found &= ~(self._find_lagging() & may_lag)
+        return is_found
+
+    def _find_lagging(self) -> BoolArray:
+        """Mark the violated constraints that hold once the curves settle at these active powers."""
+        network, feeder, actual = self._network, self.feeder, self._injections
+        curve_var, curve_va = network.world.curve_var, network.compute_curve_va()
+        if curve_var is None or curve_va is None:
+            return np.zeros_like(self.is_violated)
+        rating_va = curve_va[feeder.homes]
+        other_var = actual.reactive_var - curve_var[feeder.homes]
+        settled = settle_curves(
+            rating_va,
+            lambda each: actual._replace(reactive_var=other_var + each * rating_va),
+            feeder.solve_home_voltages_pu,
+            np.zeros_like(other_var),
+        )
+        is_violated = feeder.check_case(settled, self._present.load_alone, network.limits.normal)
+        return np.asarray(self.is_violated & ~is_violated)
 
     def find_emergencies(self, is_checked: BoolArray) -> BoolArray:
         """Mark what is beyond the emergency band, without any change beyond the bound."""

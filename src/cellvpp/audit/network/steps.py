@@ -10,6 +10,7 @@ import numpy as np
 
 from cellvpp.audit.network import means
 from cellvpp.audit.network.conditions import HISTORY_S, Conditions
+from cellvpp.audit.network.curves import MAX_LAG_S
 from cellvpp.audit.network.excursions import (
     Excursion,
     ExcursionTracker,
@@ -128,8 +129,9 @@ class StepChecker:
             polled_s = max(self._network.polled_response_s, MAX_RELIEVABLE_S)
             is_direct = select_unreported(lambda item: not item.observation.needs_polled_homes)
             is_polled = select_unreported(lambda item: item.observation.needs_polled_homes)
+            may_lag = select_unreported(_may_lag)
             for mask, duration_s in ((is_direct, HISTORY_S), (is_polled, max(HISTORY_S, polled_s))):
-                yield step.find_persistent(mask, duration_s), _describe_history(duration_s)
+                yield step.find_persistent(mask, duration_s, may_lag), _describe_history(duration_s)
             mask = step.find_emergencies(select_unreported(lambda _: True))
             yield mask, _EMERGENCY_CONTEXT
             mask = select_unreported(lambda item: item.directly_relievable_s > MAX_RELIEVABLE_S)
@@ -152,7 +154,8 @@ class StepChecker:
         history_s, max_duration_s = max(HISTORY_S, polled_s), max(MAX_RELIEVABLE_S, polled_s)
 
         def iterate_rules() -> Iterator[tuple[BoolArray, str]]:
-            yield step.find_persistent(is_violated, history_s), _describe_history(history_s)
+            is_persistent = step.find_persistent(is_violated, history_s, _may_lag(excursion))
+            yield is_persistent, _describe_history(history_s)
             yield step.find_emergencies(is_violated), _EMERGENCY_CONTEXT
             is_late = excursion.duration_s > max_duration_s
             yield is_violated & is_late, f"for over {max_duration_s:g} s"
@@ -172,7 +175,8 @@ class StepChecker:
             return
         if not world.has_wrong_records:  # no reading shows their effect on a current
             mask = is_overloaded & _select_unreported(feeder, overloads, lambda _: True)
-            is_violated = step.find_persistent(mask, HISTORY_S)
+            may_lag = _select_unreported(feeder, overloads, _may_lag)
+            is_violated = step.find_persistent(mask, HISTORY_S, may_lag)
             yield from _report_violations(
                 step, overloads, is_violated, _describe_history(HISTORY_S)
             )
@@ -208,6 +212,10 @@ class StepChecker:
                 "and devices could have relieved it"
             )
             yield Failure("voltage", int(is_violated.sum()), detail)
+
+
+def _may_lag(excursion: Excursion) -> bool:
+    return excursion.duration_s <= MAX_LAG_S
 
 
 def _describe_history(duration_s: float) -> str:

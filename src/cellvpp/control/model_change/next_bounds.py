@@ -7,7 +7,7 @@ in, so the next model's N takes the active model's residuals.
 from collections import defaultdict
 from collections.abc import Generator
 from copy import copy
-from functools import reduce
+from functools import cached_property, reduce
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -16,6 +16,8 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.next_residuals import ResidualMapper
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
+from cellvpp.envelopes.curves.settling import CurveSolver
 from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.planned_state import restrict_state
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows, Gains
@@ -37,6 +39,7 @@ class Observation(NamedTuple):
     readings: Readings
     residual_pu: Float32Array
     rows: CellRows
+    responses: Responses | None = None
 
 
 class PlannedBounds:
@@ -80,14 +83,25 @@ class MeasuredBounds:
         self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
 
+    @cached_property
+    def _curves(self) -> CurveCorrection:
+        return CurveCorrection(self._model.tiers)
+
     def update_rows(self, observation: Observation, has_same_supply: BoolArray) -> Task:
         """`has_same_supply` marks the cells whose MV network is unchanged."""
         model, old_homes, tiers = self._model, self._old_homes, self._model.tiers
         self._margin_pu = min(self._margin_pu + _MARGIN_GROWTH_PU, _MAX_MARGIN_PU)
-        state = yield from self._estimate_state(observation, has_same_supply)
+        states = yield from self._estimate_states(observation, has_same_supply)
+        state = reduce(restrict_state, states)
         idle_w = self._active.register.installed_w - observation.rows.reach.capacity_w
         capacity_w = model.register.installed_w - remap_array(idle_w, old_homes, axis=1)
         capacity_w = np.maximum(capacity_w, model.register.battery_w).astype(np.float32)
+        if observation.responses:
+            responses = Responses._make(
+                remap_array(values, old_homes, axis=-1) for values in observation.responses
+            )
+            solver = CurveSolver.from_state(tiers, states[-1])
+            state = yield from self._curves.correct_state(solver, state, capacity_w, responses)
         unabsorbed_w = remap_array(observation.rows.trees.base_w, old_homes, np.inf) - state.load_w
         # Homes that the next model does not ask to absorb still do, until their first lease in it.
         tiers, trees = copy(tiers), tiers.cells.trees
@@ -131,10 +145,10 @@ class MeasuredBounds:
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
-    def _estimate_state(
+    def _estimate_states(
         self, observation: Observation, has_same_supply: BoolArray
-    ) -> Generator[None, None, State]:
-        """Return the state with the least room of all cases of `ResidualMapper`."""
+    ) -> Generator[None, None, list[State]]:
+        """Return any state at the planning bounds, and one for each case of `ResidualMapper`."""
         old_homes, tiers = self._old_homes, self._model.tiers
         readings = Readings(
             *(remap_array(values, old_homes, axis=-1) for values in observation.readings)
@@ -150,7 +164,7 @@ class MeasuredBounds:
         for index, residual_pu in enumerate(cases):
             state = yield from self._estimators[index].estimate_state(readings, residual_pu)
             states.append(state)
-        return reduce(restrict_state, states)
+        return states
 
     def _create_feeder_rows(
         self, rating_factor: Float32Array, floors_w: Int32Array, limits_w: Int32Array

@@ -214,16 +214,9 @@ def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array)
     return result
 
 
+@kernel
 def bound_load_effect(trees: Trees, load_w: Float32Array, is_single: bool) -> Float32Array:
     """Return the rows that added `load_w` uses: at any connections or, if `is_single`, at one."""
-    return bound_effect(trees, trees.slots["load_effect"], load_w, is_single)
-
-
-@kernel
-def bound_effect(
-    trees: Trees, effect: Float32Array, load_w: Float32Array, is_single: bool
-) -> Float32Array:
-    """Like `bound_load_effect`, with `effect` per unit of `load_w`, of shape (slots, P, 2)."""
     slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
     rows = np.zeros((2, len(trees.branches), phase_count, 2), np.float32)
     slot_w = np.zeros(len(slots), np.float32)
@@ -237,7 +230,7 @@ def bound_effect(
             slot_w[slot.parent] = max(above_w, power_w) if is_single else above_w + power_w
         for phase in range(phase_count):
             for row, side in ((VOLTAGE, 0), (VOLTAGE, 1), (FLOW, 1)):
-                per_w = slot.share[phase] if row else effect[index, phase, side]
+                per_w = slot.share[phase] if row else slot.load_effect[phase, side]
                 used = rows[row, slot.bus, phase, side]
                 added = max(per_w * power_w - used, 0) if is_single else per_w * power_w
                 rows[row, slot.bus, phase, side] = used + added

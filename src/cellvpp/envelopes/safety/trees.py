@@ -111,7 +111,6 @@ class Tier(NamedTuple):
     unmetered_pu: Float32Array  # the effect on each side of the bus's own branch
     unmetered_w: Float32Array  # the flow in each direction
     unmetered_var: Float32Array
-    absorption_effect: Float32Array  # (slots, P, 2) per var absorbed, on its own phases
     # (buses, 1, 1) the part of `unmetered_pu` from a zero sequence that `trees` has no term for
     zero_sequence_bound_pu: Float32Array | float = 0.0
 
@@ -300,9 +299,7 @@ def _build_tier(
         np.full(len(connection_set), EXPORT, np.uint8),
         np.full(len(connection_set), np.inf, np.float32),
     )
-    is_own_phase = shares[..., None] > 0
-    absorption_effect = subtract_parents(split_signs(-1j) * is_own_phase).astype(np.float32)
-    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu), absorption_effect)
+    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu))
 
 
 def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Float32Array:

@@ -1,17 +1,23 @@
 """Inverters with volt-var response, which their gateway disables unless it is fixed."""
 
+import numpy as np
+import opendssdirect as dss
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.numerics.arrays import EXPORT, IMPORT
-from cellvpp.protocol.requests import GetHome
-from cellvpp.protocol.views import HomeView
+from cellvpp.numerics.arrays import EXPORT
+from cellvpp.protocol.gateway_frames import Telemetry
+from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
-from tests.control.cell.leasing.plant import Plant
+from tests.control.cell.leasing.plant import CELL_GROUP, Plant
+from tests.control.cell.test_validation import alter_frames
+from tests.envelopes.cable import CABLE_SCRIPT
+from tests.simulator.virtual.clusters import start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
 UNBOUNDED_RESPONSE = pytest.mark.xfail(
@@ -75,23 +81,80 @@ def test_audit_reports_a_fixed_response_that_breaks_another_phase(tmp_path, monk
     assert "voltage" in {violation.kind for violation in list_violations(plant)}
 
 
-def test_only_import_is_reserved_until_a_gateway_reports_the_response_as_disabled(
-    tmp_path, monkeypatch
-):
+@pytest.mark.parametrize(
+    ("start_time", "events", "is_solar_running"),
+    [
+        ("01:00", [], False),
+        ("12:00", [CloudEdge(at_s=0, solar_systems=24, ramp_s=0, irradiance=0.01)], True),
+    ],
+    ids=["night", "dark-cloud"],
+)
+def test_only_running_inverters_count(start_time, events, is_solar_running):
+    cluster = start_cluster(*events, start_time=start_time, field=FIXED_RESPONSE)
+    cluster.run_for(8)
+
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    register = head.model.register
+    expected_va = register.battery_w + register.solar_w * is_solar_running
+    np.testing.assert_array_equal(head.envelopes.sample.responses.rating_va, expected_va)
+
+
+def test_shown_curves_add_export_and_absent_ones_do_not(tmp_path, monkeypatch):
     street = [1, 2, 3] * 8, 1, 15, 300  # the transformer's reactance dominates
-    planning = {"minimum_headroom_fraction": 1, "thermal_limits": False, "reactive_power": False}
-    plant = start_plant(tmp_path, monkeypatch, FieldSettings(), *street, **planning)
-    initial_w = plant.get_limits_w().sum(axis=1)
-    has_volt_var = plant.shard.homes.inverters.has_volt_var
+    planning = {"thermal_limits": False, "reactive_power": False}
+    disabled, fixed = (
+        start_plant(tmp_path, monkeypatch, field, *street, **planning)
+        for field in (FieldSettings(), FIXED_RESPONSE)
+    )
+    # A gateway that reports no capabilities, for inverters with no curve.
+    alter_frames(disabled.cluster, Telemetry, lambda frame: replace(frame, capabilities=None))
+    disabled_w = disabled.get_limits_w()[EXPORT].sum()
 
-    has_volt_var[:] = True
-    plant.run_for(20)
-    reserved_w = plant.get_limits_w().sum(axis=1)
-    home = plant.cluster.send_request(GetHome(0), HomeView)
-    has_volt_var[:] = False
-    plant.run_for(20)
+    assert disabled.run_for(40) == fixed.run_for(40) == 0
 
-    assert home.binding_constraint.endswith("import: the reserve for volt-var response")
-    assert 0 < reserved_w[IMPORT] < 0.9 * initial_w[IMPORT]
-    assert reserved_w[EXPORT] > 0.95 * initial_w[EXPORT]
-    assert plant.get_limits_w()[IMPORT].sum() > reserved_w[IMPORT] / 0.9
+    assert disabled.get_limits_w()[EXPORT].sum() < 1.02 * disabled_w
+    assert fixed.get_limits_w()[EXPORT].sum() > 1.2 * disabled_w
+
+
+def solve_opendss_voltages_pu(script, plant, export_w):
+    """Solve with OpenDSS's own volt-var control, and each home's solar power at `export_w`."""
+    rating_kva, load_w = plant.grid.homes.solar_w / 1000, plant.shard.homes.equipment.powers.load_w
+    dss.Text.Commands("clear\n" + script)
+    for home in range(plant.grid.home_count):
+        name = plant.grid.get_home_name(home)
+        dss.Text.Command(f"edit load.{name} kw={load_w[home] / 1000} pf=0.95 vminpu=0.5 vmaxpu=1.5")
+        dss.Circuit.SetActiveElement(f"load.{name}")
+        dss.Text.Command(
+            f"new pvsystem.{name} phases=1 bus1={dss.CktElement.BusNames()[0]} kv=0.23 "
+            f"kva={rating_kva[home]} kvarmax={rating_kva[home]} kvarmaxabs={rating_kva[home]} "
+            f"pmpp={max(export_w[home], 1) / 1000} %cutin=0 %cutout=0 vminpu=0.5 vmaxpu=1.5"
+        )
+    dss.Text.Commands(
+        "set voltagebases=[11 0.39837]\ncalcvoltagebases\n"
+        "new xycurve.a npts=6 xarray=[0.5 0.9 0.9565 1.0435 1.1217 1.5] "
+        "yarray=[0.44 0.44 0 0 -0.6 -0.6]\n"
+        "new invcontrol.a mode=voltvar vvc_curve1=a refreactivepower=varmax deltaq_factor=0.2 "
+        "varchangetolerance=0.001 voltagechangetolerance=0.00001\n"
+        "set maxcontroliter=1000 maxiterations=100\nsolve"
+    )
+    assert dss.Solution.Converged()
+    voltages_v = np.array(dss.Circuit.AllBusVMag())
+    return voltages_v[voltages_v < 400] / 230
+
+
+def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path):
+    script = CABLE_SCRIPT.replace("x1=0.07", "x1=0.25").replace("x0=0.09", "x0=0.8")
+    (path := tmp_path / "cable.dss").write_text(script)
+    spec = GridSpec(network=str(path), solar_penetration=1.0)
+    planning = Planning(thermal_limits=False, minimum_headroom_fraction=1)  # only the box row
+    spec, planning = prepare_grid(spec, planning, tmp_path)
+    plant = Plant(3, spec, start_time="12:00", planning=planning, field=FIXED_RESPONSE)
+    plant.run_for(60)
+    load_w = plant.shard.homes.equipment.powers.load_w
+    export_w = (plant.get_limits_w()[EXPORT] + load_w).clip(0, plant.grid.homes.solar_w)
+    corners_w = [export_w * (plant.grid.lv.connection_phases & corner > 0) for corner in range(8)]
+
+    voltages_pu = np.array([solve_opendss_voltages_pu(script, plant, each) for each in corners_w])
+
+    assert 0 <= min(voltages_pu.min() - 0.94, 1.10 - voltages_pu.max()) < 0.02
+    assert plant.cluster.list_heads(CELL_GROUP)[-1].envelopes.sample.responses.credited_va.any()

@@ -82,9 +82,6 @@ class HeadroomChecker:
         self._previous_limits_w = limits_w
         if (limits_w <= previous_w).all():
             return
-        curve_var = self._network.compute_recent_curve_var()
-        lease_round = LeaseRound(
-            limits_w, previous_w, polled_s, self._absorbed_var_per_kw, curve_var
-        )
+        lease_round = LeaseRound(limits_w, previous_w, polled_s, self._absorbed_var_per_kw)
         for failure in filter(None, self._live_box.check_round(lease_round)):
             raise SafetyError(f"P2: with the envelopes that were sent, {failure.detail}")

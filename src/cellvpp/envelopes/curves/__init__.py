@@ -1,0 +1,1 @@
+"""Inverters whose volt-var curve no gateway has disabled."""
