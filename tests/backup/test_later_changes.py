@@ -16,6 +16,7 @@ from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.model_player import upload_model
 from tests.control.model_change.support import apply_change, get_model, list_faults, start_cluster
+from tests.known_issues import mark_known_issue
 
 TARGET_MW = -0.02
 
@@ -165,7 +166,7 @@ def test_lease_that_was_lengthened_after_the_backup_stays_charged(offline_fracti
     assert list_faults(cluster, Violation) == []
 
 
-@pytest.mark.xfail(strict=True, reason="a backup has no record of a home that was added after it")
+@mark_known_issue("no backup knows a later home, and only an online one gets a new default")
 def test_default_of_a_home_that_was_added_after_the_backup_stays_charged():
     def sum_held_defaults_w(ids):
         simulations, index = cluster.fleet.machine.simulations, cluster.fleet.machine.index

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import signal
+from datetime import UTC, datetime
 from unittest import mock
 
 import pytest
@@ -55,3 +56,10 @@ def test_restored_files_are_private_whatever_their_modes_in_the_backup(tmp_path)
     restored = run_restore(backup, tmp_path / "restored")
     for pattern in ("model/*", "secrets/*", "history/*/*/*/*"):
         assert {path.stat().st_mode & 0o777 for path in restored.path.rglob(pattern)} == {0o600}
+
+
+def test_clock_that_would_overflow_the_epochs_is_refused(tmp_path):
+    backup = write_backup(create_operator(tmp_path), tmp_path / "backup")
+    with pytest.raises(InputError, match="leaves no epochs"):
+        restore.restore_cluster(backup, tmp_path / "restored", datetime(2090, 1, 1, tzinfo=UTC))
+    assert not (tmp_path / "restored").exists()

@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.counters import compute_epoch_floor
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Telemetry
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ReportPage
 from tests.control.cluster.test_recovery import (
@@ -18,7 +19,7 @@ from tests.control.cluster.test_recovery import (
 )
 from tests.control.limits.test_enforcement import list_limits, set_limit
 from tests.control.model_change.support import apply_change, get_model, list_faults, start_cluster
-from tests.control.support import restart_every_node
+from tests.control.support import hold_messages, restart_every_node
 from tests.control.support import start_cluster as start_large_cluster
 
 pytestmark = pytest.mark.usefixtures("current_clock")
@@ -58,30 +59,43 @@ def test_old_disks_that_go_unnoticed_reuse_no_number():
     assert all(lost < new < 2**53 for lost, new in zip(lost_numbers, numbers, strict=True))
 
 
-@pytest.mark.parametrize("has_lost_dispatch", [False, True])
-def test_loss_that_leaves_no_trace_equals_a_restart_and_reuses_no_sequence(has_lost_dispatch):
-    """The disks and the gateways' ids are the same in both histories. Only the desk's differ."""
+def restart_on_old_disks(has_lost_dispatch):
+    """Return the cluster, its accepted sequences, and all that its nodes can observe."""
     cluster = start_large_cluster()
     sequences = [cluster.post_target(-0.1).sequence]
     cluster.run_for(1)
     for node in cluster.nodes:
         node.back_up_disk()
+    end_s = cluster.loop.now_s + 3
     if has_lost_dispatch:
         sequences.append(cluster.post_target(-0.1).sequence)
+    cluster.run_for(end_s - cluster.loop.now_s)
     lose_disks(cluster, range(3), "stale")
     forget_gateway_ids(cluster)
-    start_all_nodes(cluster)
-    cluster.run_for(10)
-
-    report = cluster.post_target(-0.2)
-
-    assert report.delivered_mw == pytest.approx(-0.2, rel=0.02)
-    assert report.sequence > max(sequences)
-    stored = cluster.send_request(ListReports(), ReportPage).dispatches
-    assert [each.sequence for each in stored] == [sequences[0], report.sequence]
-    assert cluster.send_request(ListReports(cursor=sequences[-1]), ReportPage).dispatches == [
-        report
+    disks = [
+        {path: bytes(content) for path, content in node.disk.durable_files.items()}
+        for node in cluster.nodes
     ]
+    frames = hold_messages(cluster, Telemetry)
+    start_all_nodes(cluster)
+    cluster.wait_until(lambda: frames)
+    ids = frames[0].message.lease_id, frames[0].message.setpoints_id
+    cluster.network.drop_rules.clear()
+    cluster.run_for(10)
+    return cluster, sequences, (disks, ids)
+
+
+def test_loss_that_leaves_no_trace_equals_a_restart_and_reuses_no_sequence():
+    histories = [restart_on_old_disks(has_lost_dispatch) for has_lost_dispatch in (False, True)]
+
+    assert histories[0][2] == histories[1][2]
+    for cluster, sequences, _ in histories:
+        report = cluster.post_target(-0.2)
+        assert report.delivered_mw == pytest.approx(-0.2, rel=0.02)
+        stored = cluster.send_request(ListReports(), ReportPage).dispatches
+        assert [each.sequence for each in stored] == [sequences[0], report.sequence]
+        page = cluster.send_request(ListReports(cursor=sequences[-1]), ReportPage)
+        assert page.dispatches == [report]
 
 
 @pytest.mark.parametrize("offset_years", [-50, 30, 500])

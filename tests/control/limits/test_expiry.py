@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
+from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -64,3 +65,17 @@ def test_limit_outlasts_a_failover_while_every_clock_is_ahead():
     assert head.state.limit_table.limits
     cluster.run_for(3)
     assert not head.state.limit_table.limits
+
+
+@mark_known_issue("a step of every clock during a restart equals a longer outage")
+def test_limit_outlasts_a_restart_of_every_node_while_every_clock_is_ahead():
+    cluster = start_cluster()
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=60)
+    set_limit(cluster, cells=(0,), export_limit_mw=0, expires_at=expires_at)
+    for node in cluster.nodes:
+        node.kill(False)
+        offset_clock(cluster, node, range(len(cluster.nodes)))
+        node.start()
+    cluster.run_for(20)
+
+    assert list_limits(cluster).limits
