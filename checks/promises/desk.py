@@ -211,9 +211,11 @@ async def probe_routes(desk: Desk, counts: dict[str, int]) -> None:
     target = {"request_id": "refused", "export_change_mw": -1}
     for path in ("/healthz", "/readyz", "/metrics", "/openapi.json", "/v1/overview", "/v1/feeders"):
         await desk.send_request(path, token="read", expected_status=200)
-    for name, count in (counts | {"dispatches": 10**9}).items():
-        await desk.send_request(f"/v1/{name}/1", token="read", expected_status=200)
-        await desk.send_request(f"/v1/{name}/1", token="invalid", expected_status=401)
+    (oldest,) = (await desk.send_request("/v1/dispatches?limit=1")).response["dispatches"]
+    for name, count in (counts | {"dispatches": oldest["sequence"] - 1}).items():
+        path = f"/v1/{name}/{count + 1 if name == 'dispatches' else 1}"
+        await desk.send_request(path, token="read", expected_status=200)
+        await desk.send_request(path, token="invalid", expected_status=401)
         await desk.send_request(f"/v1/{name}/{count}", expected_status=404)
     for path, body, token, status in (
         ("/v1/dispatches", target, "invalid", 401),

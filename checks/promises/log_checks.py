@@ -115,16 +115,29 @@ def check_cell_order(record: Record) -> Results:
 
 
 def check_desk_order(record: Record) -> Results:
-    """P3: sequences have no gaps, and follow real time and each client's `client_sequence`."""
+    """P3: sequences follow real time and each `client_sequence`. Only a lost quorum skips any."""
     attempts, client_sequences, latest_start_s = group_posts(record), {}, 0.0
-    for sequence, report in enumerate(record.history, start=1):
+    for previous, report in pairwise([None, *record.history]):
         posts = attempts[report["request_id"]]
         latest_start_s = max(latest_start_s, posts[0].started_s)
         is_ordered = all(post.finished_s > latest_start_s for post in posts if post.status == 200)
         if client_id := posts[0].body.get("client_id"):
             is_ordered &= posts[0].body["client_sequence"] > client_sequences.get(client_id, -1)
             client_sequences[client_id] = posts[0].body["client_sequence"]
-        yield is_ordered and report["sequence"] == sequence, f"report {report['sequence']}"
+        if previous and report["sequence"] != previous["sequence"] + 1:
+            is_ordered &= _may_skip_sequences(record, previous, report)
+        yield is_ordered, f"report {report['sequence']}"
+
+
+def _may_skip_sequences(record: Record, previous: dict, report: dict) -> bool:
+    """A group that re-forms continues from the clock. A partition alone re-forms none."""
+    return report["sequence"] > previous["sequence"] and any(
+        len(phase.nodes_without_quorum) > 1
+        and phase.name.startswith(("kill", "pause"))
+        and record.get_issue_time_s(previous) < phase.recovered_s
+        and record.get_issue_time_s(report) + report["latency_ms"] / 1e3 > phase.ended_s
+        for phase in record.phases
+    )
 
 
 def check_durability(record: Record) -> Results:

@@ -188,7 +188,7 @@ def forget_derate(record: Record) -> None:
 
 
 def dispatch_twice(record: Record) -> None:
-    record.history.append(record.history[0] | {"sequence": len(record.history) + 1})
+    record.history.append(record.history[0] | {"sequence": record.history[-1]["sequence"] + 1})
 
 
 def dispatch_refused_target(record: Record) -> None:
