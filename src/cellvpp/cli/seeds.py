@@ -31,13 +31,16 @@ def run_command(
     reserve: Annotated[
         bool, typer.Option(help="Without the reserve for load steps, envelopes reach the limits.")
     ] = True,
+    blocks: Annotated[
+        bool, typer.Option(help="Add a scheduled block to a third of the seeds.")
+    ] = True,
 ) -> None:
     """Check the four promises under random faults in virtual time. A seed replays exactly."""
     if trace and count != 1:
         raise InputError(f"--trace needs --count 1, not {count}")
     start_s = time.perf_counter()
-    run_trial = partial(run_seed, is_basic=basic, has_reserve=reserve)
-    flag = " --basic" * basic + " --no-reserve" * (not reserve)
+    run_trial = partial(run_seed, is_basic=basic, has_reserve=reserve, has_blocks=blocks)
+    flag = " --basic" * basic + " --no-reserve" * (not reserve) + " --no-blocks" * (not blocks)
     # The first seed runs here, so that the workers find most kernels compiled.
     results = [run_trial(first, write_trace=typer.echo if trace else None)]
     _print_failures(results[0])

@@ -65,6 +65,8 @@ class VirtualDesk:
         self.requests: list[PostTarget] = []
         self.records: list[DeskRecord] = []
         self.observers: list[Callable[[DeskRecord], None]] = [self.records.append]
+        # Each gets the cancelled block, or None once the blocks are set, and the answer.
+        self.schedule_observers: list[Callable[[ScenarioBlock | None, ScheduleView], None]] = []
         self.is_silent = False
         self._schedule = DeskSchedule((), 0.0, 0.0)
 
@@ -100,7 +102,9 @@ class VirtualDesk:
         )
         origin = cluster.read_wall_clock() + timedelta(seconds=cluster.origin_s - loop.now_s)
 
-        def record_answer(block: ScenarioBlock | None) -> None:
+        def record_answer(block: ScenarioBlock | None, view: ScheduleView) -> None:
+            for observe in self.schedule_observers:
+                observe(block, view)
             if block:
                 schedule.cancelled_s[block] = loop.now_s - cluster.origin_s
             else:
@@ -121,7 +125,7 @@ class VirtualDesk:
         self,
         create_request: Callable[[int, str], Request],
         request_id: str,
-        on_answer: Callable[[], None],
+        on_answer: Callable[[ScheduleView], None],
     ) -> None:
         """Read the version and send the request, until that succeeds."""
 
@@ -133,7 +137,7 @@ class VirtualDesk:
                 request = create_request(version, request_id)
                 send_hedged_request(self._cluster, request, partial(handle_response, False))
             else:
-                on_answer()
+                on_answer(msgspec.json.decode(response, type=ScheduleView))
 
         send_hedged_request(
             self._cluster, GetSchedule(DEFAULT_RESOURCE), partial(handle_response, True)

@@ -33,6 +33,7 @@ COUNTER_NAMES: Final = (
     *("defaults sent", "defaults above their grant", "polled leases sent"),
     *("model change active", "model change aborted", "model change refused"),
     "home fenced to change shard",
+    *("scheduled target", "block terms sent", "block cancelled", "home de-energised"),
     *("post without a report", "report stored that the desk never received"),
     *("shortfall: capacity", "shortfall: stale", "shortfall: unreachable"),
     *("shortfall: no_quorum", "shortfall: unconfirmed"),
@@ -62,6 +63,7 @@ class CoverageCounter:
         received = {report.sequence for _, report in records.list_received_reports()}
         counters["post without a report"] += len(records.desk) - len(received)
         for report in records.stored_reports or ():
+            counters["scheduled target"] += bool(report.is_scheduled)
             is_lost = report.request_id.startswith("desk") and report.sequence not in received
             counters["report stored that the desk never received"] += is_lost
             for cause, shortfall_mw in msgspec.structs.asdict(report.shortfall_by_cause_mw).items():
@@ -85,6 +87,8 @@ class CoverageCounter:
         counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]
         counters["envelopes sent while a group has two heads"] += len(cluster.list_heads(group)) > 1
         counters["defaults sent"] += frame.default_export_w is not None
+        for flags in (frame.is_energised, frame.default_is_energised):
+            counters["home de-energised"] += flags is not None and not flags.all()
         counters["polled leases sent"] += frame.polled_duration_s is not None
         is_short = frame.duration_s < cluster.scenario.timing.envelope_lease_s
         counters["lease shortened by its grant"] += bool((is_short & (frame.duration_s > 0)).any())

@@ -15,6 +15,7 @@ from cellvpp.errors import InputError
 from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.allowances import AllowanceChecker
+from cellvpp.simulator.virtual.checkers.blocks import BlockChecker
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import (
     PendingLeaseMonitor,
@@ -23,6 +24,7 @@ from cellvpp.simulator.virtual.checkers.recovery import (
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.run import VirtualRun
+from cellvpp.simulator.virtual.seeds.blocks import add_block
 from cellvpp.simulator.virtual.seeds.coverage import CoverageCounter
 from cellvpp.simulator.virtual.seeds.default_changes import schedule_default_changes
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
@@ -45,6 +47,7 @@ def run_seed(
     write_trace: Callable[[str], None] | None = None,
     is_basic: bool = False,
     has_reserve: bool = True,
+    has_blocks: bool = False,
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
     trial = draw_basic_trial(seed) if is_basic else draw_trial(seed)
@@ -52,6 +55,8 @@ def run_seed(
     if not has_reserve:  # a reserve keeps the box inside the limits even where the ledger is wrong
         planning = replace(scenario.planning, minimum_headroom_fraction=1.0)
         scenario = replace(scenario, planning=planning)
+    if has_blocks:
+        scenario = add_block(scenario, repair_at_s)
     try:
         cluster = VirtualCluster(
             scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count, not is_basic
@@ -72,7 +77,9 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     shortfall_checker = watch_promises(cluster)
     allowances = AllowanceChecker(cluster)
     coverage = CoverageCounter(cluster)
+    block_checker = BlockChecker(cluster)
     run = VirtualRun(cluster)
+    run.desk.schedule_observers.append(block_checker.check_answer)
     injector = FaultInjector(run, repair_at_s)
     GatewayFaultInjector(cluster).schedule_faults(repair_at_s)
     schedule_default_changes(cluster, repair_at_s)
