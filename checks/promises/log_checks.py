@@ -46,17 +46,17 @@ def check_quorum(record: Record) -> Results:
 
 def check_setpoints_are_logged(record: Record) -> Results:
     """P3: a follower has stored each dispatch and each correction before a home is sent it."""
-    entries = {
-        (entry.group, entry.setpoints_id, entry.term if entry.setpoints_id[1] else None): entry
-        for entry in sorted(record.log_entries, key=lambda entry: entry.term)
-        if entry.setpoints_id
-    }
+    entries = defaultdict(dict)  # by group and setpoints, and then by term
+    for each in record.log_entries:
+        entries[each.group, each.setpoints_id][each.term] = each
     acknowledgements = _group_acknowledgements(record)
     for frame in record.list_frames("Setpoints"):
         (epoch, sequence), revision = frame["lease_id"], frame.fields.get("revision", 0)
         cell_group = _get_cell_group(frame)
-        # A head may actuate the share of an earlier term, but only its own revisions.
-        entry = entries.get((cell_group, (sequence, revision), epoch if revision else None))
+        # A head may actuate the newest share up to its own term, but only its own revisions.
+        copies = entries[cell_group, (sequence, revision)]
+        terms = [term for term in copies if term == epoch or (term < epoch and not revision)]
+        entry = copies[max(terms)] if terms else None
         is_stored = entry is not None and any(
             each.match_index >= entry.index and each.delivered_s < frame.sent_s
             for each in acknowledgements[frame.node, cell_group, epoch]
