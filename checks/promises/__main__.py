@@ -37,7 +37,7 @@ def main() -> None:
     parser.add_argument("--field", choices=["ideal", "realistic"], default="realistic")
     parser.add_argument("--phases", type=int, choices=[1, 3], default=1)
     parser.add_argument(
-        "--polled", action="store_true", help="add polled homes and CSIP-AUS clients"
+        "--polled", action="store_true", help="add polled homes, CSIP-AUS clients and a block"
     )
     parser.add_argument("--curves", action="store_true", help="add volt-var and volt-watt response")
     parser.add_argument("--short", action="store_true", help="inject only three faults")

@@ -29,6 +29,7 @@ from cellvpp.simulator.scenario import load_scenario
 from checks.promises.promise import (
     CSIP_GATEWAY,
     NEW_PLANNING,
+    POLLED_BATTERY_FRACTION,
     POLLED_FRACTION,
     POLLED_TERMS,
     choose_cell_move,
@@ -66,6 +67,7 @@ class Deployment:
         if settings.has_polled_homes:
             scenario["timing"] = {"polled": POLLED_TERMS}
             scenario["field"]["polled_fraction"] = POLLED_FRACTION
+            scenario["field"]["polled_battery_fraction"] = POLLED_BATTERY_FRACTION
             scenario["field"]["poll_interval_s"] = POLLED_TERMS["renewal_s"]
         if settings.preset == "town":  # a tenth of the city, for which the events are sized
             for event in scenario["events"]:

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 import aiohttp
 
 from checks.promises.deployment import LIMIT_NAME, OPERATOR_NAME
-from checks.promises.promise import HISTORY_PERIOD_S, INTERVAL_S
+from checks.promises.promise import BLOCK_MW_PER_HOME, HISTORY_PERIOD_S, INTERVAL_S, SCHEDULE_PATH
 from checks.promises.record import Exchange
 
 RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=56)  # longer than any pause
@@ -114,6 +114,20 @@ class Desk:
                 await asyncio.sleep(INTERVAL_S)
                 if self._answered_posts:
                     baseline_mw = self._answered_posts[-1].response["baseline_mw"]
+
+    async def start_block(self, home_count: int) -> None:
+        """It outlasts every fault. The absolute targets override it, and the others add to it."""
+        block = {"starts_at": datetime.now(UTC).isoformat(), "duration_s": 7200}
+        body = {"blocks": [block | {"export_change_mw": round(BLOCK_MW_PER_HOME * home_count, 3)}]}
+        await self.send_request(SCHEDULE_PATH, body, None, "dispatch", 200, "PUT")
+
+    async def cancel_block(self) -> None:
+        """Return once no polled home may follow the block."""
+        path = f"{SCHEDULE_PATH}/cancel"
+        view = (await self.send_request(path, None, None, "dispatch", 200, "POST")).response
+        await asyncio.sleep(
+            datetime.fromisoformat(view["committed_until"]).timestamp() - time.time()
+        )
 
     async def send_other_requests(self, counts: dict[str, int]) -> None:
         """Read the views and the reports, and repeat old posts with the same or another target."""

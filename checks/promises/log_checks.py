@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from itertools import pairwise, zip_longest
 
-from checks.promises.promise import Results
+from checks.promises.promise import SCHEDULE_PATH, Results
 from checks.promises.record import Exchange, Frame, LogAcknowledgement, Record, get_token_key
 
 
@@ -20,7 +20,12 @@ def check_quorum(record: Record) -> Results:
     """P3: a node without a majority issues no new lease, setpoint or report."""
     token_times, attempts = record.get_token_times(), group_posts(record)
     posted_s = {
-        each["sequence"]: attempts[each["request_id"]][0].started_s for each in record.history
+        each["sequence"]: (
+            record.get_issue_time_s(each)
+            if each["is_scheduled"]
+            else attempts[each["request_id"]][0].started_s
+        )
+        for each in record.history
     }
     effects = [
         (frame.node, token_times[get_token_key(frame)], frame.sent_s)
@@ -119,9 +124,10 @@ def check_desk_order(record: Record) -> Results:
     attempts, client_sequences, latest_start_s = group_posts(record), {}, 0.0
     for previous, report in pairwise([None, *record.history]):
         posts = attempts[report["request_id"]]
-        latest_start_s = max(latest_start_s, posts[0].started_s)
+        if not report["is_scheduled"]:
+            latest_start_s = max(latest_start_s, posts[0].started_s)
         is_ordered = all(post.finished_s > latest_start_s for post in posts if post.status == 200)
-        if client_id := posts[0].body.get("client_id"):
+        if posts and (client_id := posts[0].body.get("client_id")):
             is_ordered &= posts[0].body["client_sequence"] > client_sequences.get(client_id, -1)
             client_sequences[client_id] = posts[0].body["client_sequence"]
         if previous and report["sequence"] != previous["sequence"] + 1:
@@ -171,7 +177,7 @@ def check_reads_follow_writes(record: Record) -> Results:
     """P3: no node denies a report or a derate that was confirmed before the read began."""
     confirmed_s: dict[str, float] = {}
     for each in record.exchanges:
-        if each.method == "POST" and each.status == 200:
+        if each.method == "POST" and each.status == 200 and SCHEDULE_PATH not in each.path:
             paths = [each.path.removesuffix("/derate")]
             if "sequence" in each.response:
                 paths = [f"{each.path}/{each.response['sequence']}"]
@@ -196,7 +202,8 @@ def check_idempotence(record: Record) -> Results:
             if "net_export_mw" in post.body:
                 is_repetition = post.body["net_export_mw"] == report["target_net_export_mw"]
             else:
-                is_repetition = post.body["export_change_mw"] == report["target_mw"]
+                key = "posted_change_mw" if report["block_starts_at"] else "target_mw"
+                is_repetition = post.body["export_change_mw"] == report[key]
             is_same = post.status == 200 and post.response["sequence"] == report["sequence"]
             if post.status in (200, 409):
                 is_correct = is_same if is_repetition else post.status == 409

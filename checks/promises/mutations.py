@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from checks.promises import (
+    block_checks,
     csip_checks,
     envelope_checks,
     estimate_checks,
@@ -311,7 +312,26 @@ def remove_field(record: Record) -> None:
     del views[0].response["lease"]
 
 
+def forget_block(record: Record) -> None:
+    for report in record.history[len(record.history) // 2 :]:
+        report["target_mw"] = report["posted_change_mw"] or 0
+
+
+def drop_scheduled_reports(record: Record) -> None:
+    record.history[:] = [report for report in record.history if not report["is_scheduled"]]
+
+
+def send_terms_after_cancellation(record: Record) -> None:
+    frames = [
+        each for each in record.list_frames("Envelopes") if "polled_duration_s" in each.fields
+    ]
+    frames[-1].fields["terms_end_s"] = 60.0
+
+
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
+    block_checks.check_targets_include_block: forget_block,
+    block_checks.check_block_needs_no_desk: drop_scheduled_reports,
+    block_checks.check_block_terms: send_terms_after_cancellation,
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
     envelope_checks.check_lapse_raises_no_limit: raise_stored_defaults,

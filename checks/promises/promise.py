@@ -23,6 +23,9 @@ OFFLINE, LAPSED, LEASED = 0, 1, 2  # the values of `Telemetry.status`
 NEW_PLANNING = {"voltage_max_pu": 1.09, "default_export_kw": 1.0}  # of the run's model change
 POLLED_TERMS = {"lease_s": 30.0, "renewal_s": 10.0, "settle_s": 15.0, "clock_allowance_s": 2.0}
 POLLED_FRACTION = 0.3  # of the simulated homes without a battery
+POLLED_BATTERY_FRACTION = 0.5
+BLOCK_MW_PER_HOME = -100e-6  # of the block that runs through every fault, if homes are polled
+SCHEDULE_PATH = "/v1/resources/default/schedule"
 CSIP_GATEWAY = 2  # its homes are in cell 0
 
 # A check yields one result per case: whether the promise held, and a description of the case.

@@ -27,7 +27,9 @@ NewestAnswers = dict[tuple[int, int, int], tuple[list[int], np.ndarray]]
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
-UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
+BLOCK_PREFIXES = ("block_", "next_block_")
+UNUSED_TELEMETRY_FIELDS = """net_export_ws change_ws curtailed_dispatch_ws counter_epoch
+    measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
     storable_wh fetched_duration_ms export_limit_w import_limit_w"""
 
 
@@ -57,6 +59,9 @@ def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestA
                     int(known_mpu.min()) / 1e3,
                     int(known_mpu.max()) / 1e3,
                 ]
+            _summarise_block_terms(fields)
+        case "Envelopes":
+            _summarise_block_terms(fields)
         case "Setpoints" | "MeterReading":
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":
@@ -69,6 +74,20 @@ def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestA
                 narrow_type = np.min_scalar_type(-1 - np.abs(confirmed_w).max())
                 fields["confirmed_w"] = confirmed_w.astype(narrow_type)
     return fields
+
+
+def _summarise_block_terms(fields: dict) -> None:
+    """Replace the terms by their latest end, and their largest excess over the envelope."""
+    terms = {key: fields.pop(key) for key in list(fields) if key.startswith(BLOCK_PREFIXES)}
+    for prefix in BLOCK_PREFIXES if fields["type"] == "Envelopes" else ():
+        if (end_ms := np.max(terms.get(f"{prefix}end_ms", UNKNOWN))) != UNKNOWN:
+            fields["terms_end_s"] = max(int(end_ms) / 1e3, fields.get("terms_end_s", -np.inf))
+        for name in {"export_limit_w", "import_limit_w"} & {
+            key.removeprefix(prefix) for key in terms
+        }:
+            excess_w = terms[prefix + name].astype(np.int64) - fields[name].clip(0)
+            largest_w = int(excess_w.max(initial=0, where=fields[name] != UNKNOWN))
+            fields["terms_excess_w"] = max(largest_w, fields.get("terms_excess_w", 0))
 
 
 def _mark_changed_answers(

@@ -91,6 +91,8 @@ async def play_faults_under_load(
     is_ideal = record.settings.is_ideal
     post_targets = desk.post_targets if is_ideal else desk.post_held_targets
     client_ids = ["a", "b"] if is_ideal else ["a"]
+    if record.settings.has_polled_homes:
+        await desk.start_block(counts["homes"])
     async with asyncio.TaskGroup() as tasks:
         clients = [
             *(tasks.create_task(post_targets(name, counts["homes"])) for name in client_ids),
@@ -111,6 +113,10 @@ async def read_final_state(desk: Desk, record: Record, counts: dict[str, int]) -
     bodies = [{"request_id": f"burst-{i}", "export_change_mw": -50} for i in range(BURST_SIZE)]
     await asyncio.gather(*(desk.send_request("/v1/dispatches", body) for body in bodies))
     await asyncio.sleep(SILENCE_S)
+    if record.settings.has_polled_homes:
+        await asyncio.sleep(SILENCE_S)  # in which the block runs with no desk
+        await desk.cancel_block()
+        await asyncio.sleep(SILENCE_S)
     await probe_routes(desk, counts)
     for path in {each.path for each in record.exchanges if each.path.endswith("/derate")}:
         await desk.send_request(path.removesuffix("/derate"), expected_status=200)

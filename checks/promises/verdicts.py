@@ -6,6 +6,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from checks.promises import (
+    block_checks,
     csip_checks,
     envelope_checks,
     estimate_checks,
@@ -36,6 +37,9 @@ REALISTIC_FIELD_CHECKS = {
     true_power_checks.check_expected_power,
 }
 POLLED_CHECKS = {
+    block_checks.check_targets_include_block,
+    block_checks.check_block_needs_no_desk,
+    block_checks.check_block_terms,
     csip_checks.check_controls_fit_leases,
     csip_checks.check_clients_are_charged,
     csip_checks.check_clients_keep_service,

@@ -30,7 +30,9 @@ RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     "envelopes sent after a newer head's",
 }
-WORLDS = {"three-phase grid", "realistic field", "standard curves"}  # which no basic trial has
+# No basic trial has these.
+WORLDS = {"three-phase grid", "realistic field", "standard curves", "home de-energised"}
+BLOCK_STATES = {"scheduled target", "block terms sent", "block cancelled"}
 
 
 def run_seed_with_a_refused_change(seed, monkeypatch):
@@ -62,7 +64,13 @@ def test_fixed_seeds_pass_and_reach_the_rare_states(monkeypatch):
     results.append(run_seed_with_a_refused_change(112, monkeypatch))
     assert {result.seed: result.failures for result in results if result.failures} == {}
     reached = {name for result in results for name in result.counters}
-    assert reached | RAREST_STATES | WORLDS == set(COUNTER_NAMES)
+    assert reached | RAREST_STATES | WORLDS | BLOCK_STATES == set(COUNTER_NAMES)
+
+
+def test_seeds_with_a_block_pass_and_reach_its_states():
+    results = [run_seed(seed, has_blocks=True) for seed in (50001008, 50001010)]
+    assert [result.failures for result in results] == [[], []]
+    assert {name for result in results for name in result.counters} >= BLOCK_STATES
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 24, 78])

@@ -15,6 +15,7 @@ from cellvpp.errors import SafetyError
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int32Array
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, Envelopes
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import ScheduleView
 from cellvpp.simulator.targets import ScenarioBlock
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -61,7 +62,6 @@ class BlockChecker:
             self._record_period(frame, start_ms[has_terms].min(), end_ms[has_terms].max())
 
     def _record_period(self, frame: Envelopes, start_ms: int, end_ms: int) -> None:
-        """The drift of a home's clock within its lease is allowed for, like its settle time."""
         cluster, token_s = self._cluster, frame.token.time_s
         (block,) = cluster.scenario.desk.blocks
         timing = cluster.fleet.machine.index.timing
@@ -70,8 +70,8 @@ class BlockChecker:
         lease_s = float(frame.polled_duration_s.max())
         if lease_s <= 0 or start_ms / 1000 >= lease_s:
             return
-        if end_ms / 1000 < lease_s and token_s + end_ms / 1000 > (
-            cluster.origin_s + block.end_s + _ROUNDING_S + timing.margins.clock_drift * lease_s
+        if token_s + end_ms / 1000 > cluster.origin_s + block.end_s + _compute_drift_s(
+            end_ms, timing
         ):
             raise SafetyError(f"P4: the terms of lease {frame.lease_id} end after their block")
         held_s = min(end_ms / 1000, lease_s) / (1 - timing.margins.clock_drift)
@@ -86,6 +86,11 @@ class BlockChecker:
     def _convert_time_s(self, time: datetime | None) -> float:
         now = self._cluster.read_wall_clock()
         return self._cluster.loop.now_s + ((time or now) - now).total_seconds()
+
+
+def _compute_drift_s(end_ms: int, timing: Timing) -> float:
+    """The time to a block's end passes through the clocks of two nodes."""
+    return _ROUNDING_S + 2 * timing.margins.clock_drift * end_ms / 1000
 
 
 def _check_limits(

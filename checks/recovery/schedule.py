@@ -1,0 +1,144 @@
+"""Checks on real processes, by true power, that a block needs no desk through each kind of fault.
+
+It also checks that a restored schedule waits for its confirmation, and that no report is lost.
+
+python -m checks.recovery.schedule
+"""
+
+import sys
+import tempfile
+import time
+from datetime import UTC, datetime
+from itertools import pairwise
+from pathlib import Path
+
+from cellvpp.api.client import Client
+from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.records import RecordReader
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import run_cli
+
+SCENARIO = {
+    "grid": {"homes": 1200, "cells": 6, "feeders": 3},
+    "field": {
+        "polled_fraction": 0.8,
+        "polled_battery_fraction": 0.5,
+        "poll_interval_s": 10,
+        "battery_state_of_charge": 0.6,
+    },
+    "timing": {"lease_extension_s": 0},
+}
+NODE_HOSTS = ["host-0", "host-1", "host-2"]
+BLOCK_MW = -0.5
+TOLERANCE_MW = 0.02
+HOLD_S = 12.0  # longer than a poll interval
+TIMEOUT_S = 180.0
+
+
+async def list_reports(client):
+    return [report async for report in client.iterate_reports()]
+
+
+class ScheduleCheck:
+    def __init__(self, cluster):
+        self._cluster, self._reports, self.failures = cluster, {}, []
+
+    def run_steps(self):
+        cluster = self._cluster
+        hosts = [*map(cluster.create_host, NODE_HOSTS)]
+        cluster.initialise_cluster(
+            SCENARIO, [*hosts, cluster.create_host("field", nodes=0, fleets=1)]
+        )
+        self._start_hosts()
+        self._run_command("schedule", "add", "--duration", 1800, "--export-change-mw", BLOCK_MW)
+        self._check_power("start", BLOCK_MW)
+        head = NODE_HOSTS[cluster.get_status().dispatcher_head]
+        cluster.kill_hosts(head)
+        self._check_power("failover", BLOCK_MW)
+        cluster.start_hosts(head)
+        self._run_command("wait")
+        self._change_model()
+        self._check_power("model change", BLOCK_MW)
+        cluster.kill_hosts("field")
+        cluster.start_hosts("field")
+        self._check_power("gateway restart", BLOCK_MW)
+        cluster.kill_hosts(*NODE_HOSTS)
+        cluster.start_hosts(*NODE_HOSTS)
+        self._run_command("wait")
+        self._check_power("restart of every node", BLOCK_MW)
+        self._check_restore()
+
+    def _check_restore(self):
+        cluster, backup_path = self._cluster, self._cluster.path / "backup"
+        self._run_command("backup", "--output", backup_path)
+        saved_reports = self._reports.copy()
+        self._run_command("schedule", "cancel")
+        self._check_power("cancellation", 0)
+        newest_sequence, self._reports = max(self._reports), saved_reports
+        cluster.kill_hosts(*NODE_HOSTS, "field")
+        old_path = cluster.operator.path.rename(cluster.path / "old-operator")
+        options = "--output", cluster.operator.path, "--data-dir", old_path
+        self._record_result("restore", run_cli("restore", backup_path, *options) == 0)
+        self._start_hosts()
+        self._check_power("restore, unconfirmed", 0)
+        self._record_result("is_confirmed", not cluster.call_api(Client.get_schedule).is_confirmed)
+        self._run_command("schedule", "confirm")
+        started_at = datetime.now(UTC)
+        self._check_power("restore, confirmed", BLOCK_MW)
+        sequences = [key for key, each in self._reports.items() if each.issued_at > started_at]
+        self._record_result("new sequences", min(sequences, default=0) > newest_sequence)
+
+    def _start_hosts(self):
+        self._cluster.start_hosts(*NODE_HOSTS, "field")
+        self._cluster.wait_until_ready()
+
+    def _change_model(self):
+        tables = self._cluster.path / "tables"
+        self._run_command("model", "export", tables)
+        rows = (tables / "homes.csv").read_text().splitlines()
+        (tables / "homes.csv").write_text("\n".join([*rows, f"new,{rows[-1].partition(',')[2]}"]))
+        self._run_command("model", "apply", tables, "--yes", "--allow-withholding")
+
+    def _check_power(self, step, expected_mw):
+        """Wait until the true change has stayed at `expected_mw` for `HOLD_S`."""
+        directory = get_host_directory(self._cluster.operator, "field").path / "records"
+        reader, changes_w = RecordReader(directory, "gateway-0", dict), {}
+        started_s = missed_s = time.time()
+        true_mw, shard_count = None, len(self._cluster.operator.load_index().shards)
+        while time.time() - started_s < TIMEOUT_S and time.time() - missed_s < HOLD_S:
+            time.sleep(0.5)
+            for time_s, fields in reader.read_new():
+                if fields["type"] == "StepSample" and time_s > started_s:
+                    changes_w[fields["shard"]] = fields["change_w"]
+            true_mw = sum(changes_w.values()) / 1e6
+            if len(changes_w) < shard_count or abs(true_mw - expected_mw) > TOLERANCE_MW:
+                missed_s = time.time()
+        detail = f"{step}: {true_mw:.3f} MW, after {missed_s - started_s:.0f} s"
+        self._record_result(detail, time.time() - missed_s >= HOLD_S)
+        self._check_reports(step)
+
+    def _check_reports(self, step):
+        reports = self._cluster.call_api(list_reports)
+        by_sequence = {report.sequence: report for report in reports}
+        is_unchanged = all(
+            (new := by_sequence.get(key)) and new.expected_range_mw == old.expected_range_mw
+            for key, old in self._reports.items()
+        )
+        is_ordered = all(first.sequence < second.sequence for first, second in pairwise(reports))
+        self._record_result(f"{step}: {len(reports)} reports", is_unchanged and is_ordered)
+        self._reports = by_sequence
+
+    def _run_command(self, *arguments):
+        if status := self._cluster.run_command(*arguments):
+            raise RuntimeError(f"cellvpp {arguments} exited with {status}")
+
+    def _record_result(self, detail, has_passed):
+        print("pass" if has_passed else "FAIL", detail, flush=True)
+        self.failures += [detail] * (not has_passed)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as live_cluster:
+        check = ScheduleCheck(live_cluster)
+        check.run_steps()
+    sys.exit(bool(check.failures))
