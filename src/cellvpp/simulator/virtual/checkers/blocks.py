@@ -65,7 +65,7 @@ class BlockChecker:
         cluster, token_s = self._cluster, frame.token.time_s
         (block,) = cluster.scenario.desk.blocks
         timing = cluster.fleet.machine.index.timing
-        if timing.polled is None or frame.polled_duration_s is None:
+        if not timing.polled or frame.polled_duration_s is None:
             raise SafetyError(f"P4: lease {frame.lease_id} has block terms, but no polled homes")
         lease_s = float(frame.polled_duration_s.max())
         if lease_s <= 0 or start_ms / 1000 >= lease_s:
