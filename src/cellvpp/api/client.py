@@ -29,6 +29,8 @@ from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
+FINAL_POLL_COUNT: Final = 60
+FINAL_POLL_INTERVAL_S: Final = 1.0
 STREAM_START_TIMEOUT_S: Final = 0.5  # after it, the newest report may be newer than the stream
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
@@ -148,6 +150,17 @@ class Client:
 
     async def get_report(self, sequence: int) -> views.Report:
         return await self._get(f"/v1/dispatches/{sequence}", views.Report)
+
+    async def wait_for_final(self, sequence: int) -> views.Report:
+        """Return the report once it has `final_mw`, a few seconds after its interval.
+
+        It is `unavailable` after a minute, as for a report that 0.5.0 or earlier stored.
+        """
+        for _ in range(FINAL_POLL_COUNT):
+            if (report := await self.get_report(sequence)).final_mw is not None:
+                return report
+            await asyncio.sleep(FINAL_POLL_INTERVAL_S)
+        raise ApiError("unavailable", f"report {sequence} has no final value")
 
     async def find_report(self, request_id: str) -> views.Report | None:
         query = _validate_input(schemas.PageParameters, request_id=request_id)

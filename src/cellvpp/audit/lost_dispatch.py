@@ -9,7 +9,7 @@ from cellvpp.audit.false_report import ROUNDING_MW
 from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import Finding, RunRecords
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.views import Report
+from cellvpp.protocol.views import METERED_FIELDS, Report
 
 
 def find_lost_dispatches(records: RunRecords) -> Iterator[Finding]:
@@ -20,7 +20,7 @@ def find_lost_dispatches(records: RunRecords) -> Iterator[Finding]:
 
 
 def remove_metering(report: Report) -> Report:
-    return replace(report, metered_mw=None, metered_net_export_mw=None, metered_home_fraction=None)
+    return replace(report, **dict.fromkeys(METERED_FIELDS))
 
 
 def compute_sum_range_mw(sender_powers_w: Iterable[tuple[Hashable, int]]) -> tuple[float, float]:

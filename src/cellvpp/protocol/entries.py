@@ -227,8 +227,14 @@ class Metered(Entry, frozen=True, tag=6):
     change_mw: float
     net_export_mw: float  # NaN if unknown
     home_fraction: float | None = None
-    final_mw: float | None = None
-    final_range_mw: tuple[float, float] | None = None
+
+
+class Finalised(Entry, frozen=True, tag=41):
+    """Adds its final value to a report, unless it has one."""
+
+    sequence: int
+    final_mw: float
+    range_mw: tuple[float, float]
 
 
 class Barrier(Entry, frozen=True, tag=7):
@@ -401,6 +407,7 @@ DispatcherEntry = (
     | Plan
     | Reported
     | Metered
+    | Finalised
     | Barrier
     | EpochStart
     | ChildEvidence

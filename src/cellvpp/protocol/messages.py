@@ -22,7 +22,7 @@ from cellvpp.envelopes.safety.grants import CellDemand
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import Delivery, Estimate, Forecast
 from cellvpp.protocol.grid_health import GridHealth
@@ -122,6 +122,15 @@ class Metering(HeadMessage, frozen=True):
     sequence: int
     present: BoolArray
     power_w: Int64Array  # (rows, 5) with the METERED columns
+
+
+class ChangeSeries(HeadMessage, frozen=True):
+    """The change that all of a shard's homes have made in consecutive spans of the recent past."""
+
+    shard: int
+    ages_s: Float64Array  # (spans + 1,) of their boundaries, when it was sent
+    power_w: Float64Array  # (3, spans) the mean, and the low and the high end of its range
+    unknown_home_count: Float64Array  # (spans,) with neither a reading nor an estimate
 
 
 class MeteredBaseline(HeadMessage, frozen=True):
@@ -314,7 +323,7 @@ ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
 BlockMessage = BlockRequest | BlockOrder
-DispatchMessage = Shares | Outcome | Metering | MeteredBaseline
+DispatchMessage = Shares | Outcome | Metering | MeteredBaseline | ChangeSeries
 RoleMessage = (
     ChangeMessage | LimitMessage | DispatchMessage | BlockMessage | Summary | Grants | SampleReceipt
 )

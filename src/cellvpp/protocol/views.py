@@ -1,6 +1,7 @@
 """What the heads tell users. The HTTP API returns these structs as JSON."""
 
 from datetime import datetime
+from typing import Final
 
 import msgspec
 
@@ -72,6 +73,13 @@ class Report(View, frozen=True):
     block_starts_at: datetime | None = None  # of the block that the target includes
     posted_change_mw: float | None = None  # the posted change that was added to that block
     committed_until: datetime | None = None  # polled homes may hold a block that this target omits
+
+
+# The fields of a `Report` that are added after its interval.
+METERED_FIELDS: Final = (
+    *("metered_mw", "metered_net_export_mw", "metered_home_fraction"),
+    *("final_mw", "final_range_mw"),
+)
 
 
 class ReportPage(View, frozen=True):

@@ -15,6 +15,7 @@ from cellvpp.model.topology import DISPATCHER_GROUP, Topology
 from cellvpp.protocol.messages import (
     BlockMessage,
     ChangeMessage,
+    ChangeSeries,
     HeadToken,
     LimitMessage,
     MeteredBaseline,
@@ -61,6 +62,7 @@ class FeederLinkFilter:
                 | LimitMessage
                 | BlockMessage
                 | MeteredBaseline
+                | ChangeSeries
                 | SampleReceipt,
             )
             or message.group == DISPATCHER_GROUP

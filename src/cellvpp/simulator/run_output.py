@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cellvpp.audit.run import AuditResult, audit_run
 from cellvpp.audit.run_records import RunRecords
+from cellvpp.protocol.views import METERED_FIELDS
 from cellvpp.simulator.report.page import write_run_report
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import (
@@ -66,9 +67,7 @@ def _write_dispatches(path: Path, records: RunRecords, result: AuditResult) -> N
     for post, report in records.list_received_reports():
         metered = stored.get(report.sequence, report)
         rows[post.index] = msgspec.structs.asdict(report) | {
-            "metered_mw": metered.metered_mw,
-            "metered_net_export_mw": metered.metered_net_export_mw,
-            "metered_home_fraction": metered.metered_home_fraction,
+            name: getattr(metered, name) for name in METERED_FIELDS
         }
     lines = [rows.get(score.index, {}) | msgspec.structs.asdict(score) for score in result.scores]
     path.write_bytes(msgspec.json.Encoder().encode_lines(lines))

@@ -3,6 +3,7 @@
 import numpy as np
 
 from cellvpp.control.cell.anomalies.listing import list_anomalies
+from cellvpp.control.cell.change_series import ChangeReporter
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
@@ -119,6 +120,9 @@ class CellHead:
             self._clock,
             self._inspector.create_sampler,
         )
+        self._changes = ChangeReporter(
+            context, model, self.telemetry, self.envelopes.offering.estimator.estimate_homes
+        )
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         self._meters = MeterCollector(
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
@@ -229,6 +233,7 @@ class CellHead:
     def _handle_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
+        self._changes.record_telemetry(gateway, frame)
         issuer.record_telemetry(gateway)
         refusing_homes = gateway.home_indices[issuer.find_alarm_homes(gateway)]
         self.envelopes.alarms.set_alarm(
@@ -246,6 +251,7 @@ class CellHead:
         self.dispatch.handle_new_offers()
         self.envelopes.demand.solar_margin = self.tracker.compute_solar_margin()
         self._history.record_round()
+        self._changes.send_series()
 
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard

@@ -20,6 +20,7 @@ from cellvpp.protocol.messages import (
     Beacon,
     BlockRequest,
     Call,
+    ChangeSeries,
     ClockReading,
     LimitProgress,
     MeteredBaseline,
@@ -93,7 +94,7 @@ class DispatcherHead:
                 self._parts.handle_request(message)
             case MeteredBaseline():
                 self.market.store_baseline(message)
-            case Metering():
+            case Metering() | ChangeSeries():
                 self._metering.handle_metering(message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:

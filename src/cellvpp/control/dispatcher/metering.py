@@ -2,13 +2,14 @@
 
 import math
 
+from cellvpp.control.dispatcher.final_values import FinalValues
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.offers import sum_rows
 from cellvpp.protocol.entries import Metered
-from cellvpp.protocol.messages import Metering
+from cellvpp.protocol.messages import ChangeSeries, Metering
 
 
 class MeteringLog:
@@ -19,15 +20,20 @@ class MeteringLog:
         self._collector = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._sum_shards
         )
+        self._final_values = FinalValues(context, state)
         self._deferred_entry: Metered | None = None  # of the open plan
         for sequence in sorted(state.unmetered_sequences):
             self._start_timeout(sequence)
 
-    def handle_metering(self, message: Metering) -> None:
-        self._collector.add(message.sequence, message.shard, message)
+    def handle_metering(self, message: Metering | ChangeSeries) -> None:
+        if isinstance(message, ChangeSeries):
+            self._final_values.handle_series(message)
+        else:
+            self._collector.add(message.sequence, message.shard, message)
 
     def handle_report(self, sequence: int) -> None:
         """Log the readings that preceded the committed report `sequence`, or start its timeout."""
+        self._final_values.handle_report(sequence)
         entry, self._deferred_entry = self._deferred_entry, None
         if entry:
             self._commit_entry(entry)

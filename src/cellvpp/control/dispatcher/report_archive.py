@@ -110,6 +110,11 @@ class ReportArchive:
                 )
             )
 
+    def set_final(self, sequence: int, final_mw: float, range_mw: tuple[float, float]) -> None:
+        """Add a report's first final value. An unknown `sequence` is ignored."""
+        if (report := self.get(sequence)) and report.final_mw is None:
+            self.add(msgspec.structs.replace(report, final_mw=final_mw, final_range_mw=range_mw))
+
     def get(self, sequence: int) -> Report | None:
         if unsealed := self._unsealed.get(sequence):
             return _REPORT_DECODER.decode(unsealed.report_json)

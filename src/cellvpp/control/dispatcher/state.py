@@ -23,6 +23,7 @@ from cellvpp.protocol.entries import (
     DispatcherSnapshot,
     Drains,
     EpochStart,
+    Finalised,
     LimitTable,
     LoggedOperation,
     Metered,
@@ -76,7 +77,7 @@ class DispatcherState:
                 self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
             case ChildEvidence() as feeders:
                 self.feeders, self.baselines_w = feeders, None
-            case Metered() as metered:
+            case Metered() | Finalised() as metered:
                 self._add_metered(metered)
             case LoggedOperation() | Drains() | LimitTable() | Schedule() as command:
                 self._apply_command(command)
@@ -173,7 +174,10 @@ class DispatcherState:
             self._last_post = plan.request.client_id, plan.sequence
         self.reported_plan, self.open_plan = plan, None
 
-    def _add_metered(self, entry: Metered) -> None:
+    def _add_metered(self, entry: Metered | Finalised) -> None:
+        if isinstance(entry, Finalised):
+            self.archive.set_final(entry.sequence, entry.final_mw, entry.range_mw)
+            return
         self.unmetered_sequences.discard(entry.sequence)
         # A timeout and readings can both be proposed before either is committed.
         # An entry without `home_fraction` is from before 0.3.0, and always applies.

@@ -1,0 +1,150 @@
+"""Tells the dispatcher the change from the baseline that all of a shard's homes have just made.
+
+Each gateway repeats its direct homes' recent energy in every `Telemetry`, so a new head knows the
+time before its start. Offline and polled homes are estimated. Any other home counts as unknown.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.market.offers import DOWN, UP, sum_rows
+from cellvpp.market.shortfall import combine_spans_w
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.numerics.arrays import BoolArray, Float64Array
+from cellvpp.protocol.forecast import Estimate
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, LAPSED, OFFLINE, Telemetry
+from cellvpp.protocol.messages import ChangeSeries
+
+_DETECTION_S: Final = 9.0  # until a home that has stopped sending readings is offline
+_MAX_UNKNOWN_FRACTION: Final = 0.005  # of the homes, up to which a span does not wait for that
+_COUNT_VARIANCE: Final = 25.0  # a smaller step in the number of estimated homes does not date it
+
+
+class _GatewaySeries(NamedTuple):
+    boot_id: int
+    token_s: float
+    offset_s: float  # from the gateway's clock to the head's, by the fastest recent frame
+    times_s: Float64Array  # (points,) on the head's clock
+    sums: Float64Array  # (2, points) the energy and the homes' time since the first point
+
+
+class _Unmetered(NamedTuple):
+    """The estimate of one round for the offline and the polled homes."""
+
+    time_s: float
+    home_count: float
+    change_w: float
+    low_w: float
+    high_w: float
+
+
+class ChangeReporter:
+    def __init__(
+        self,
+        context: HeadContext,
+        model: ShardModel,
+        telemetry: TelemetryStore,
+        estimate_homes: Callable[[BoolArray, float], Estimate],
+    ) -> None:
+        self._context, self._model, self._telemetry = context, model, telemetry
+        self._estimate_homes = estimate_homes
+        self._series: dict[int, _GatewaySeries] = {}  # by gateway id
+        self._estimates: deque[_Unmetered] = deque(maxlen=16)
+        self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
+
+    def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
+        (boot_id, token_s), previous = frame.token, self._series.pop(gateway.id, None)
+        offset_s = self._context.now_s - token_s
+        if previous and previous.boot_id == boot_id:
+            drift_s = abs(token_s - previous.token_s) * (
+                self._context.timing.margins.rate_ratio - 1
+            )
+            offset_s = min(offset_s, previous.offset_s + drift_s)
+        if frame.change_series:
+            times_s, energy_ws, home_counts = np.array(frame.change_series, np.float64).T
+            steps = np.stack([energy_ws[1:], home_counts[1:] * np.diff(times_s)])
+            sums = np.cumulative_sum(steps, axis=1, include_initial=True)
+            series = _GatewaySeries(boot_id, token_s, offset_s, times_s + offset_s, sums)
+            self._series[gateway.id] = series
+
+    def send_series(self) -> None:
+        """Call this after each round. A series ends where that of any gateway in contact does."""
+        context, requests = self._context, self._telemetry.list_requests()
+        now_s = context.now_s
+        if now_s < self._first_polls_due_s and len(requests) < len(self._telemetry.gateways):
+            return
+        self._estimates.append(self._estimate_unmetered(now_s))
+        live = [self._series[each.id] for each, _ in requests if each.id in self._series]
+        end_s = min((series.times_s[-1] for series in live), default=now_s)
+        start_s = end_s - CHANGE_SERIES_S
+        round_times_s = [each.time_s for each in self._estimates if not live]
+        points_s: list[ArrayLike] = [
+            [start_s, end_s],
+            round_times_s,
+            *(s.times_s for s in self._series.values()),
+        ]
+        times_s = np.unique(np.hstack(points_s).round(3).clip(start_s, end_s))
+        sums = np.zeros((2, len(times_s)))
+        for series in self._series.values():
+            sums += [np.interp(times_s, series.times_s, row) for row in series.sums]
+        metered_w, metered_count = np.diff(sums) / np.diff(times_s)
+        home_count = len(self._telemetry.status) - metered_count
+        power_w, unknown_count = self._interpolate_estimates(times_s, home_count)
+        is_early = unknown_count > _MAX_UNKNOWN_FRACTION * len(self._telemetry.status)
+        is_early &= times_s[1:] > now_s - _DETECTION_S
+        count = np.append(is_early, True).argmax()
+        arrays = (
+            now_s - times_s[: count + 1],
+            (power_w + metered_w)[:, :count],
+            unknown_count[:count],
+        )
+        context.send_to_head(ChangeSeries(DISPATCHER_GROUP, self._model.shard.id, *arrays))
+
+    def _estimate_unmetered(self, now_s: float) -> _Unmetered:
+        """A polled home that holds a lease changes only for a block, which the dispatcher adds."""
+        status, is_polled = self._telemetry.status, self._model.register.is_polled
+        is_offline = status == OFFLINE
+        is_listed = is_offline | (is_polled & (status == LAPSED))
+        estimate = sum_rows(self._estimate_homes(is_listed, now_s))
+        doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
+        doubt_w += estimate.common_w
+        change_w, home_count = float(estimate.expected_w), int((is_offline | is_polled).sum())
+        return _Unmetered(
+            now_s, home_count, change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP]
+        )
+
+    def _interpolate_estimates(
+        self, times_s: Float64Array, home_count: Float64Array
+    ) -> tuple[Float64Array, Float64Array]:
+        """Return each span's power as `ChangeSeries` has it, and its homes without an estimate.
+
+        `home_count` homes have no reading in each span. If many go offline or return between two
+        rounds, that number says which round's estimate applies.
+        """
+        estimates, middle_s = np.array(self._estimates).T, (times_s[1:] + times_s[:-1]) / 2
+        indices = estimates[0].searchsorted(middle_s)
+        # Of the next two rounds, take the first that has detected the homes without a reading.
+        next_counts = estimates[1].take([indices, indices + 1], mode="clip")
+        is_late = home_count - next_counts[0] > 2 * abs(home_count - next_counts[1]) + 1
+        earlier, later = (
+            _Unmetered(*estimates.take(each, axis=1, mode="clip"))
+            for each in (indices - 1, indices + is_late)
+        )
+        time_weight = (middle_s - earlier.time_s) / np.maximum(later.time_s - earlier.time_s, 1e-3)
+        count_step = later.home_count - earlier.home_count
+        weight = count_step * (home_count - earlier.home_count) + _COUNT_VARIANCE * time_weight
+        weight = (weight / (count_step**2 + _COUNT_VARIANCE)).clip(0, 1)
+        power_w = [
+            earlier.change_w + weight * (later.change_w - earlier.change_w),
+            np.minimum(earlier.low_w, later.low_w),
+            np.maximum(earlier.high_w, later.high_w),
+        ]
+        counts = np.sort([earlier.home_count, later.home_count], axis=0)
+        return np.array(power_w), abs(home_count - home_count.clip(*counts))

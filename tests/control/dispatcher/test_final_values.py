@@ -1,0 +1,138 @@
+"""Each report's final value, against the true power of the simulated homes."""
+
+import random
+
+import numpy as np
+import pytest
+
+from cellvpp.audit.true_state import compute_baseline_w, sum_devices
+from cellvpp.deployment.settings import ClusterTable
+from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.compiler import kernel
+from cellvpp.protocol.gateway_frames import ChangePoint
+from cellvpp.protocol.requests import GetCell, ListReports
+from cellvpp.protocol.views import CellView, ReportPage
+from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+SAMPLE_INTERVAL_S = 0.05
+
+
+@kernel
+def sum_true_change_w(powers, state):
+    total_w = 0
+    for home in range(len(powers.load_w)):
+        total_w += sum_devices(powers.actual_w, home) - compute_baseline_w(powers, state, home)
+    return total_w
+
+
+class FinalRun:
+    """Posts a new target in every interval, and samples the true change 20 times a second."""
+
+    def __init__(self, *events, duration_s=120, home_count=600, seed=1, **field):
+        rng, scale = random.Random(seed), home_count / 600
+        targets = [Target(s, scale * rng.uniform(-0.5, 0.1)) for s in range(0, duration_s, 4)]
+        scenario = Scenario(
+            seed=seed,
+            grid=GridSpec(homes=home_count, cells=home_count // 100, feeders=2, seed=seed),
+            cluster=ClusterTable(cells_per_group=home_count // 200),
+            start_time="11:59:40",
+            duration_s=duration_s,
+            desk=DeskTable(targets=tuple(targets)),
+            events=list(events),
+            field=FieldSettings(**field),
+        )
+        self.cluster, self._samples = VirtualCluster(scenario, physics_step_s=1), []
+        self._run = VirtualRun(self.cluster)
+        self._sample_change()
+
+    def finish_run(self):
+        """Return the true means, the final values and the ends of their ranges, in MW."""
+        self._run.play_to_end()
+        self.cluster.run_for(20)
+        self.reports = self.list_reports()
+        times_s, true_w = np.array(self._samples).T
+        starts_s = [report.issued_at.timestamp() for report in self.reports]
+        ends_s = np.minimum(np.add(starts_s, 4), [*starts_s[1:], np.inf])
+        energy_mj = np.cumsum(true_w) * SAMPLE_INTERVAL_S / 1e6
+        start_mj, end_mj = np.interp([starts_s, ends_s], times_s + SAMPLE_INTERVAL_S / 2, energy_mj)
+        finals_mw = [(report.final_mw, *report.final_range_mw) for report in self.reports]
+        return (end_mj - start_mj) / (ends_s - starts_s), *np.array(finals_mw).T
+
+    def list_reports(self):
+        return self.cluster.send_request(ListReports(250), ReportPage).dispatches
+
+    def _sample_change(self):
+        change_w = 0
+        for simulation in self.cluster.fleet.machine.simulations.values():
+            homes = simulation.homes
+            if homes.actuators.is_exact:  # such devices are moved only on demand
+                homes.actuate_devices()
+            change_w += sum_true_change_w(homes.equipment.powers, homes.leases.state)
+        self._samples.append((self.cluster.read_wall_clock().timestamp(), change_w))
+        self.cluster.loop.call_later(SAMPLE_INTERVAL_S, self._sample_change)
+
+
+FAULTS = (
+    KillNode(at_s=21, node="cell_head", duration_s=5),
+    KillNode(at_s=42, node="dispatcher_head", duration_s=5),
+    ApplyModelEvent(at_s=60, moved_cells=2),
+    KillNode(at_s=91, node="feeder_head", duration_s=5),
+)
+
+
+@pytest.mark.parametrize("model", ["ideal", "realistic"])
+def test_final_values_add_up_to_the_true_energy_through_new_heads(model):
+    true_mw, final_mw, low_mw, high_mw = FinalRun(*FAULTS, model=model).finish_run()
+
+    assert len(true_mw) == 30
+    assert final_mw.sum() == pytest.approx(true_mw.sum(), rel=0.01)
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+    assert np.median(high_mw - low_mw) < 0.08  # the targets' mean step is 0.2 MW
+
+
+def test_final_values_include_the_homes_of_a_cut_cell():
+    run = FinalRun(CutCells(at_s=30, duration_s=60, cells=2, link="devices"))
+    true_mw, final_mw, low_mw, high_mw = run.finish_run()
+
+    metered_mw = sum(report.metered_mw for report in run.reports)
+    assert abs(final_mw.sum() - true_mw.sum()) < 0.1 * abs(metered_mw - true_mw.sum())
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+
+
+def test_final_value_never_changes_and_survives_a_restart_of_all_nodes():
+    run = FinalRun(
+        *(KillNode(at_s=30, node=node, duration_s=40) for node in range(3)), duration_s=100
+    )
+    earlier = []
+    run.cluster.loop.call_later(
+        29.9,
+        lambda: earlier.extend(
+            run.cluster.list_heads(0)[0].state.archive.list_page(ListReports(250)).dispatches
+        ),
+    )
+    true_mw, _, low_mw, high_mw = run.finish_run()
+
+    finished = [report for report in earlier if report.final_mw is not None]
+    assert 0 < len(finished) < len(earlier) and run.reports[: len(finished)] == finished
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+
+
+@pytest.mark.parametrize("points", [[], [ChangePoint(0.0, 0, 0), ChangePoint(1.0, 10**15, 1)]])
+def test_prediction_stands_in_for_a_missing_or_impossible_series(monkeypatch, points):
+    monkeypatch.setattr(
+        "cellvpp.simulator.fleet.meters.Meters.list_change_points", lambda *_: points
+    )
+    run = FinalRun(duration_s=40)
+    true_mw, final_mw, low_mw, high_mw = run.finish_run()
+
+    assert final_mw.tolist() == pytest.approx([each.expected_mw for each in run.reports], abs=1e-3)
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+    alarms = run.cluster.send_request(GetCell(0), CellView).alarms
+    assert any("change_series" in alarm for alarm in alarms) == bool(points)
