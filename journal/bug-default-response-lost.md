@@ -11,11 +11,8 @@ default that the home may hold, and no control of that default releases anything
 **Rejected.** Proof only: a client that closes each connection, or fetches its default last, would never release a lease. The TCP
 acknowledgement: a proxy sends it for a response that it then loses.
 
-**Cost.** None for a client that sends another request on the connection. Any other releases two polls later after each change of
-its default and after a gateway restart (`test_client_that_closes_each_connection_confirms_the_oldest_of_three_defaults`).
-
-**Open.** For such a client, one of three polls' responses is assumed to arrive:
-`test_default_is_not_acknowledged_if_three_polls_lose_its_response` is an expected failure.
+**Cost.** None for a client that sends another request on the connection. Any other was first assumed to receive one of three polls'
+defaults. It now [releases nothing, and raises an alarm](csip-aus-evidence.md).
 
 **Tests.** `test_default_is_not_acknowledged_if_its_response_is_lost`,
 `test_lower_default_releases_nothing_until_a_request_follows_it_on_its_connection`,

@@ -14,10 +14,7 @@ charged, and are not older than any that a previous process acknowledged. The ga
 
 **Cost.** Two more arrays in each `Envelopes` while a home is offline since the start.
 
-**Open.** The home still spends that poll on its default: 1,500 W instead of 2,800 W on real processes, where it had 0 W. A lease
-for it would need the gateway to report it as online with no evidence, which
-[misstated reports before](bug-gateway-restart-invents-state.md).
-`test_first_poll_after_an_outage_of_under_two_polls_finds_a_control` is an expected failure.
+The home still spent that poll on its default, until the gateway [held the poll](csip-aus-evidence.md) for a lease.
 
 **Tests.** `test_outage_of_under_two_polls_keeps_the_default`, whose model of a head now answers `needs_defaults`;
 `test_defaults_of_offline_homes_are_sent_on_request` shows that real heads do.

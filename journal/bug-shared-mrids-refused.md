@@ -6,10 +6,9 @@ device's mRID. After a client update from unique to shared mRIDs, every installa
 **Fix.** An mRID is a device's own only if no second device uses it, and that device declared the reading with it from the start.
 Samples are stored by device, so sharing exposes nothing.
 
-**Open.** If exactly one new installation has the shared mRIDs before any older one updates, the update is the very request that
-the procedure sends, and gets 403 until a second new installation appears or the client deletes its usage point.
+If exactly one new installation has the shared mRIDs, the update is the very request that the procedure sends. It gets 403 once, and
+[its retry succeeds](csip-aus-evidence.md).
 
-**Tests.** `test_every_client_may_change_to_shared_reading_mrids`, `test_client_may_change_to_the_reading_mrids_of_new_installations`
-(an expected failure with one).
+**Tests.** `test_every_client_may_change_to_shared_reading_mrids`, `test_client_may_change_to_the_reading_mrids_of_new_installations`.
 
 **Cost.** Not measured separately.

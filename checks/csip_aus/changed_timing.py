@@ -57,14 +57,17 @@ class RampingClient(CsipClient):
 async def measure_excess_w(client: RampingClient, api: httpx.AsyncClient, home_id: int) -> float:
     """Return the power above the limit when it is first reported as met."""
     async with aiohttp.ClientSession() as session, asyncio.timeout(TIMEOUT_S):
-        tasks = asyncio.gather(client.follow_controls(session, 0), client.ramp_power())
+        tasks = list(
+            map(asyncio.create_task, (client.follow_controls(session, 0), client.ramp_power()))
+        )
         while client.power_w <= 4500:
             await asyncio.sleep(0.5)
         limit = {"homes": [home_id], "export_limit_mw": LIMIT_W / 1e6}
         (await api.put("/v1/limits/test", json=limit)).raise_for_status()
         while not (await api.get("/v1/limits/test")).json().get("is_met"):
             await asyncio.sleep(0.5)
-        tasks.cancel()
+        for task in tasks:
+            task.cancel()
         return max(client.power_w - LIMIT_W, 0)
 
 

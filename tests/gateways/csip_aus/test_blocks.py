@@ -10,7 +10,7 @@ from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import BLOCK_CONTROL, BLOCK_FIELDS, LAPSED, LEASED
 from checks.harness.csip_aus import TERMS, UNIX_OFFSET_S, Gateway
 
-SCHEDULED, ACTIVE, CANCELLED = range(3)
+SCHEDULED, ACTIVE, CANCELLED, SUPERSEDED = 0, 1, 2, 4
 BLOCK = {"block_start_ms": 100_000, "block_end_ms": 400_000, "block_export_limit_w": 700}
 
 
@@ -45,7 +45,7 @@ def test_two_blocks_are_timed_controls_that_end_with_the_lease(gateway):
         (SCHEDULED, 100, 400, 700, 1500),
         (SCHEDULED, 400, 660, 4000, 200),
     ]
-    assert [each.DERControlBase_.rampTms for each in gateway.list_controls()] == [None, 100, 100]
+    assert [each.DERControlBase_.rampTms for each in gateway.list_controls()] == [100] * 3
 
 
 def test_no_control_exceeds_its_envelope_or_outlasts_its_block_or_lease(gateway):
@@ -77,7 +77,12 @@ def test_cancelled_block_cancels_its_scheduled_control(gateway):
     gateway.now_s += 80
     gateway.send_lease(2, export_w=4000)
 
-    assert [period[0] for period in list_periods(gateway)] == [ACTIVE, 4, CANCELLED, CANCELLED]
+    assert [period[0] for period in list_periods(gateway)] == [
+        ACTIVE,
+        SUPERSEDED,
+        CANCELLED,
+        CANCELLED,
+    ]
     assert gateway.get_telemetry().block_end_ms is None
 
 
@@ -115,6 +120,29 @@ def test_block_releases_no_capacity_and_hides_the_available_power(gateway):
     telemetry = gateway.get_telemetry()
     assert (telemetry.export_limit_w[0], telemetry.preferred_w[0]) == (4000, 5000)
     assert telemetry.measured_w[0] == 700
+
+
+@pytest.mark.parametrize(("is_received", "expected_sequence"), [(True, 2), (False, 1)])
+def test_superseded_control_is_released_only_if_received_controls_outlast_it(
+    gateway, is_received, expected_sequence
+):
+    gateway.now_s += TERMS.lease_s
+    gateway.send_lease(1, export_w=4000)
+    gateway.send_response()
+    gateway.now_s += 100
+    gateway.send_lease(2, export_w=1000, **BLOCK)
+    assert [period[0] for period in list_periods(gateway)] == [
+        ACTIVE,
+        SCHEDULED,
+        SCHEDULED,
+        SUPERSEDED,
+    ]
+    gateway.send_response()
+    for index in (1, 2) * is_received:
+        gateway.send_response(1, index)
+    gateway.now_s += TERMS.settle_s
+
+    assert gateway.send_reading(0) == expected_sequence
 
 
 def test_home_with_a_battery_serves_no_block(gateway):

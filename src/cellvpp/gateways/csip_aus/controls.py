@@ -146,7 +146,7 @@ class ControlIssuer(ControlPlanner):
         self, schedule: Schedule, control: Control, state: ControlState, home: int, now_s: float
     ) -> None:
         """The home is leased from a start, for as long as it has received the next controls."""
-        row, index = self._homes.rows[home : home + 1], schedule.controls.index(control)
+        row = self._homes.rows[home : home + 1]
         is_followed = control.started_s == row["started_s"][0]
         if state is ControlState.REFUSED and (control.is_live or is_followed):
             set_fault(row[0], home_faults.REFUSED_CONTROL, True)
@@ -154,36 +154,28 @@ class ControlIssuer(ControlPlanner):
                 each.started_s, each.is_received = math.inf, False
             row["started_expiry_s"] = min(row["started_expiry_s"][0], now_s)
         elif state is ControlState.STARTED and control.started_s == math.inf:
-            control.started_s = now_s
+            control.started_s, control.is_received = now_s, True
             if control.is_live:
-                self._record_start(control, schedule.controls[index + 1 :], home, now_s)
+                self._record_start(schedule, control, home, now_s)
         elif state is ControlState.RECEIVED and control.is_live:
             control.is_received = True
-            if row["started_expiry_s"][0] > now_s:
-                self._extend_expiry(schedule.controls, home)
+            for each in schedule.controls:
+                if each.started_s == row["started_s"][0] and row["started_expiry_s"][0] > now_s:
+                    end_time = _find_received_end_time(schedule, each)
+                    row["started_expiry_s"] = end_time - self.unix_offset_s
         elif state in (ControlState.COMPLETED, ControlState.WITHDRAWN) and control.is_live:
-            control.is_received = False
+            control.is_received &= state is ControlState.COMPLETED
             has_successor = state is ControlState.COMPLETED and control is not schedule.controls[-1]
             if is_followed and not has_successor:
                 row["started_expiry_s"] = min(row["started_expiry_s"][0], now_s)
 
-    def _record_start(
-        self, control: Control, successors: list[Control], home: int, now_s: float
-    ) -> None:
+    def _record_start(self, schedule: Schedule, control: Control, home: int, now_s: float) -> None:
         row, limits = self._homes.rows[home : home + 1], control.limits
         limits_w = np.array([limits.export_w if limits.is_energised else -1, limits.import_w])
-        expiry_s, ramp_s = control.event.end_time - self.unix_offset_s, self._homes.terms.settle_s
-        record_started_limits(row, limits_w, now_s, expiry_s, ramp_s)
+        expiry_s = _find_received_end_time(schedule, control) - self.unix_offset_s
+        record_started_limits(row, limits_w, now_s, expiry_s, self._homes.terms.settle_s)
         row["fetched_s"], row["fetched_limits_w"] = control.served_s, control.envelope[:2]
         set_fault(row[0], home_faults.REFUSED_CONTROL, False)
-        self._extend_expiry(successors, home)
-
-    def _extend_expiry(self, controls: list[Control], home: int) -> None:
-        row = self._homes.rows[home]
-        for control in controls:
-            is_next = control.event.start_time - self.unix_offset_s == row["started_expiry_s"]
-            if is_next and control.is_live and control.is_received:
-                row["started_expiry_s"] = control.event.end_time - self.unix_offset_s
 
     def release_leases(self, schedule: Schedule, home: int) -> None:
         """Settle the newest control whose ramp ended before a reading inside its envelope.
@@ -203,6 +195,7 @@ class ControlIssuer(ControlPlanner):
             import_limit_w = max(import_limit_w, control.envelope.import_w)
             if (
                 control.lease_id
+                and _find_received_end_time(schedule, control) >= control.older_end_time
                 and control.started_s + self._homes.terms.settle_s <= row["reading_s"]
                 and export_w <= export_limit_w + POWER_TOLERANCE_W
                 and import_w <= import_limit_w + POWER_TOLERANCE_W
@@ -220,23 +213,27 @@ class ControlIssuer(ControlPlanner):
     ) -> None:
         row, terms, now = self._homes.rows[home], self._homes.terms, self.compute_unix_time(now_s)
         live = [each for each in schedule.controls if each.is_live and each.event.end_time > now]
-        is_in_block = bool(live) and live[0].block_slot is not None
-        controls = self.plan_controls(home, declarations, is_in_block, now_s)
+        controls = self.plan_controls(home, declarations, now_s)
         if not controls or _list_terms(controls) == _list_terms(live):
             return
         for event in (control.event for control in live):
             # A client might resume a superseded control that outlasts its replacement.
-            is_covered = event.start_time <= now and event.end_time <= controls[0].event.end_time
+            is_covered = event.start_time <= now and event.end_time <= controls[-1].event.end_time
             event.status = EventStatusType.Superseded if is_covered else EventStatusType.Cancelled
             event.status_time = now
         # A control from before a restart cannot be cancelled, and may resume after a shorter one.
         older_end_s = max(schedule.created_s + terms.lease_s, row["inherited_expiry_s"])
+        superseded = [
+            old.event for old in schedule.controls if old.event.status == EventStatusType.Superseded
+        ]
+        older_end_time = max(
+            [self.compute_unix_time(older_end_s), *(event.end_time for event in superseded)]
+        )
         is_enforced = row["is_energised"] or row["enabled_modes"] & ENERGISE_MODE
         for control in controls:
-            event = control.event
             control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
-            if is_enforced and event.end_time >= self.compute_unix_time(older_end_s):
-                control.lease_id = int(row["lease_id"])
+            control.lease_id = int(row["lease_id"]) if is_enforced else 0
+            control.older_end_time = older_end_time
         self._record_blocks(home, controls, now_s)
         row["served_expiry_s"] = max(row["served_expiry_s"], row["expiry_s"])
         # A response can arrive after the end, and the reading that settles a control much later.
@@ -247,7 +244,7 @@ class ControlIssuer(ControlPlanner):
     def _record_blocks(self, home: int, controls: list[Control], now_s: float) -> None:
         """Record the blocks in the newest `controls`, which may apply without a response."""
         row = self._homes.rows[home]
-        period_s, ramp_s = row["block_period_s"], row["block_ramp_s"]
+        period_s, ramp_s = row["block_period_s"], row["control_ramp_s"]
         period_s[1] = min(period_s[1], now_s + ramp_s)
         is_read = period_s[1] <= row["reading_s"] - row["reading_duration_s"]
         if is_read or period_s[0] > now_s:
@@ -267,7 +264,15 @@ class ControlIssuer(ControlPlanner):
                 row["lowest_block_w"] = np.minimum(row["lowest_block_w"], limits_w)
 
 
+def _find_received_end_time(schedule: Schedule, control: Control) -> int:
+    """Return the end of `control`, or of the received controls of its lease that succeed it."""
+    end_time = control.event.end_time
+    for each in schedule.controls:
+        is_next = each.served_s == control.served_s and each.event.start_time == end_time
+        if is_next and each.is_received:
+            end_time = each.event.end_time
+    return end_time
+
+
 def _list_terms(controls: list[Control]) -> list[tuple[ControlBase, int]]:
-    return [
-        (control.event.base._replace(ramp_s=None), control.event.end_time) for control in controls
-    ]
+    return [(control.event.base, control.event.end_time) for control in controls]

@@ -34,7 +34,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "is_energised": True,
     "block_spans_s": np.full((2, 2), -np.inf),  # the start and the end of each of two blocks
     "block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
-    "block_ramp_s": 0.0,
+    "control_ramp_s": 0.0,  # the direct homes' `settle_s`, which heads expect of a block
     "default_w": np.zeros(2, np.int32),
     "default_is_energised": True,
     "default_version": np.int64(0),  # counts the changes of the default
@@ -206,7 +206,7 @@ class HomeTable:
         rows["limits_w"][accepted, 1] = frame.import_limit_w[is_accepted]
         is_energised = frame.is_energised
         rows["is_energised"][accepted] = True if is_energised is None else is_energised[is_accepted]
-        rows["block_ramp_s"][accepted] = register.settle_s
+        rows["control_ramp_s"][accepted] = register.settle_s
         self._accept_blocks(frame, accepted, is_accepted)
         self._accept_defaults(frame, indices, takes_default)
 

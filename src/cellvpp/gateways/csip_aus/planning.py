@@ -53,6 +53,7 @@ class Control:
     shard: int = -1
     lease_id: int = 0  # packed; 0 if the control must release nothing
     default_version: int = 0
+    older_end_time: int = 0  # until which a client without newer controls may resume an older one
     is_received: bool = False
     started_s: float = math.inf  # when the client's response arrived, on the monotonic clock
 
@@ -103,10 +104,11 @@ class ControlPlanner:
         ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._homes.terms.settle_s, 1))
         return min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
 
-    def plan_controls(
-        self, home: int, declarations: Declarations, is_leaving_block: bool, now_s: float
-    ) -> list[Control]:
-        """Return the controls of the home's newest lease, in the order of time."""
+    def plan_controls(self, home: int, declarations: Declarations, now_s: float) -> list[Control]:
+        """Return the controls of the home's newest lease, in the order of time.
+
+        Each has `rampTms`, because py20305 applies the default when a replacement omits a mode.
+        """
         row, now = self._homes.rows[home], self.compute_unix_time(now_s)
         if row["expiry_s"] + self.unix_offset_s < now + 1:
             return []
@@ -124,15 +126,13 @@ class ControlPlanner:
                 block = Limits(int(export_w), int(import_w), envelope.is_energised)
                 periods += (start_s, envelope, None), (end_s, block, slot)
         controls: list[Control] = []
-        start, ramp_s = now, float(min(row["block_ramp_s"], self._homes.terms.settle_s))
+        start, ramp_s = now, float(min(row["control_ramp_s"], self._homes.terms.settle_s))
         for end_s, limits, block_slot in [*periods, (math.inf, envelope, None)]:
             end = self.compute_unix_time(min(max(end_s, now_s), row["expiry_s"]))
             if start < end:
-                base = self.create_base(home, declarations, limits)
-                if is_leaving_block or block_slot is not None:
-                    base = base._replace(ramp_s=ramp_s)
+                base = self.create_base(home, declarations, limits)._replace(ramp_s=ramp_s)
                 status = EventStatusType.Active if start == now else EventStatusType.Scheduled
                 event = Event(secrets.token_hex(12).upper(), base, now, start, end, now, status)
                 controls.append(Control(event, limits, envelope, block_slot, now_s))
-                start, is_leaving_block = end, block_slot is not None
+                start = end
         return controls
