@@ -82,6 +82,7 @@ class PolledDevices:
             self._load_w * telemetry.import_limit_includes_load[homes],
             limits.limits_w.take(homes, axis=1),
             np.stack([maximum_w[BATTERY] - battery_w, battery_w - minimum_w[BATTERY]]),
+            maximum_w.sum(axis=0, dtype=np.int32),
         )
 
     def apply_weather(self, reported: PolledPowers, irradiance: Float64Array) -> PolledPowers:

@@ -159,12 +159,15 @@ class BlockIssuer:
 
     def _compute_limits_w(self, side: int, level: Float64Array | float) -> list[Float64Array]:
         """Return the export and the import limit that remove `level` for a change to `side`."""
-        direction = IMPORT if side == UP else EXPORT
-        largest_w = self._installed_w[direction] + self._estimator.powers.counted_load_w * (
-            side == UP
+        powers, (export_w, import_w) = self._estimator.powers, self._limits_w
+        if side == DOWN:
+            limit_w = np.rint((1 - level) * np.minimum(export_w, self._installed_w[EXPORT]).clip(0))
+            return [limit_w, limit_w * np.nan]
+        largest_w = np.minimum(import_w, self._installed_w[IMPORT] + powers.counted_load_w)
+        limit_w = np.minimum(
+            powers.raise_import_limit_w(np.rint((1 - level) * largest_w)), import_w
         )
-        limit_w = np.rint((1 - level) * np.minimum(self._limits_w[direction], largest_w).clip(0))
-        return [limit_w if each == direction else limit_w * np.nan for each in (EXPORT, IMPORT)]
+        return [limit_w * np.nan, limit_w.clip(0)]
 
     def _compute_sustained_w(self, side: int, horizon_s: Float64Array | float) -> Float64Array:
         """Return the magnitude of the change that each battery can hold for `horizon_s`."""

@@ -52,6 +52,7 @@ class PolledPowers(NamedTuple):
     counted_load_w: Int32Array  # the part of `load_w` that counts against an import limit
     limits_w: Int32Array  # (2, homes) the envelope
     battery_range_w: Int32Array  # (2, homes) magnitudes, up and down from the battery's baseline
+    highest_w: Int32Array | int = 0  # negative if a vehicle must charge for its departure
 
     def clip_power_w(
         self, power_w: Float64Array, export_w: Float64Array, import_w: Float64Array
@@ -59,6 +60,11 @@ class PolledPowers(NamedTuple):
         """Return `power_w` inside two net limits. A limit of NaN does not apply."""
         power_w = np.fmax(power_w, -np.maximum(import_w - self.counted_load_w, 0))
         return np.asarray(np.fmin(power_w, np.maximum(export_w + self.load_w, 0)))
+
+    def raise_import_limit_w(self, import_w: Float64Array) -> Float64Array:
+        """Return a block's import limit, or the least that leaves the charging that is needed."""
+        needed_w = (self.counted_load_w - self.highest_w) * (np.asarray(self.highest_w) < 0)
+        return np.asarray(np.maximum(import_w, needed_w))
 
     def compute_power_w(self, battery_w: Float64Array | float = 0.0) -> Float64Array:
         """Return the baseline, plus the part of the change `battery_w` that is possible."""
@@ -69,5 +75,6 @@ class PolledPowers(NamedTuple):
     def compute_changes_w(self, terms: BlockTerms) -> Float64Array:
         """Return the change from the baseline while each of `terms` is active."""
         power_w = self.compute_power_w(np.nan_to_num(terms.battery_w))
-        power_w = self.clip_power_w(power_w, terms.export_limit_w, terms.import_limit_w)
+        import_w = self.raise_import_limit_w(terms.import_limit_w)
+        power_w = self.clip_power_w(power_w, terms.export_limit_w, import_w)
         return (power_w - self.compute_power_w()) * (terms.start_s < terms.end_s)
