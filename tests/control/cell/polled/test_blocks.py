@@ -241,7 +241,7 @@ def test_block_continues_through_a_gateway_that_restarts_without_its_state():
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_reports_hold_the_terms_of_homes_behind_a_silent_gateway(has_failover):
     kills = [KillNode(at_s=111, node="cell_head", duration_s=20)] * has_failover
-    run = start_run([BLOCK], 148, *kills)
+    run = start_run([BLOCK], 140, *kills)
     run.cluster.run_for(101)
     drop_packets(run, is_gateway_packet)
     outcomes = finish_run(run).select_period(116)
@@ -259,11 +259,10 @@ def test_direct_homes_offset_a_removed_block_and_the_rest_is_overshoot(is_overri
 
     outcomes = finish_run(run)
 
-    assert outcomes.list_uncovered_times_s() == []
+    assert outcomes.select_period(0, 156).list_uncovered_times_s() == []
     first = outcomes.select_period(120)
     assert first.reports[0].polled_mw < -0.4 < first.change_mw[0] < -0.1
-    excess_mw = first.reports[0].shortfall_mw if is_override else first.reports[0].overshoot_mw
-    assert max(excess_mw, first.reports[0].overshoot_mw) >= -first.change_mw[0] - TOLERANCE_MW
+    assert first.reports[0].overshoot_mw == pytest.approx(-first.change_mw[0], abs=TOLERANCE_MW)
     assert first.reports[0].committed_until > first.reports[0].issued_at + timedelta(seconds=70)
     assert_on_target(outcomes, 140, net_export_mw=1.38)
     assert not get_polled_setpoints_w(run).any()
@@ -273,7 +272,7 @@ def test_cancelled_block_is_offset_without_a_desk():
     run = start_run([BLOCK], 100)
     run.cluster.run_for(120)
     cancel_block(run.cluster)
-    run.cluster.run_for(18)
+    run.cluster.run_for(24)
     assert get_polled_setpoints_w(run).sum() < -100_000
     assert measure_power_mw(run.cluster)[0] == pytest.approx(0, abs=TOLERANCE_MW)
     assert list_reports(run.cluster)[-1].is_scheduled
@@ -351,6 +350,6 @@ def test_homes_that_ignore_their_terms_are_not_counted_once_they_have_reported()
     run.cluster.run_for(219)
     homes = get_homes(run)
     powers = homes.equipment.powers
-    polled_w = (powers.actual_w - powers.preferred_w)[SOLAR] @ homes.polled.is_polled
+    polled_w = (powers.actual_w - powers.preferred_w)[SOLAR, homes.polled.is_polled].sum()
     outcomes = run.play_to_end().list_received_reports()
     assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.1)

@@ -39,6 +39,8 @@ _MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the dela
 # second independent between them. A home is *verified* once a reading has shown its response.
 _VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
 _UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
+_BATTERY_RAMP_S: Final = 2.0  # about twice the measured dead time of home batteries
+_SLOWEST_RAMP_FACTOR: Final = 2.0  # `settle_s` bounds only the time to follow a lower limit
 
 
 class PolledEstimator:
@@ -61,6 +63,7 @@ class PolledEstimator:
         self._previous_terms = self._held_terms = self._no_terms
         self.sent_terms: BlockTerms | None = None  # of this head's newest round
         self._fetched_s = self._polls_s = np.full(count, -np.inf)
+        self._replaced_s = np.full(count, -np.inf)  # the fetch that ended the previous terms
         self._is_online = np.zeros(count, np.bool_)
         self._lapse_change_w, self._reboot_probabilities, self._expected_reboots = np.zeros(
             (3, count)
@@ -94,7 +97,8 @@ class PolledEstimator:
         self._reboot_probabilities = np.where(is_leased, probabilities, 1)
         self._record_fetches()
         read_s = self._telemetry.compute_reading_times_s()[homes]
-        terms = join_terms(self._previous_terms, self._held_terms)
+        held = self._held_terms.clip_period(self._fetched_s, np.inf)
+        terms = join_terms(self._previous_terms, held)
         self.responses.prior_gain = 1 - unresponsive_count / max(self._direct_device_count, 1)
         self.responses.record_readings(self._reported, terms, np.where(is_leased, read_s, np.nan))
         self._update_device_changes()
@@ -160,7 +164,8 @@ class PolledEstimator:
         errors = np.where(self.responses.is_verified, _VERIFIED_ERRORS, _UNVERIFIED_ERRORS)
         common_w, independent_w = errors * np.abs(change_w)
         margin_s = self._context.timing.dispatch_interval_s
-        early_w, late_w = (self._predict_homes_w(time_s + each) for each in (margin_s, -margin_s))
+        early_w = self._predict_homes_w(time_s + margin_s, 0)
+        late_w = self._predict_homes_w(time_s - margin_s, _SLOWEST_RAMP_FACTOR)
         estimate.saturation_w2[:] += sum_by_cell(independent_w**2 + (early_w - late_w) ** 2)
         estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
         estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
@@ -198,26 +203,35 @@ class PolledEstimator:
         status, fetched_s = self._record.evidence.readings.status[homes], telemetry.fetched_s[homes]
         self._is_online = status != OFFLINE
         has_fetched = fetched_s > self._fetched_s + _MIN_FETCH_GAP_S
+        # Earlier terms are forgotten, so those that took over from them count as settled.
         replaced = self._held_terms.clip_period(-np.inf, fetched_s)
+        is_settled = replaced.start_s <= self._replaced_s
+        is_settled &= self._previous_terms.find_active(self._replaced_s - 1e-3).any(axis=0)
+        replaced.start_s[is_settled] = -np.inf
         self._previous_terms = select_terms(has_fetched, replaced, self._previous_terms)
+        np.copyto(self._replaced_s, fetched_s, where=has_fetched & np.isfinite(self._fetched_s))
         expiry_s = np.minimum(
             telemetry.fetched_expiry_s[homes], np.where(status == LAPSED, now_s, np.inf)
         )
         self._held_terms, self._fetched_s = self._no_terms, fetched_s
         if telemetry.fetched_blocks is not None:
             held = BlockTerms(*telemetry.fetched_blocks.take(homes, axis=2).swapaxes(0, 1))
-            self._held_terms = held.clip_period(fetched_s, expiry_s)
+            self._held_terms = held.clip_period(self._replaced_s, expiry_s)
         polls_s = self._context.timing.predict_polls_s(fetched_s, now_s)
         self._polls_s = np.where(self._is_online, polls_s, np.inf)
 
-    def _compute_weights(self, time_s: float) -> Float64Array:
-        """Return how far each of `_terms` acts. Devices follow a step within `settle_s`."""
-        ramp_s = max(self._context.timing.margins.settle_s, 1e-3)
-        started, ended = (((time_s - edge_s) / ramp_s).clip(0, 1) for edge_s in self._terms[:2])
+    def _compute_weights(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
+        """Return how far each of `_terms` acts, if devices follow each step linearly."""
+        terms, settle_s = self._terms, self._context.timing.margins.settle_s
+        has_limit = ~np.isnan(np.fmin(terms.export_limit_w, terms.import_limit_w)).all(axis=0)
+        ramp_s = np.where(has_limit | (ramp_factor > 1), settle_s, min(settle_s, _BATTERY_RAMP_S))
+        ramp_s = np.maximum(ramp_factor * ramp_s, 1e-3)
+        started, ended = (((time_s - edge_s) / ramp_s).clip(0, 1) for edge_s in terms[:2])
         return np.asarray(np.nan_to_num(started - ended))
 
-    def _predict_homes_w(self, time_s: float) -> Float64Array:
-        return np.asarray((self._changes_w * self._compute_weights(time_s)).sum(axis=0))
+    def _predict_homes_w(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
+        weights = self._compute_weights(time_s, ramp_factor)
+        return np.asarray((self._changes_w * weights).sum(axis=0))
 
     def _predict_cells_w(self, time_s: float) -> Float64Array:
         change_w = self.devices.sum_by_cell(self._predict_homes_w(time_s))
