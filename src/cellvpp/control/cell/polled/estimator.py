@@ -125,11 +125,22 @@ class PolledEstimator:
         forecast.high_w[:] += reboot_w.clip(min=0)
 
     def apply_blocks(self, preferred_w: Float32Array) -> None:
-        """Replace `preferred_w`, (homes of the shard,), by the power of each home in a block."""
-        change_w = self._predict_homes_w(self._context.now_s)
-        if len(indices := np.flatnonzero(change_w)):
-            power_w = self.powers.compute_power_w() + change_w
-            preferred_w[self.devices.homes[indices]] = power_w[indices]
+        """Move `preferred_w`, (homes of the shard,), as the terms in the newest telemetry do.
+
+        A new head needs this before its first offers.
+        """
+        telemetry, homes, now_s = self._telemetry, self.devices.homes, self._context.now_s
+        terms = join_terms(self._read_fetched_terms(-np.inf, telemetry.fetched_expiry_s[homes]))
+        if len(terms.start_s):
+            load_w = telemetry.compute_expected_load_w()[homes]
+            counted_w = load_w * telemetry.import_limit_includes_load[homes]
+            powers = self.powers._replace(load_w=load_w, counted_load_w=counted_w)
+            export_w, import_w, battery_w = (
+                np.fmin.reduce(np.where(terms.find_active(now_s), values, np.nan))
+                for values in terms[2:]
+            )
+            power_w = preferred_w[homes] + np.nan_to_num(battery_w)
+            preferred_w[homes] = powers.clip_power_w(power_w, export_w, import_w)
 
     def describe_held_blocks(self) -> HeldBlocks | None:
         """Return what a new head needs to estimate the homes whose gateway it cannot reach."""
@@ -213,12 +224,18 @@ class PolledEstimator:
         expiry_s = np.minimum(
             telemetry.fetched_expiry_s[homes], np.where(status == LAPSED, now_s, np.inf)
         )
-        self._held_terms, self._fetched_s = self._no_terms, fetched_s
-        if telemetry.fetched_blocks is not None:
-            held = BlockTerms(*telemetry.fetched_blocks.take(homes, axis=2).swapaxes(0, 1))
-            self._held_terms = held.clip_period(self._replaced_s, expiry_s)
+        self._held_terms = self._read_fetched_terms(self._replaced_s, expiry_s)
+        self._fetched_s = fetched_s
         polls_s = self._context.timing.predict_polls_s(fetched_s, now_s)
         self._polls_s = np.where(self._is_online, polls_s, np.inf)
+
+    def _read_fetched_terms(
+        self, from_s: Float64Array | float, until_s: Float64Array
+    ) -> BlockTerms:
+        if (blocks := self._telemetry.fetched_blocks) is None:
+            return self._no_terms
+        terms = BlockTerms(*blocks.take(self.devices.homes, axis=2).swapaxes(0, 1))
+        return terms.clip_period(from_s, until_s)
 
     def _compute_weights(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
         """Return how far each of `_terms` acts, if devices follow each step linearly."""
