@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.audit.run import audit_run
+from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import (
@@ -349,7 +350,8 @@ def test_homes_that_ignore_their_terms_are_not_counted_once_they_have_reported()
     run = start_run([BLOCK], 220, unresponsive_fraction=0.3)
     run.cluster.run_for(219)
     homes = get_homes(run)
-    powers = homes.equipment.powers
-    polled_w = (powers.actual_w - powers.preferred_w)[SOLAR, homes.polled.is_polled].sum()
+    meter = TrackingMeter(homes.equipment.powers, homes.leases.state, homes.polled.is_polled)
+    meter.set_cut_off_homes(homes.polled.is_direct)
+    polled_w = meter.measure_interval().reachable_w
     outcomes = run.play_to_end().list_received_reports()
-    assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.1)
+    assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.05)
