@@ -333,6 +333,7 @@ class FrozenReadings(Entry, frozen=True, tag=34):
 
     ids: Int32Array
     voltage_pu: Float32Array
+    residual_pu: Float32Array | None = None  # when each last changed; 0.5.0 stored none
 
 
 class FalseIds(Entry, frozen=True, tag=35):

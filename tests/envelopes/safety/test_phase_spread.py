@@ -9,7 +9,6 @@ from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.envelopes.safety.test_voltage_band import LIGHT_LOAD_W, build_coupled_feeder
-from tests.known_issues import mark_known_issue
 
 
 def estimate_room_pu(tiers, highest_pu, lowest_pu):
@@ -120,7 +119,6 @@ def test_voltage_of_a_few_polled_homes_is_an_excursion(side, voltage_pu, fresh_c
     assert np.argwhere(estimator.excursions.is_outside).tolist() == [[0, side]]
 
 
-@mark_known_issue("the rows of a cell with a fresh reading ignore its polled homes' voltages")
 def test_fresh_readings_do_not_hide_the_low_voltage_of_polled_homes():
     _, room_pu = estimate_with_two_violating_homes(0.93, fresh_count=3)
 

@@ -21,12 +21,18 @@ class FrozenReadingMemory:
             np.zeros(0, np.int32), np.zeros(0, np.float32)
         )
         homes = model.shard.homes.find_positions(logged.ids)
-        estimator.mark_frozen(homes[homes != ABSENT], logged.voltage_pu[homes != ABSENT])
+        is_present, residual_pu = homes != ABSENT, logged.residual_pu
+        if residual_pu is None:
+            residual_pu = np.full_like(logged.voltage_pu, np.nan)
+        estimator.mark_frozen(
+            homes[is_present], logged.voltage_pu[is_present], residual_pu[is_present]
+        )
 
     def record_readings(self) -> None:
         """A polled home repeats each reading by design, so it is left out."""
-        homes, voltage_pu = self._estimator.find_frozen_readings(~self._model.register.is_polled)
+        is_direct = ~self._model.register.is_polled
+        homes, voltage_pu, residual_pu = self._estimator.find_frozen_readings(is_direct)
         ids, logged = self._model.shard.homes.select_ids(homes), self._logged
         if not (np.array_equal(ids, logged.ids) and np.array_equal(voltage_pu, logged.voltage_pu)):
-            self._logged = FrozenReadings(ids, voltage_pu)
+            self._logged = FrozenReadings(ids, voltage_pu, residual_pu)
             self._context.commit(self._logged, lambda: None)

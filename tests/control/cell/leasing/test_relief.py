@@ -263,7 +263,6 @@ def test_feeder_relieves_a_cell_that_has_nothing_left_to_reduce():
     assert plant.get_limits_w()[IMPORT].sum() >= 0.99 * import_limit_w
 
 
-@mark_known_issue("readings that relief does not move are ignored as frozen")
 def test_feeder_relieves_a_cell_whose_readings_all_stay_above_the_limit():
     plant = Plant()
     plant.network.false_readings_mpu = dict.fromkeys(range(plant.grid.lv.connection_start[1]), 1130)
