@@ -1,4 +1,4 @@
-"""Check that a live cluster's history is complete: python -m checks.history
+"""Check that a live cluster's history is complete and true: python -m checks.history
 
 The run has ten failovers, a model change, 200 readers, a truncated file and a retired host. It
 takes 11 to 16 minutes, and exits with 1 if a check fails.
@@ -11,7 +11,10 @@ import shutil
 import sys
 import tempfile
 import time
+from collections import defaultdict
+from datetime import UTC, datetime
 from pathlib import Path
+from statistics import fmean
 
 import polars as pl
 import psutil
@@ -25,6 +28,7 @@ from checks.harness.processes import block_until, has_exited
 from checks.history.readers import create_session, export_months, format_span, store_month
 
 CELL_GROUP = 2
+ENERGY_TOLERANCE = 0.01
 FAILOVER_COUNT = 10
 READER_COUNT = 160
 READ_DURATION_S = 60
@@ -54,6 +58,8 @@ class HistoryCheck:
 
         since_s = get_next_period_s(time.time() + MAX_SAMPLE_INTERVAL_S)
         sleep_until(since_s)
+        records = RecordReader(field.records, "gateway-0", dict)
+        list(records.read_new())
         with cluster.run_desk(-self._home_count / 1e4, interval_s=4) as dispatches:
             for number in range(FAILOVER_COUNT):
                 self._restart_head(is_planned=number % 2)
@@ -66,12 +72,15 @@ class HistoryCheck:
             self._replace_host()
             self._check_month(3, month)
             until_s = get_next_period_s(time.time())
+            sleep_until(until_s)
+            true_wh = sum_true_energy_wh(records, until_s - since_s)
             sleep_until(until_s + MAX_SAMPLE_INTERVAL_S)
         span_s = range(since_s, until_s, PERIOD_S)
         for node_id in (1, 2, 3):
             self._check_month(node_id, month)
             self._check_rows(node_id, span_s)
         asyncio.run(self._check_view(span_s))
+        self._check_energy(span_s, true_wh)
 
     def _restart_head(self, is_planned):
         """A crash also kills the node's history processes. Its host starts it again."""
@@ -127,9 +136,29 @@ class HistoryCheck:
         count = sum(path.exists() and path.read_bytes() == month[path.name] for path in paths)
         self._report(f"node {node_id} has {count} of {len(month)} stored days", count == len(month))
 
+    def _read_rows(self, node_id, axis, span_s):
+        rows = pl.scan_parquet(self._get_root(node_id) / axis / "*/*.parquet")
+        return deduplicate_rows(rows.filter(pl.col("start").dt.epoch("s").is_in(span_s)).collect())
+
+    def _check_energy(self, span_s, true_wh):
+        async def list_final_mw(client):
+            period = (datetime.fromtimestamp(each, UTC) for each in (span_s.start, span_s.stop))
+            return [report.final_mw async for report in client.iterate_reports(*period)]
+
+        final_mw, rows = (
+            self._cluster.call_api(list_final_mw),
+            self._read_rows(1, "feeders", span_s),
+        )
+        self._report(f"{final_mw.count(None)} reports lack a final value", None not in final_mw)
+        # The desk pauses during a failover, so its intervals do not cover the whole time.
+        final_wh = 1e6 * fmean(filter(None, final_mw)) * len(span_s) * PERIOD_S / 3600
+        stored_wh = rows["dispatched_wh"].sum() + rows["backfill_dispatched_wh"].sum()
+        for name, energy_wh in (("history", stored_wh), ("final values", final_wh)):
+            text = f"{name}: {energy_wh:.0f} Wh, for a true {true_wh:.0f} Wh"
+            self._report(text, math.isclose(energy_wh, true_wh, rel_tol=ENERGY_TOLERANCE))
+
     def _check_rows(self, node_id, span_s):
-        rows = pl.scan_parquet(self._get_root(node_id) / "homes/*/*.parquet")
-        rows = deduplicate_rows(rows.filter(pl.col("start").dt.epoch("s").is_in(span_s)).collect())
+        rows = self._read_rows(node_id, "homes", span_s)
         count, expected_count = (
             (rows["observed_s"] == PERIOD_S).sum(),
             self._home_count * len(span_s),
@@ -159,6 +188,15 @@ class HistoryCheck:
         print("pass" if has_passed else "FAIL", text, flush=True)
         if not has_passed:
             self.failures.append(text)
+
+
+def sum_true_energy_wh(records, duration_s):
+    """Return the homes' change from their baseline, from the field's new audit records."""
+    powers_w = defaultdict(list)  # by shard
+    for _, record in records.read_new():
+        if record["type"] == "IntervalSample":
+            powers_w[record["shard"]].append(record["tracking"]["true_w"])
+    return sum(map(fmean, powers_w.values())) * duration_s / 3600
 
 
 def get_next_period_s(time_s):
