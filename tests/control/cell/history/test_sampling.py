@@ -8,6 +8,7 @@ from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.history import Cause, Column
 
+NOT_HIDDEN = np.int32([UNKNOWN])
 COLUMNS = [
     Column.NET_EXPORT_W,
     Column.CURTAILED_NETWORK_W,
@@ -42,7 +43,7 @@ def test_losses_follow_the_readings(readings, previous_limit_w, expected):
         *(np.full((2, 1), each, np.int32) for each in (2000, 5000, -1, previous_limit_w))
     )
     setpoints_w = np.zeros(1, np.int32)
-    values = sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w)
+    values = sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w, NOT_HIDDEN)
     assert values[COLUMNS, 0].tolist() == expected
 
 
@@ -60,7 +61,7 @@ def sample_home(kind, ranges_w, readings, limit_w, previous_limit_w):
     limits_w = limit_w, limit_w, Cause.CELL_NETWORK, previous_limit_w
     limits = HomeLimits(*(np.full((2, 1), each, np.int32) for each in limits_w))
     setpoints_w = np.zeros(1, np.int32)
-    return sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w)[:, 0]
+    return sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w, NOT_HIDDEN)[:, 0]
 
 
 @pytest.mark.parametrize(
@@ -128,5 +129,5 @@ def test_solar_and_charger_keep_their_reading_under_limits_of_zero(
         HomeLimits(*np.zeros((4, 2, 1), np.int32)),
         np.int32([0, solar_setpoint_w]),
     )
-    values = sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w)
+    values = sample_cells(telemetry, setpoints_w, range(1), limits, setpoints_w, NOT_HIDDEN)
     assert values[[Column.NET_EXPORT_W, Column.IS_ESTIMATED], 0].tolist() == [net_export_w, 0]

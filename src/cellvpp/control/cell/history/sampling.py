@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
+from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR, READING_ERROR_W
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
 from cellvpp.numerics.arrays import (
@@ -51,6 +51,7 @@ class _Readings(NamedTuple):
     measured_w: Int32Array
     setpoints_w: Int32Array
     previous_setpoints_w: Int32Array  # which a reading may still show
+    hidden_solar_w: Int32Array  # by home, from `estimate_hidden_solar_w`
 
 
 class _Home(NamedTuple):
@@ -66,6 +67,7 @@ def sample_cells(
     cells: range,
     limits: HomeLimits,
     previous_setpoints_w: Int32Array,
+    hidden_solar_w: Int32Array,
 ) -> Int32Array:
     """Return the values of the homes of `cells`, which hold `limits`, as (columns, homes)."""
     table = telemetry.table
@@ -73,8 +75,8 @@ def sample_cells(
         home_start=table.home_start[cells.start : cells.stop + 1],
         band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
     )
-    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-2]]
-    readings = _Readings._make([*arrays, setpoints_w, previous_setpoints_w])
+    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-3]]
+    readings = _Readings._make([*arrays, setpoints_w, previous_setpoints_w, hidden_solar_w])
     readings = readings._replace(load_w=telemetry.compute_expected_load_w())
     return _sample_homes(table, readings, limits)
 
@@ -122,10 +124,19 @@ def _sample_home(
     included_load_w = load_w * readings.import_limit_includes_load[position]
     import_w -= included_load_w  # if negative, the charger leaves that much generation to the load
     is_dispatched = (change_w[0] | change_w[1] | change_w[2]) != 0
-    expected_w = _compute_expected_powers(home, change_w, export_w, import_w)
-
     net_export_w = readings.net_export_w[position]
     actual_w = _gather(readings.measured_w, devices)
+    hidden_w = readings.hidden_solar_w[position]
+    if hidden_w != UNKNOWN:
+        earlier_w = limits.previous_limits_w[EXPORT, index]
+        earlier_w = export_w if earlier_w == UNKNOWN else earlier_w
+        # A block holds the home at a lower limit.
+        lowest_w = -load_w if is_dispatched else min(export_w, earlier_w)
+        limits_w = lowest_w, max(export_w, earlier_w)
+        home = _replace_hidden_solar(home, hidden_w, actual_w, net_export_w, limits_w)
+        preferred_w = home.preferred_w
+    expected_w = _compute_expected_powers(home, change_w, export_w, import_w)
+
     is_estimated = min(actual_w) == UNKNOWN and net_export_w == UNKNOWN
     if min(actual_w) == UNKNOWN:
         actual_w = (
@@ -144,6 +155,8 @@ def _sample_home(
         is_obedient = _is_meter_error(obedient_w - sum(actual_w), net_export_w)
         read_home = _limit_to_reading(home, actual_w)
         expected_w = _compute_expected_powers(read_home, change_w, export_w, import_w)
+        # The setpoints of a block count from the dispatch loop's own estimate of hidden power.
+        is_obedient &= hidden_w == UNKNOWN or not is_dispatched
         if is_obedient and not _is_meter_error(sum(expected_w) - sum(actual_w), net_export_w):
             net_export_w += sum(expected_w) - sum(actual_w)  # it has since followed its fetch
             actual_w, is_estimated = expected_w, True
@@ -180,6 +193,38 @@ def _sample_home(
     values[Column.EXPORT_LIMIT_W.value, index] = max(export_w, -load_w)  # no limit forces import
     values[Column.NET_EXPORT_W.value, index] = net_export_w
     values[Column.VOLTAGE_MPU.value, index] = max(readings.voltage_mpu[position], 0)
+
+
+@inline_kernel
+def _replace_hidden_solar(
+    home: _Home,
+    estimate_w: int,
+    actual_w: DevicePowers,
+    net_export_w: int,
+    limits_w: tuple[int, int],
+) -> _Home:
+    """Take `estimate_w` as available while the home is at an export limit within `limits_w`.
+
+    A home below its limit, or one that ignores it, produces all that is available.
+    """
+    preferred_w, minimum_w, maximum_w = home.preferred_w, home.minimum_w, home.maximum_w
+    available_w, has_device_readings = estimate_w, min(actual_w) != UNKNOWN
+    if has_device_readings or net_export_w != UNKNOWN:
+        total_w = sum(actual_w) if net_export_w == UNKNOWN else net_export_w + home.load_w
+        solar_w = actual_w[SOLAR]
+        if not has_device_readings:
+            solar_w = max(total_w - sum(preferred_w) + preferred_w[SOLAR], 0)
+        error_w = READING_ERROR_W + CONFIRMING_GAIN_ERROR * abs(total_w)
+        lowest_w, highest_w = max(limits_w[0] + home.load_w, 0), max(limits_w[1] + home.load_w, 0)
+        is_limited = lowest_w - error_w <= total_w <= highest_w + error_w
+        available_w = max(estimate_w, solar_w) if is_limited else solar_w
+    has_range = minimum_w[SOLAR] < maximum_w[SOLAR]
+    return _Home(
+        home.load_w,
+        (preferred_w[0], preferred_w[1], available_w),
+        (minimum_w[0], minimum_w[1], 0 if has_range else available_w),
+        (maximum_w[0], maximum_w[1], available_w),
+    )
 
 
 @inline_kernel
