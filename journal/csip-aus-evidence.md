@@ -29,7 +29,7 @@ The sources are the schemas in py20305 0.16.1, that client's document builders, 
 | a reading with no time | reported, but no release and no energy | ignoring it: its home would have no voltage at all |
 | a default without proof of receipt | never confirmed, and an alarm | confirmed after three polls, as before: three lost responses left a default uncharged |
 | a meter that never posted | dropped, unless it was declared with one that has | dropping every silent meter: a failed one would understate the load |
-| the first poll after an absence | held for up to 10 s; both clients time out after 15 s | a short `pollRate`: a client may not read it again. Holding an aggregator's: one wait for each home |
+| the first poll after an absence | held for up to 10 s; both clients time out after 15 s. An aggregator's brings back all the homes that it last polled | a short `pollRate`: a client may not read it again. A wait for each of an aggregator's homes |
 | an mRID that S-ALL-05 must refuse | refused once, then shared | accepting it, which fails that procedure. The requests are identical |
 
 ## What failed

@@ -5,12 +5,14 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from cellvpp.gateways.csip_aus.access import ClientAccess
+from cellvpp.gateways.csip_aus.contacts import LEASE_TIMEOUT_S
 from cellvpp.gateways.csip_aus.process import FIRST_LEASE_TIMEOUT_S, wait_for_leases
-from cellvpp.gateways.csip_aus.resources import LEASE_TIMEOUT_S, Request
+from cellvpp.gateways.csip_aus.resources import Request
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, OFFLINE
-from checks.harness.csip_aus import CLIENT, TERMS, Gateway
+from checks.harness.csip_aus import CLIENT, TERMS, Gateway, encode_device, encode_settings
 
 
 @pytest.fixture
@@ -134,9 +136,9 @@ def test_outage_of_under_two_polls_keeps_the_default(tmp_path, gateway):
     assert gateway.get_default().DERControlBase_.opModExpLimW.value == 1500
 
 
-def request_controls(gateway):
+def request_controls(gateway, lfdi=CLIENT):
     request = Request(CLIENT, gateway.now_s, limit=255)
-    return gateway.resources.handle_request("GET", f"/edev/{CLIENT}/derc", request)
+    return gateway.resources.handle_request("GET", f"/edev/{lfdi}/derc", request)
 
 
 def test_first_poll_after_an_outage_of_under_two_polls_finds_a_control(tmp_path, gateway):
@@ -159,3 +161,25 @@ def test_only_the_first_poll_after_an_absence_waits_for_a_lease(tmp_path, gatewa
     for elapsed_s in (LEASE_TIMEOUT_S, TERMS.renewal_s):
         gateway.now_s += elapsed_s
         assert not request_controls(gateway).is_provisional
+
+
+def test_returning_aggregator_waits_once_for_the_homes_that_it_last_polled(tmp_path):
+    access = {CLIENT: ClientAccess(True, {"000000", "000001", "000002"})}
+    gateway, lfdis = Gateway(tmp_path, clients=()), [digit * 40 for digit in "012"]
+    gateway.registry.access = access
+    for home, lfdi in enumerate(lfdis):
+        gateway.send_request("POST", "/edev", encode_device(lfdi))
+        gateway.registry.set_home(gateway.registry.get_device(CLIENT, lfdi), f"{home:06}")
+        gateway.send_request("PUT", f"/edev/{lfdi}/der/settings", encode_settings(5000))
+    for polled_lfdis in (lfdis, lfdis[:2], lfdis[:2]):  # it abandons the third home
+        gateway.now_s += TERMS.renewal_s
+        assert not any(request_controls(gateway, lfdi).is_provisional for lfdi in polled_lfdis)
+
+    gateway = Gateway(tmp_path, clients=(), now_s=gateway.now_s + 2.1 * TERMS.renewal_s)
+    gateway.registry.access = access
+    assert request_controls(gateway, lfdis[0]).is_provisional
+    assert gateway.get_telemetry().status.tolist() == [LAPSED, LAPSED, OFFLINE]
+    gateway.now_s += 4
+    gateway.send_lease(2, export_w=4000)
+
+    assert all("<DERControl " in request_controls(gateway, lfdi).body for lfdi in lfdis[:2])

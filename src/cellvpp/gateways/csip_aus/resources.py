@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from cellvpp.gateways.csip_aus import discovery, evidence, schema
 from cellvpp.gateways.csip_aus.access import compute_sfdi
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
+from cellvpp.gateways.csip_aus.contacts import ContactTracker
 from cellvpp.gateways.csip_aus.controls import ControlIssuer
 from cellvpp.gateways.csip_aus.documents import (
     ProgramRenderer,
@@ -40,7 +41,6 @@ from cellvpp.gateways.csip_aus.registry import MAX_USAGE_POINT_COUNT, Device, Re
 _Item = TypeVar("_Item")
 _logger = logging.getLogger(__name__)
 
-LEASE_TIMEOUT_S: Final = 10.0  # two rounds of a head; clients time out after 15 s
 _POLLED_RESOURCES: Final = (
     "DeviceCapability",
     "EndDeviceList",
@@ -89,7 +89,7 @@ class Resources:
         enterprise_number: int = 0,
     ) -> None:
         self.registry, self._homes, self._issuer = registry, homes, issuer
-        self._states = states
+        self._states, self._contacts = states, ContactTracker(registry, homes)
         self.poll_rates_s: dict[str, int] = {}  # by resource; these override the model's interval
         self._renderer = ProgramRenderer(enterprise_number)
         self._routes: dict[str, dict[str, Callable[..., Reply]]] = {
@@ -137,8 +137,11 @@ class Resources:
         self._update_evidence(device, request.now_s)
         reply = handler(request, device, *identifiers[1:])
         self._save_state(device, request.now_s)
-        if handler in (self._list_programs, self._get_program, self._list_controls):
-            return reply._replace(is_provisional=self._is_lease_expected(device, request.now_s))
+        is_poll = handler in (self._list_programs, self._get_program, self._list_controls)
+        if is_poll and (home := self._find_home(device)) is not None:
+            return reply._replace(
+                is_provisional=self._contacts.is_lease_expected(home, request.now_s)
+            )
         return reply
 
     def _update_evidence(self, device: Device, now_s: float) -> None:
@@ -158,12 +161,6 @@ class Resources:
         if was_leasable and not row["is_leasable"]:
             self._issuer.cancel_controls(device.schedule, now_s)
             row["started_expiry_s"] = min(row["started_expiry_s"], now_s)
-
-    def _is_lease_expected(self, device: Device, now_s: float) -> bool:
-        if (home := self._find_home(device)) is None:
-            return False
-        row = self._homes.rows[home]
-        return bool(row["is_leasable"] and row["expiry_s"] < now_s + 1 <= row["lease_deadline_s"])
 
     def _assign_implied_home(self, device: Device, now_s: float) -> None:
         """A direct client with one home sends no connection point, so it follows its table row."""
@@ -290,15 +287,8 @@ class Resources:
     # Controls
 
     def _serve_controls(self, request: Request, device: Device) -> list[Control]:
-        """A head leases only to online homes, so the first poll after an absence waits for it.
-
-        An aggregator's does not, because it would wait for each of its homes in turn.
-        """
         if (home := self._find_home(device)) is not None:
-            row, access = self._homes.rows[home], self.registry.access[request.client]
-            if row["contact_expiry_s"] <= request.now_s and not access.is_aggregator:
-                row["lease_deadline_s"] = request.now_s + LEASE_TIMEOUT_S
-            row["contact_expiry_s"] = request.now_s + 2 * self._homes.terms.renewal_s
+            self._contacts.record_poll(request.client, home, request.now_s)
         declarations = device.registration.declarations
         return self._issuer.serve_controls(device.schedule, home, declarations, request.now_s)
 
