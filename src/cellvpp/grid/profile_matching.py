@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from itertools import combinations
+from itertools import combinations, pairwise
 from pathlib import Path
 from typing import Final
 
@@ -12,9 +12,11 @@ from numpy.typing import ArrayLike
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings, join_names
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
+from cellvpp.grid.importers.split_customers import list_joined_names
 from cellvpp.grid.names import NameArray, get_default_prefix
 from cellvpp.grid.profiles import Profiles
 from cellvpp.grid.series.options import MissingOptionsError, TableOptions
+from cellvpp.numerics.arrays import Float32Array
 
 _DEFAULT_NAME: Final = re.compile(rf"{get_default_prefix('homes')}(0|[1-9]\d{{0,9}})")
 _MIN_PART_LENGTH: Final = 4  # a shorter name, such as 12, occurs in unrelated titles
@@ -56,6 +58,30 @@ def match_profiles(path: Path, profiles: Profiles, homes: HomeKeys, is_in_turn: 
             TableOptions(assign_in_turn=True),
         )
     return report_unused_profiles(profiles, homes)
+
+
+def join_split_profiles(profiles: Profiles, homes: HomeKeys) -> Profiles:
+    """Sum the profiles of two loads that the importer has joined into one home."""
+    columns = {name: index for index, name in enumerate(profiles.names) if name not in homes}
+    pairs = [tuple(key.split("+")) for key in homes.name_by_key if key.count("+") == 1]
+    names, joined = list(profiles.names), {}  # the first column of a pair, by its second
+    for first, second in (*pairs, *pairwise(sorted(columns))):
+        if first in columns and second in columns:
+            candidates = reversed(list_joined_names(first, second))
+            if name := next((name for name in candidates if name in homes), None):
+                names[columns[first]] = name
+                joined[columns.pop(second)] = columns.pop(first)
+
+    def sum_pairs(values: Float32Array) -> Float32Array:
+        sums = values.copy()
+        sums[:, list(joined.values())] += values[:, list(joined)]
+        return np.delete(sums, list(joined), axis=1)
+
+    return profiles._replace(
+        names=[name for index, name in enumerate(names) if index not in joined],
+        power_w=sum_pairs(profiles.power_w),
+        reactive_var=None if profiles.reactive_var is None else sum_pairs(profiles.reactive_var),
+    )
 
 
 def report_unused_profiles(profiles: Profiles, homes: HomeKeys) -> Profiles:

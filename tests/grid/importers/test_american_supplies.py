@@ -7,6 +7,8 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
+from cellvpp.grid.importers.opendss.profiles import read_profiles
+from cellvpp.grid.profile_matching import HomeKeys, join_split_profiles
 from cellvpp.model.build.network_import import import_network
 
 FEEDER = """new circuit.town basekv=12.47 bus1=source
@@ -45,6 +47,19 @@ def test_equal_loads_on_opposite_halves_are_one_home(tmp_path, transformer, load
     grid = import_script(tmp_path, script)
     names = np.strings.decode(grid.names.homes).tolist()
     assert dict(zip(names, grid.lv.connection_phases.tolist(), strict=True)) == expected_phases
+
+
+def test_joined_home_plays_the_shapes_of_both_halves(tmp_path):
+    loads = ("elm_1", 1), ("elm_2", 2), ("x", 2, 3), ("y", 1, 3), ("lone", 1, 5)
+    script = FEEDER + SPLIT_PHASE + "new loadshape.day npts=2 interval=12 mult=[1 0.5]\n"
+    script += "".join(format_load(*load).replace("\n", " daily=day\n") for load in loads)
+    homes = HomeKeys(import_script(tmp_path, script).names.homes)
+
+    (profiles,) = read_profiles(tmp_path / "feeder.dss", is_solar=False)
+    joined = join_split_profiles(profiles, homes)
+
+    power_w = dict(zip(joined.names, joined.power_w[0].tolist(), strict=True))
+    assert power_w == {"elm": 4000, "x+y": 6000, "lone": 5000}
 
 
 def test_joined_home_equals_one_240_v_load_with_its_devices(tmp_path):

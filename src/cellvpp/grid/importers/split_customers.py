@@ -14,16 +14,21 @@ from cellvpp.grid.importers.radial import RadialNetwork
 _Element = TypeVar("_Element", Load, Device)
 
 
+def list_joined_names(first: str, second: str) -> tuple[str, str]:
+    """Return the name of a joined home, and the one that it gets if that is empty or in use."""
+    prefix = os.path.commonprefix([first, second])  # noqa: RUF071 (not paths)
+    return prefix.rstrip("_-"), f"{first}+{second}"
+
+
 def join_split_customers(network: Network, radial: RadialNetwork) -> None:
     """Replace each such pair of loads with one load, and likewise the devices at its bus."""
     names = {load.name for load in network.loads}
     joined_buses: set[int] = set()
 
     def join_loads(first: Load, second: Load) -> Load:
-        prefix = os.path.commonprefix([first.name, second.name])  # noqa: RUF071 (not paths)
-        name = prefix.rstrip("_-")
+        name, long_name = list_joined_names(first.name, second.name)
         if not name or name in names:
-            name = f"{first.name}+{second.name}"
+            name = long_name
         names.add(name)
         joined_buses.add(radial.get_bus(first.bus))
         statement = "equal loads on both halves of a winding are one home"

@@ -10,7 +10,12 @@ from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import import_reader, is_opendss_file
 from cellvpp.grid.model import Grid
 from cellvpp.grid.names import NO_NAMES
-from cellvpp.grid.profile_matching import HomeKeys, match_profiles, report_unused_profiles
+from cellvpp.grid.profile_matching import (
+    HomeKeys,
+    join_split_profiles,
+    match_profiles,
+    report_unused_profiles,
+)
 from cellvpp.grid.profiles import Profiles
 from cellvpp.grid.series.options import MissingOptionsError
 from cellvpp.grid.source import GridSource
@@ -105,7 +110,11 @@ def _read_file(file: ProfileFile, is_solar: bool, homes: HomeKeys | None) -> lis
     """Without `homes`, any unknown title may be a home's name."""
     if is_opendss_file(path := Path(file.path)):
         tables = import_reader("opendss.profiles", path).read_profiles(path, is_solar)
-        return [report_unused_profiles(table, homes) if homes else table for table in tables]
+        if homes is None:
+            return list(tables)
+        return [
+            report_unused_profiles(join_split_profiles(table, homes), homes) for table in tables
+        ]
     try:
         if homes is None:
             return [read_metered_days(path, is_solar, (), replace(file, assign_in_turn=True))]
