@@ -30,7 +30,7 @@ async def test_files_open_unchanged_and_merge_with_new_ones(tmp_path):
     body = await cluster.render_body(1, START_S, START_S + 900, "csv")
     lines = list(csv.reader(body.decode().splitlines()))
     assert [line[:13] for line in lines] == expected_lines
-    assert lines[-1][13:] == ["", "", "", "", "complete", "", ""]
+    assert lines[-1][13:] == ["", "", "", "", "complete", "", "", ""]
 
     write_rows(root, START_S + 900, [1])
     HistoryStore(HistoryFiles(root)).merge_files("homes/0", START_S + 86_400)

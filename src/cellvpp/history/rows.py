@@ -37,6 +37,7 @@ SCHEMA: Final = pl.Schema(
             # Files up to 0.5.0 lack these:
             "backfill_net_export_wh": pl.Int32,
             "backfill_dispatched_wh": pl.Int32,
+            "offline_dispatched_wh": pl.Int32,  # null for a home
         }
     )
 )

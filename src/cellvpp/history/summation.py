@@ -138,11 +138,22 @@ def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
         first_home = end_home
     cells = _Sums._make(np.concatenate(arrays, -1) for arrays in zip(*cell_sums, strict=True))
     feeders = cells.aggregate(first.cell_start)
-    return {
+    tables: Tables = {
         "homes": pl.concat(home_tables),
         "cells": _create_table(np.asarray(first.ids.cells), cells, names),
         "feeders": _create_table(np.asarray(first.ids.feeders), feeders, names),
     }
+    offline_wh = [
+        sample.offline_change_w * interval.duration_s / 3600
+        for sample, interval in pairs
+        if sample.offline_change_w is not None
+    ]
+    if offline_wh:
+        cell_wh = np.sum(offline_wh, axis=0)
+        feeder_wh = np.add.reduceat(cell_wh, first.cell_start[:-1])
+        tables["cells"] = tables["cells"].with_columns(offline_dispatched_wh=cell_wh)
+        tables["feeders"] = tables["feeders"].with_columns(offline_dispatched_wh=feeder_wh)
+    return tables
 
 
 def _sum_homes(
@@ -223,5 +234,7 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         }
     no_offset_s = pl.lit(None, pl.Int32)
     return pl.DataFrame(columns).with_columns(
-        arrival_offset_s=no_offset_s, departure_offset_s=no_offset_s
+        arrival_offset_s=no_offset_s,
+        departure_offset_s=no_offset_s,
+        offline_dispatched_wh=pl.lit(None, pl.Float64),
     )

@@ -9,7 +9,7 @@ import numpy as np
 import zstandard
 
 from cellvpp.grid.ids import GridIds
-from cellvpp.numerics.arrays import Int32Array
+from cellvpp.numerics.arrays import Float64Array, Int32Array
 
 PERIOD_S: Final = 300
 RETENTION_S: Final = 31 * 86_400
@@ -80,6 +80,7 @@ class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
     counter_parts: list[bytes] = []  # as `parts`, by `CounterColumn`; none up to 0.5.0
     read_at_s: float = 0.0  # Unix time
     model_since_s: int | None = None  # when `model_version` was decided; equal in all shards
+    offline_change_w: Float64Array | None = None  # (cells,) estimated, from the baseline
 
 
 def compress_values(values: Int32Array) -> bytes:
@@ -141,6 +142,7 @@ class HistoryRow(msgspec.Struct, frozen=True):
     # What the counters showed in this period that earlier rows, or unobserved time, lack.
     backfill_net_export_wh: int | None = None
     backfill_dispatched_wh: int | None = None
+    offline_dispatched_wh: int | None = None  # a cell's or feeder's estimate for its offline homes
 
 
 class HistoryView(msgspec.Struct, frozen=True):

@@ -43,13 +43,15 @@ class EnergyRun:
     def read_rows(self, axis):
         return self._history.read_rows(axis).filter(pl.col("start").dt.hour() == 12)
 
-    def check_energy(self, axis, tolerance=0.01):
+    def sum_true_wh(self, column):
+        scores = (score for score in self._scores if 20 <= score.at_s < self.end_s)
+        return sum(getattr(score, TRUE_POWERS[column]) for score in scores) * 4e6 / 3600
+
+    def check_energy(self, axis):
         rows = self.read_rows(axis)
-        for column, name in TRUE_POWERS.items():
-            scores = (score for score in self._scores if 20 <= score.at_s < self.end_s)
-            true_wh = sum(getattr(score, name) for score in scores) * 4e6 / 3600
+        for column in TRUE_POWERS:
             stored_wh = rows[column].sum() + rows[f"backfill_{column}"].sum()
-            assert stored_wh == pytest.approx(true_wh, rel=tolerance), column
+            assert stored_wh == pytest.approx(self.sum_true_wh(column), rel=0.01), column
 
 
 def test_moved_cells_count_once_on_every_axis(tmp_path):
@@ -78,3 +80,12 @@ def test_energy_of_polled_homes_follows_a_load_that_changes_between_polls(tmp_pa
     heat_wave = HeatWave(at_s=100, factor=3)
     run = EnergyRun(tmp_path, heat_wave, polled_fraction=1.0, poll_interval_s=120)
     run.check_energy("feeders")
+
+
+def test_feeders_estimate_the_lapse_of_homes_that_stay_offline(tmp_path):
+    run = EnergyRun(tmp_path, CutCells(at_s=100, cells=1, link="devices"), period_count=1)
+    feeders, true_wh = run.read_rows("feeders"), run.sum_true_wh("dispatched_wh")
+
+    missing_wh = true_wh - feeders["dispatched_wh"].sum()
+    assert missing_wh < -1000
+    assert feeders["offline_dispatched_wh"].sum() == pytest.approx(missing_wh, rel=0.1)

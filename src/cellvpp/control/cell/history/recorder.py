@@ -22,8 +22,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.numerics.arrays import UNKNOWN, Int32Array
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int32Array
 from cellvpp.protocol.entries import SampleTime
+from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.history import (
     MIN_SAMPLE_INTERVAL_S,
@@ -57,10 +58,11 @@ class HistoryRecorder:
         limits: HeldLimits,
         clock: SampleClock,
         create_sampler: Callable[[], Callable[[range], Int32Array]],
+        estimate_homes: Callable[[BoolArray, float], Estimate],
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._limits, self._create_sampler = limits, create_sampler
-        self._state, self._clock = state, clock
+        self._state, self._clock, self._estimate_homes = state, clock, estimate_homes
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
         self._due_s = self._round_s = context.now_s  # the former is infinite until it is logged
@@ -115,6 +117,7 @@ class HistoryRecorder:
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
         sample_cells, started_s = self._create_sampler(), context.now_s
+        offline = self._estimate_homes(self._telemetry.status == OFFLINE, started_s)
         parts, counter_parts = [], []
         limit_names: dict[int, str] = {}
         for cell in range(0, grid.cell_count, _CELLS_PER_SLICE):
@@ -145,6 +148,7 @@ class HistoryRecorder:
             counter_parts=counter_parts,
             read_at_s=self._clock.convert_time(started_s, entry),
             model_since_s=context.catalog.decided_s.get(self._state.model.active),
+            offline_change_w=offline.expected_w,
         )
         context.confirm_leadership(lambda: self._send_sample(sample, entry, due_s))
 
