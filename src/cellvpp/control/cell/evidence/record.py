@@ -11,7 +11,7 @@ from cellvpp.control.cell.evidence.weather import Weather
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.leases.terms import LeaseClass, LeaseId
+from cellvpp.leases.terms import LeaseId
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -50,8 +50,7 @@ class EvidenceRecord:
         self.weather = Weather(model.register, telemetry.table.home_start)
         self.default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
         self.means = (*self.weather.means, self.default_export_w)
-        poll_interval_s = (context.timing.polled or LeaseClass()).renewal_s
-        self.restarts = RestartEvents(telemetry, model.register.is_polled, poll_interval_s)
+        self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )

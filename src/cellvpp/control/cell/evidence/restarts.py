@@ -10,9 +10,11 @@ import numpy as np
 
 from cellvpp.control.cell.evidence.arrays import Evidence
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.offers import sum_spans
 from cellvpp.numerics.arrays import BoolArray, Float64Array, UInt8Array
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+from cellvpp.protocol.timing import Timing
 
 # With fewer of its direct homes still leased, a gateway may itself have restarted.
 _MIN_LEASED_FRACTION: Final = 0.1
@@ -21,8 +23,11 @@ _MIN_LEASED_FRACTION: Final = 0.1
 class RestartEvents:
     """`columns`, of shape (4, cells), describes the newest event. It is a stored format."""
 
-    def __init__(self, telemetry: TelemetryStore, is_polled: BoolArray, interval_s: float) -> None:
-        self._telemetry, self._is_direct, self._interval_s = telemetry, ~is_polled, interval_s
+    def __init__(self, telemetry: TelemetryStore, is_polled: BoolArray, timing: Timing) -> None:
+        self._telemetry, self._is_direct = telemetry, ~is_polled
+        self._interval_s = (timing.polled or LeaseClass()).renewal_s
+        # A poll may be a round late, and telemetry shows it a round later.
+        self._missed_after_s = self._interval_s + 2 * timing.renewal_s
         self._homes = np.flatnonzero(is_polled)
         self.columns = np.zeros((4, len(telemetry.home_counts)))
         # Its time, the fraction of the power that left, and the direct homes that have returned.
@@ -80,7 +85,7 @@ class RestartEvents:
         # Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
         churn = ((evidence.readings.status != LEASED) & ~evidence.is_common)[self._is_direct].mean()
         posterior = prior / np.maximum(prior + (1 - prior) * churn, np.finfo(float).tiny)
-        return np.asarray(np.where(now_s > fetched_s + self._interval_s, posterior, prior))
+        return np.asarray(np.where(now_s > fetched_s + self._missed_after_s, posterior, prior))
 
     def _add_event(self, fractions: Float64Array, now_s: float) -> None:
         """The larger of the new event and the unpolled rest of the previous one dates both."""
