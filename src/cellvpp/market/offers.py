@@ -12,7 +12,7 @@ UP: Final = 0  # more export
 DOWN: Final = 1
 
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
-HORIZONS_S: Final = (300, 600, 1200, 2400, 4200, 7200)
+HORIZONS_S: Final = (300, 600, 1200, 1800, 2400, 3600, 5100, 7200)
 EXPIRY_BIN_COUNT: Final = 12  # equal parts of the longest envelope lease
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])

@@ -10,7 +10,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.cell.endurance.test_estimator import hold_target
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 HORIZON_S = 1800
@@ -28,7 +27,6 @@ def start_cluster(start_time):
     return cluster, cluster.list_heads(CELL_GROUP)[-1].envelopes.offering._endurance._profile.values
 
 
-@mark_known_issue("the forecast overstates the last offers of the batteries and the sun")
 def test_downward_capacity_lasts_until_sunset_with_the_profile_of_an_equal_day():
     previous_day, previous_values = start_cluster("17:55")
     previous_day.run_for(HORIZON_S + 660)

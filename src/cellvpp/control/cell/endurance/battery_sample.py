@@ -133,7 +133,13 @@ class BatterySample:
         # Telemetry has no battery's own reserve, but a tapered charge limit shows its vacancy.
         vacancy_wh = mean_wh + portions * telemetry.storable_wh[cells] - self._stored_wh
         is_tapered = charge_limit_w < _LIMITED_FRACTION * self._rating_w
-        self._storable_wh = np.maximum(vacancy_wh * ~is_tapered, charge_limit_w * TAPER_H)
+        shown_wh = charge_limit_w * TAPER_H
+        estimated_wh = (vacancy_wh - shown_wh).clip(0) * ~is_tapered
+        # That discards only the estimates that are too low, so the cells' total bounds the others.
+        total_wh = telemetry.storable_wh.sum() / (self.cell_scales.sum() or 1)
+        spare_wh = max(total_wh - shown_wh @ self._is_offering, 0)
+        factor = min(spare_wh / max(estimated_wh @ self._is_offering, 1), 1)
+        self._storable_wh = shown_wh + factor * estimated_wh
 
     def _compute_preferred_w(self, added_wh: Float64Array | float) -> Float64Array:
         energies_wh = [
