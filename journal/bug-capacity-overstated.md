@@ -25,11 +25,15 @@ both directions. Each entry is the largest error, then the median.
 
 **What remains** is forecast error. On seed 3, one 2-hour value was 6% high, and 30 minutes downward at sunset 11% (15% before).
 
-That is open. In a whole cluster of 3,000 homes on its second day, a hold from 18:00 fell short after 1,540 s and ended at 89% of its target. Seven other
-start times from 17:00 to 19:00 ended at 98% or more. The forecast had the chargers' last offer right, the sun's 0.03 MW too high, and so the batteries' about 0.12.
-With batteries at 90% and the profile of an equal day, the hold ends at 84%, and 94% of the capacity lasts
-(`test_downward_capacity_lasts_until_sunset_with_the_profile_of_an_equal_day`, an expected failure). Leaving the efficiency out of a battery's
-vacancy raised that only to 91%, and was not kept.
+That had two causes. With batteries at 90% and the profile of an equal day, a hold from 18:00 ended at 84% of its target
+(`test_downward_capacity_lasts_until_sunset_with_the_profile_of_an_equal_day`).
+
+- A battery's vacancy was the larger of an estimate and what its charge limit shows. That discards only the low errors, so the total was 10% above the
+  measured one. Bounding it by the cells' total raised the end of the hold to 98.8%.
+- 30 minutes lay between the computed horizons of 20 and 40, and interpolation overstated it by 3%. There are now eight horizons, with 30 and 60 minutes.
+  Others can still be overstated where the curve bends.
+
+Leaving the efficiency out of a battery's vacancy gave only 91%, and was not kept.
 
 In a whole cluster of 1,200 homes, 90% of the upward capacity at 20:00 lasted 7,090 s before, and all of it lasts now. A
 downward hold at 19:00 that "lasted 5,470 s" had not run out: one report had a shortfall of 1.01% as chargers took over from

@@ -57,7 +57,7 @@ def test_capacity_brackets_the_largest_hold(factor, is_held):
 def test_whole_offer_that_declines_slowly_lasts_until_it_is_one_percent_lower():
     offers = create_offers(1)
     offers.available_w[0, UP, 0] = 20_000_000
-    offers.sustained_w[0, UP] = [19_950_000, 19_800_000, 15_000_000, 10_000_000, 0, 0]
+    offers.sustained_w[0, UP] = 1e6 * np.array([19.95, 19.8, 15, 12, 10, 3, 0, 0])
     assert compute_exhaustion_s(sum_rows(offers), 20_000_000) == 600
 
 

@@ -128,3 +128,20 @@ def test_infeasible_target_gets_the_capacity_of_direct_homes_and_reports_the_res
     assert true_mw[20:] == pytest.approx(-capacity.down_mw, rel=0.05)
     assert reports[-1].shortfall_by_cause_mw.capacity == pytest.approx(9 + true_mw[-1], abs=0.02)
     assert reports[-1].polled_mw == reports[-1].capped_mw == 0
+
+
+@pytest.mark.parametrize(
+    ("event", "is_expected"),
+    [
+        (RebootDevices(at_s=21, duration_s=8, devices=200), True),
+        (FieldLink(at_s=21, duration_s=8, offline=0.3), False),
+        (FieldLink(at_s=21, duration_s=56, offline=0.3), False),
+        (RebootDevices(at_s=21, devices=10_000), False),
+    ],
+    ids=["reboot", "lost-link", "lapse", "whole-gateway"],
+)
+def test_reboots_are_expected_only_if_some_direct_homes_prove_theirs(event, is_expected):
+    cluster = start_run({0: 0}, 100, event).cluster
+    cluster.run_for(event.end_s + 8)
+    restarts = cluster.list_heads(CELL_GROUP)[-1].envelopes.offering.record.restarts
+    assert restarts.restart_probability == pytest.approx(float(is_expected), abs=0.1)
