@@ -136,12 +136,22 @@ def test_infeasible_target_gets_the_capacity_of_direct_homes_and_reports_the_res
         (RebootDevices(at_s=21, duration_s=8, devices=200), True),
         (FieldLink(at_s=21, duration_s=8, offline=0.3), False),
         (FieldLink(at_s=21, duration_s=56, offline=0.3), False),
-        (RebootDevices(at_s=21, devices=10_000), False),
     ],
-    ids=["reboot", "lost-link", "lapse", "whole-gateway"],
+    ids=["reboot", "lost-link", "lapse"],
 )
 def test_reboots_are_expected_only_if_some_direct_homes_prove_theirs(event, is_expected):
     cluster = start_run({0: 0}, 100, event).cluster
     cluster.run_for(event.end_s + 8)
     restarts = cluster.list_heads(CELL_GROUP)[-1].envelopes.offering.record.restarts
     assert restarts.restart_probability == pytest.approx(float(is_expected), abs=0.1)
+
+
+def test_reboot_of_all_direct_homes_of_a_gateway_says_nothing_of_polled_ones():
+    cluster = start_run({0: 0}, 100).cluster
+    cluster.run_for(21)
+    homes = cluster.fleet.machine.simulations[0].homes
+    homes.reboot_homes(np.flatnonzero(homes.polled.is_direct).astype(np.int32))
+    cluster.run_for(12)
+    restarts = cluster.list_heads(CELL_GROUP)[-1].envelopes.offering.record.restarts
+    assert restarts.columns[1].min() > 0.9  # the range allows for it
+    assert restarts.restart_probability == 0
