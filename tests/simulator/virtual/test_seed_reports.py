@@ -6,6 +6,8 @@ from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from tests.known_issues import mark_known_issue
 
+SLOW_FIRST_LEASE = mark_known_issue("a returning polled home needs two polls for a lease")
+
 
 @pytest.mark.parametrize(
     "seed", [94, 140, 372], ids=["second client", "rebooted polled homes", "saturated devices"]
@@ -44,7 +46,6 @@ def test_plant_meets_its_target_after_every_fault_has_ended(seed):
     assert run_seed(seed).failures == []
 
 
-@mark_known_issue("a simulated home drops the charging that volt-watt blocks", is_strict=False)
 def test_plant_meets_its_target_while_volt_watt_blocks_charging():
     assert run_seed(8707983).failures == []
 
@@ -56,8 +57,13 @@ def test_plant_meets_its_target_where_only_part_of_the_solar_power_relieves_an_u
     assert [each for each in run_seed(8003384).failures if "is on target" in each] == []
 
 
-@mark_known_issue("limits need longer than the recovery time", is_strict=False)
-@pytest.mark.parametrize("seed", [8708514, 8820051, 8820053, 9320183, 13300092])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(8820051, 9320183, 13300092),
+        *(pytest.param(seed, marks=SLOW_FIRST_LEASE) for seed in (8708514, 8820053)),
+    ],
+)
 def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change(seed):
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 

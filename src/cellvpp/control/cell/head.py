@@ -248,6 +248,8 @@ class CellHead:
 
     def _handle_offers(self) -> None:
         self.tracker.record_offers()
+        if polled := self.envelopes.offering.polled:
+            polled.responses.direct_gains = self.tracker.observer.model.gains
         self.dispatch.handle_new_offers()
         self.envelopes.demand.solar_margin = self.tracker.compute_solar_margin()
         self._history.record_round()

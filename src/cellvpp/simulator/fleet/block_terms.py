@@ -39,7 +39,7 @@ class HeldBlockTerms:
             (len(BLOCK_FIELDS), len(BLOCK_TERMS), len(indices)), UNKNOWN, np.int32
         )
         self._token_s = np.zeros(len(indices))  # from which the times count
-        self.next_edge_s = np.inf  # no start or end is earlier
+        self.next_edge_s = -np.inf  # no start or end is earlier; at first, so the kernel loads
 
     def record_terms(self, frame: Envelopes, is_new: BoolArray) -> None:
         homes, self._token_s[is_new] = self.indices[is_new], frame.token.time_s

@@ -242,12 +242,14 @@ def test_block_continues_through_a_gateway_that_restarts_without_its_state():
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_reports_hold_the_terms_of_homes_behind_a_silent_gateway(has_failover):
     kills = [KillNode(at_s=111, node="cell_head", duration_s=20)] * has_failover
-    run = start_run([BLOCK], 140, *kills)
+    run = start_run([BLOCK], 148, *kills)
     run.cluster.run_for(101)
     drop_packets(run, is_gateway_packet)
     outcomes = finish_run(run).select_period(116)
     assert outcomes.list_uncovered_times_s() == []
-    assert outcomes.list_field("capped_mw") == pytest.approx(-0.46, abs=0.03)
+    # Homes that last polled 32 s before the silence began lose their leases of 70 s from 139 s on.
+    leased = outcomes.select_period(116, 139)
+    assert leased.list_field("capped_mw") == pytest.approx(-0.46, abs=0.03)
     assert outcomes.list_field("expected_mw") == pytest.approx(outcomes.change_mw, abs=0.1)
 
 
@@ -260,7 +262,7 @@ def test_direct_homes_offset_a_removed_block_and_the_rest_is_overshoot(is_overri
 
     outcomes = finish_run(run)
 
-    assert outcomes.select_period(0, 156).list_uncovered_times_s() == []
+    assert outcomes.list_uncovered_times_s() == []
     first = outcomes.select_period(120)
     assert first.reports[0].polled_mw < -0.4 < first.change_mw[0] < -0.1
     assert first.reports[0].overshoot_mw == pytest.approx(-first.change_mw[0], abs=TOLERANCE_MW)
@@ -273,7 +275,11 @@ def test_cancelled_block_is_offset_without_a_desk():
     run = start_run([BLOCK], 100)
     run.cluster.run_for(120)
     cancel_block(run.cluster)
-    run.cluster.run_for(24)
+    run.cluster.run_for(1)
+    report = list_reports(run.cluster)[-1]
+    run.cluster.run_for(3)  # direct homes can add only 0.28 MW of the 0.46 MW
+    assert report.overshoot_mw == pytest.approx(-measure_power_mw(run.cluster)[0], abs=TOLERANCE_MW)
+    run.cluster.run_for(20)
     assert get_polled_setpoints_w(run).sum() < -100_000
     assert measure_power_mw(run.cluster)[0] == pytest.approx(0, abs=TOLERANCE_MW)
     assert list_reports(run.cluster)[-1].is_scheduled

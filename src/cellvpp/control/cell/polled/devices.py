@@ -108,6 +108,8 @@ class PolledDevices:
     def list_hidden_extremes(self, reported: PolledPowers) -> list[PolledPowers]:
         """Return `reported` with the lowest and the highest powers that a limit may hide."""
         is_hidden, preferred_w = self._is_hidden | ~self._was_online, self._ranges.preferred_w
+        if not is_hidden.any():
+            return []
         known_w = self._get_known_w()
         return [
             reported._replace(

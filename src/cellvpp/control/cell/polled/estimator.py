@@ -70,7 +70,9 @@ class PolledEstimator:
         )
         none_w, zeros_w = np.zeros(count, np.int32), np.zeros((2, count), np.int32)
         # In the present weather, and as reported.
-        self.powers = self._reported = PolledPowers(none_w, none_w, none_w, zeros_w, zeros_w)
+        self.powers = self._reported = PolledPowers(
+            none_w, none_w, none_w, zeros_w, zeros_w, none_w
+        )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
@@ -96,15 +98,20 @@ class PolledEstimator:
         )
         self._reboot_probabilities = np.where(is_leased, probabilities, 1)
         self._record_fetches()
+        self.responses.update_gains(1 - unresponsive_count / max(self._direct_device_count, 1))
+        if self._telemetry.fetched_blocks is None:
+            return
         read_s = self._telemetry.compute_reading_times_s()[homes]
         held = self._held_terms.clip_period(self._fetched_s, np.inf)
         terms = join_terms(self._previous_terms, held)
-        self.responses.prior_gain = 1 - unresponsive_count / max(self._direct_device_count, 1)
         self.responses.record_readings(self._reported, terms, np.where(is_leased, read_s, np.nan))
         self._update_device_changes()
 
     def update_terms(self, planned: BlockTerms) -> None:
         """Expect `planned` at the homes that poll after the next round."""
+        if self._telemetry.fetched_blocks is None and np.isnan(planned.end_s).all():
+            self._terms, self._changes_w = join_terms(planned), self._changes_w[:0]
+            return
         next_round_s = self._record.round_s + self._context.timing.renewal_s
         sent = self.sent_terms or self._held_terms
         following = select_terms(self._polls_s < next_round_s, sent, planned)
@@ -116,9 +123,10 @@ class PolledEstimator:
         self._changes_w = self.powers.compute_changes_w(self._terms) * self.responses.gains
 
     def add_blocks(self, offers: Offers, forecast: Forecast) -> None:
-        times_s = self._context.now_s + compute_leads_s(self._context.timing)
-        forecast.polled_w[:] = np.column_stack([self._predict_cells_w(each) for each in times_s])
-        offers.committed_w[:] = self._compute_committed_w()
+        if len(self._changes_w) or self._inherited:
+            times_s = self._context.now_s + compute_leads_s(self._context.timing)
+            forecast.polled_w[:] = np.column_stack([*map(self._predict_cells_w, times_s)])
+            offers.committed_w[:] = self._compute_committed_w()
         # A plan counts expected reboots as possible lapses, so it errs towards too little.
         reboot_w = self.devices.sum_by_cell(self._lapse_change_w * self._expected_reboots)[:, None]
         forecast.low_w[:] += reboot_w.clip(max=0)
@@ -181,7 +189,7 @@ class PolledEstimator:
         estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
         estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
         # A home that seems offline may still fetch its gateway's last round.
-        sent = self.sent_terms or self._no_terms
+        sent = join_terms(self.sent_terms or self._no_terms)
         sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
         estimate.common_w[:] += self._sum_spans_w((sent_w - change_w) * ~self._is_online)
         variants = self._reported, *self.devices.list_hidden_extremes(self._reported)

@@ -7,12 +7,12 @@ import numpy as np
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array
+from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array
 
 _MIN_MEASURABLE_CHANGE_W: Final = 200.0
 # A reading may be a mean over the poll interval, so terms must have been active for most of that.
 _ACTIVE_FRACTIONS: Final = (0.9, 0.1)  # of that interval, before the reading
-_PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as `prior_gain`
+_PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as the direct ones
 
 
 class ResponseMonitor:
@@ -21,7 +21,8 @@ class ResponseMonitor:
     def __init__(self, devices: PolledDevices, lease_class: LeaseClass) -> None:
         self._devices, self._interval_s = devices, lease_class.renewal_s
         self._responses = np.full(len(devices.homes), np.nan)  # 1 or 0 once verified
-        self.prior_gain = 1.0  # the fraction of direct devices that respond
+        self._main_kinds = np.where(devices.indices[BATTERY] >= 0, BATTERY, SOLAR)
+        self.direct_gains = np.ones(KIND_COUNT)  # of the closed loop, without listed devices
         self.gains = np.ones(len(devices.homes))  # the expected fraction of a change that it makes
 
     @property
@@ -41,6 +42,10 @@ class ResponseMonitor:
         is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
         made_w = (measured_w.sum(axis=0) - reported.compute_power_w()) * np.sign(first_w)
         np.copyto(self._responses, made_w > asked_w / 2, where=is_usable)
-        gain = np.nansum(self._responses) + _PRIOR_HOME_COUNT * self.prior_gain
-        gain /= self.is_verified.sum() + _PRIOR_HOME_COUNT
-        self.gains = np.where(self.is_verified, self._responses, gain)
+
+    def update_gains(self, unlisted_fraction: float) -> None:
+        """`unlisted_fraction` of the direct devices are not listed as unresponsive."""
+        is_verified, priors = self.is_verified, self.direct_gains.clip(0, 1) * unlisted_fraction
+        gains = self._responses.sum(where=is_verified) + _PRIOR_HOME_COUNT * priors
+        gains /= is_verified.sum() + _PRIOR_HOME_COUNT
+        self.gains = np.where(is_verified, self._responses, gains[self._main_kinds])

@@ -39,10 +39,14 @@ def create_terms(block_count: int, home_count: int) -> BlockTerms:
 def join_terms(*terms: BlockTerms) -> BlockTerms:
     """Return the rows of all `terms` in which any home has a block."""
     is_used = np.concatenate([(each.start_s < each.end_s).any(axis=1) for each in terms])
+    if not is_used.any():
+        return map_fields(lambda rows: rows[:0], terms[0])
     return map_fields(lambda *fields: np.concatenate(fields)[is_used], *terms)
 
 
 def select_terms(is_first: BoolArray, first: BlockTerms, second: BlockTerms) -> BlockTerms:
+    if first is second:
+        return first
     return map_fields(lambda *values: np.where(is_first, *values), first, second)
 
 
@@ -52,7 +56,7 @@ class PolledPowers(NamedTuple):
     counted_load_w: Int32Array  # the part of `load_w` that counts against an import limit
     limits_w: Int32Array  # (2, homes) the envelope
     battery_range_w: Int32Array  # (2, homes) magnitudes, up and down from the battery's baseline
-    highest_w: Int32Array | int = 0  # negative if a vehicle must charge for its departure
+    highest_w: Int32Array  # negative if a vehicle must charge for its departure
 
     def clip_power_w(
         self, power_w: Float64Array, export_w: Float64Array, import_w: Float64Array
@@ -63,7 +67,7 @@ class PolledPowers(NamedTuple):
 
     def raise_import_limit_w(self, import_w: Float64Array) -> Float64Array:
         """Return a block's import limit, or the least that leaves the charging that is needed."""
-        needed_w = (self.counted_load_w - self.highest_w) * (np.asarray(self.highest_w) < 0)
+        needed_w = (self.counted_load_w - self.highest_w) * (self.highest_w < 0)
         return np.asarray(np.maximum(import_w, needed_w))
 
     def compute_power_w(self, battery_w: Float64Array | float = 0.0) -> Float64Array:
