@@ -110,7 +110,11 @@ async def test_only_the_probes_answer_without_a_valid_token(token):
 
 
 @pytest.mark.parametrize(
-    ("token", "expected_paths"), [(TOKENS.read, []), (TOKENS.dispatch, ["/v1/dispatches"])]
+    ("token", "expected_paths"),
+    [
+        (TOKENS.read, []),
+        (TOKENS.dispatch, ["/v1/dispatches", "/v1/resources/{name}/schedule/cancel"]),
+    ],
 )
 @run_async
 async def test_token_cannot_post_beyond_its_permission(token, expected_paths):

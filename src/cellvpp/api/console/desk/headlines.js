@@ -24,9 +24,15 @@ export function describeControl(store, controller) {
     const last = store.reports.at(-1);
     return ["Nobody", last ? `The last target expired at ${formatTime(getExpiryMs(last))}.` : ""];
   }
+  if (report.is_scheduled) {
+    const detail = report.block_starts_at
+      ? `The block from ${formatTime(report.block_starts_at)} is running.`
+      : "No block is running.";
+    return ["The schedule", detail];
+  }
   const isOwn = (recent) => controller.isOwnReport(recent);
   const names = store.reports
-    .filter((recent) => getExpiryMs(recent) >= store.serverTimeMs)
+    .filter((recent) => !recent.is_scheduled && getExpiryMs(recent) >= store.serverTimeMs)
     .map((recent) => (isOwn(recent) ? "This console" : getClientName(recent)))
     .filter((name, index, all) => name !== all[index - 1]);
   const distinctNames = [...new Set(names)];

@@ -7,6 +7,9 @@ export const MIN_METERED_FRACTION = 0.95; // of the homes, as for `metered_net_e
 const TOLERANCE_PER_HOME_MW = 2e-6;
 const BASELINE_ERROR_FRACTION = 0.01; // a metered change is a difference from the baseline
 
+export const SCHEDULE_PATH = "/v1/resources/default/schedule";
+export const TARGET_KINDS = { export_change_mw: "Export change", net_export_mw: "Net export" };
+
 export const getClientName = (report) => report.client_id || "an unnamed client";
 export const isAbsolute = (report) => report.target_net_export_mw !== null;
 export const isBaseline = (report) => !report || (report.target_mw === 0 && !isAbsolute(report));

@@ -9,7 +9,7 @@ import { convertSavedTimeMs, convertToWallTimeMs, getMonotonicTimeMs } from "../
 import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import { transferState } from "./reload_state.js";
-import { getClientName, isBaseline } from "./reports.js";
+import { SCHEDULE_PATH, getClientName, isBaseline } from "./reports.js";
 import { StopProgress } from "./stop.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
@@ -19,7 +19,6 @@ const STOP_RETRY_DELAY_MS = 500;
 const POST_ATTEMPT_COUNT = 3;
 const REMEMBERED_REQUEST_COUNT = 32;
 const RENEWAL_SETTING_KEY = "isRenewalEnabled";
-const SCHEDULE_PATH = "/v1/resources/default/schedule";
 const ZERO_CHANGE = { export_change_mw: 0 };
 
 export class TargetController {

@@ -10,9 +10,7 @@ import {
 } from "../elements.js";
 import { formatMw } from "../format.js";
 import { parsePowerMw } from "../parse.js";
-import { getClientName } from "./reports.js";
-
-const TARGET_KINDS = { export_change_mw: "Export change", net_export_mw: "Net export" };
+import { TARGET_KINDS, getClientName } from "./reports.js";
 
 /** Return why `target` needs a confirmation: a text by a key that lasts as long as its risk. */
 function listRisks({ capacity }, foreignReport, target) {

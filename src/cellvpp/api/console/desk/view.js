@@ -14,6 +14,7 @@ import {
   describeTracking,
 } from "./headlines.js";
 import { createReportCharts } from "./report_charts.js";
+import { createScheduleCards } from "./schedule.js";
 import { createSimulationCard } from "./simulation.js";
 import { createTargetForm } from "./target_form.js";
 
@@ -62,6 +63,7 @@ export function createDeskView({ store, controller }) {
   const targetForm = createTargetForm(store, controller);
   const simulation = createSimulationCard(store.api);
   simulation.hidden = true;
+  const schedule = createScheduleCards(store);
   const charts = createReportCharts();
   const bands = createCapacityTable("Price band", ({ band }) => formatDeviceKind(band));
   const horizons = createHorizonQuery(store.api);
@@ -82,11 +84,13 @@ export function createDeskView({ store, controller }) {
       ...plantTiles.elements,
       clusterTile.element,
       simulation,
+      ...schedule.elements,
     ],
-    queries: [horizons],
+    queries: [horizons, schedule.query],
     render() {
       clusterTile.setValue(...describeCluster(store));
       targetForm.render();
+      schedule.render();
       simulation.hidden = !(store.isSimulation && store.permissions.includes("operate"));
       if (!store.capacity) return;
       for (const part of [dispatchTiles, plantTiles, charts]) part.render(store);

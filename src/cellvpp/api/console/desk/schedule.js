@@ -1,0 +1,160 @@
+// The schedule of blocks. Each change names the version that the user saw, so it cannot undo another.
+
+import { createOutcome } from "../actions.js";
+import {
+  createButton,
+  createCard,
+  createElement,
+  createHeading,
+  createSelect,
+  createText,
+  createToolbar,
+  updateChildren,
+} from "../elements.js";
+import { formatDateTime, formatMw, formatTime } from "../format.js";
+import { parsePowerMw } from "../parse.js";
+import { Query } from "../query.js";
+import { createTable } from "../table.js";
+import { SCHEDULE_PATH, TARGET_KINDS } from "./reports.js";
+
+const MIN_DURATION_MINUTES = 5;
+
+const getEndMs = (block) => Date.parse(block.starts_at) + 1000 * block.duration_s;
+
+function describePower(block) {
+  const kind = Object.keys(TARGET_KINDS).find((key) => block[key] != null);
+  return `${TARGET_KINDS[kind]} ${formatMw(block[kind])}`;
+}
+
+const summarizeBlock = (block) =>
+  `${describePower(block)} from ${formatDateTime(block.starts_at)} to ${formatDateTime(getEndMs(block))}`;
+
+function createFields() {
+  const createInput = (type, properties) =>
+    createElement("input", { type, autocomplete: "off", ...properties });
+  return {
+    start: createInput("datetime-local", { step: 1 }),
+    duration: createInput("number", { required: true, min: MIN_DURATION_MINUTES, step: "any" }),
+    ramp: createInput("number", { min: 0, step: "any", placeholder: "0" }),
+    kind: createSelect("Kind of block", TARGET_KINDS),
+    power: createInput("text", { required: true, placeholder: "MW" }),
+  };
+}
+
+export function createScheduleCards(store) {
+  const [outcome, fields] = [createOutcome(), createFields()];
+  const notice = createElement("div", {});
+  const isRunning = (block) => Date.parse(block.starts_at) <= store.serverTimeMs;
+  let shown = null;
+
+  /** `createBody` gives the request's body at the time of the confirmation. */
+  function confirmChange(question, label, { version }, createBody) {
+    outcome.confirmAction(question, label, async () => {
+      const path = `${SCHEDULE_PATH}?read_version=${version}`;
+      await store.api.sendOnce("PUT", path, createBody()).finally(() => query.reload());
+      return "The schedule was changed.";
+    });
+  }
+
+  /** Replacing the blocks also confirms them, so the question must say so. */
+  function confirmBlocks(question, label, schedule, listBlocks) {
+    const resumes = schedule.is_confirmed ? "" : " The other blocks will then run again.";
+    confirmChange(question + resumes, label, schedule, () => ({ blocks: listBlocks() }));
+  }
+
+  function createRemovalButton(block) {
+    const [schedule, summary] = [shown, summarizeBlock(block)];
+    const others = schedule.blocks.filter((other) => other !== block);
+    const label = isRunning(block) ? "Cancel block" : "Remove";
+    const button = createButton(label, () =>
+      confirmBlocks(`${label}: ${summary}?`, "Confirm removal", schedule, () => others),
+    );
+    button.dataset.version = schedule.version; // so that the table replaces an outdated button
+    return Object.assign(button, { ariaLabel: `${label} ${summary}` });
+  }
+
+  function submitForm(event) {
+    event.preventDefault();
+    if (!shown) return outcome.showError("Not added: the schedule has not been read.");
+    let terms;
+    try {
+      terms = { [fields.kind.value]: parsePowerMw(fields.power.value) };
+    } catch (error) {
+      return outcome.showError(`Not added: ${error.message}`);
+    }
+    Object.assign(terms, { duration_s: 60 * fields.duration.value, ramp_s: +fields.ramp.value });
+    const [schedule, start] = [shown, fields.start.value];
+    const createBlock = () => ({ ...terms, starts_at: new Date(start || store.serverTimeMs).toJSON() });
+    const question = `Add: ${summarizeBlock(createBlock())}?`;
+    confirmBlocks(question, "Confirm block", schedule, () => [...schedule.blocks, createBlock()]);
+  }
+
+  function describeState(block) {
+    if (!shown.is_confirmed) return createText("bad", "unconfirmed");
+    return isRunning(block) ? createText("good", "running") : "scheduled";
+  }
+
+  function renderSchedule(schedule) {
+    shown = schedule;
+    table.setItems(schedule.blocks);
+    const notices = [];
+    if (!schedule.is_confirmed) {
+      const text = "No block runs after a restore or a recovery, until you confirm the schedule.";
+      notices.push(createElement("p", { className: "bad" }, text));
+    }
+    if (schedule.committed_until) {
+      const text = `Polled homes may hold a removed block until ${formatTime(schedule.committed_until)}.`;
+      notices.push(createElement("p", { className: "warning" }, text));
+    }
+    updateChildren(notice, ...notices);
+    resumeButton.hidden = schedule.is_confirmed;
+    clearButton.hidden = schedule.blocks.length === 0;
+  }
+
+  const mayDispatch = () => store.permissions.includes("dispatch");
+  const table = createTable(
+    {
+      Start: (block) => formatDateTime(block.starts_at),
+      End: (block) => formatDateTime(getEndMs(block)),
+      Power: describePower,
+      Ramp: (block) => (block.ramp_s ? `${block.ramp_s} s` : "none"),
+      State: describeState,
+      "": (block) => (mayDispatch() ? createRemovalButton(block) : ""),
+    },
+    "No block is scheduled.",
+  );
+  const load = () => store.api.getFresh(SCHEDULE_PATH);
+  const options = { load, render: renderSchedule, intervalMs: 2000, subject: "Schedule" };
+  const query = new Query(options, notice, table.element);
+  const resumeButton = createButton("Confirm schedule", () => {
+    const schedule = shown;
+    const question = `Run these ${schedule.blocks.length} blocks?`;
+    confirmChange(question, "Run them", schedule, () => ({ blocks: schedule.blocks }));
+  });
+  const clearButton = createButton("Remove all", () =>
+    confirmChange("Remove all blocks?", "Confirm removal", shown, () => ({ blocks: [] })),
+  );
+  resumeButton.hidden = clearButton.hidden = true;
+  const labels = Object.entries({
+    "Start (blank for now)": fields.start,
+    "Duration (minutes)": fields.duration,
+    "Ramp (seconds)": fields.ramp,
+    "Kind of block": fields.kind,
+    "Power of the block": fields.power,
+  }).map((children) => createElement("label", {}, ...children));
+  const form = createElement(
+    "form",
+    { className: "fields", onsubmit: submitForm, oninput: outcome.cancelConfirmation },
+    ...labels,
+    createElement("button", { className: "primary" }, "Add block"),
+  );
+  const toolbar = createToolbar(resumeButton, clearButton);
+  const formCard = createCard("span-4", createHeading("Add a block"), form);
+  toolbar.hidden = formCard.hidden = true;
+  const heading = createHeading("Schedule", "runs without a desk");
+  return {
+    elements: [formCard, createCard("span-8", heading, query.element, toolbar, outcome.element)],
+    query,
+    render: () => (toolbar.hidden = formCard.hidden = !mayDispatch()),
+  };
+}
