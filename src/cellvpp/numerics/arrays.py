@@ -37,3 +37,5 @@ MAX_HOME_POWER_W: Final = 1_000_000
 MAX_HOUSEHOLD_POWER_W: Final = 32_000
 # The export limit under which a home's devices supply no net power, not even to its own load.
 NO_GENERATION_W: Final = -MAX_HOME_POWER_W
+# The export limit under which its inverters are disconnected, and so exchange no var either.
+DE_ENERGISED_W: Final = NO_GENERATION_W - 1

@@ -10,6 +10,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.equipment import Supplies
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import DE_ENERGISED_W, NO_GENERATION_W
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from tests.audit.network.support import (
     NetworkHarness,
@@ -219,6 +220,20 @@ def test_limits_may_add_nothing_to_a_settled_curve_that_breaks_another_phase(has
     details = harness.issue_limits([0, 100, 100])
 
     assert any("held envelopes" in detail for detail in details) == has_curve
+
+
+@pytest.mark.parametrize(
+    ("export_w", "is_safe"), [(DE_ENERGISED_W, True), (NO_GENERATION_W, False)]
+)
+def test_energising_an_unsafe_curve_is_growth(export_w, is_safe):
+    harness = start_harness(build_curve_cell(1.098), has_curve=[True, False, False])
+    harness.state.default_w[0] = DE_ENERGISED_W
+    harness.boxes.request_full_check()
+    harness.issue_limits(DE_ENERGISED_W)
+
+    details = harness.issue_limits([export_w, 0, 0])
+
+    assert all("held envelopes" not in detail for detail in details) == is_safe
 
 
 def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():

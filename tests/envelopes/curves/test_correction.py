@@ -28,9 +28,9 @@ def compute_effect_pu(grid, export_w, rating_va, credited_va, planning=None, cha
         np.int32([each_w, np.zeros(grid.home_count)])
         for each_w in (export_w, charged_w or export_w)
     )
-    no_absorption = np.zeros(grid.home_count, np.bool_)
+    unset = np.zeros(grid.home_count, np.bool_)
     responses = Responses(
-        np.float32(rating_va), np.float32(credited_va), no_absorption, charges_w, largest_w
+        np.float32(rating_va), np.float32(credited_va), unset, charges_w, largest_w, ~unset, unset
     )
     capacity_w = np.full(largest_w.shape, RATING_VA, np.float32)
     solver = CurveSolver.from_state(tiers, state)

@@ -75,8 +75,21 @@ def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage(mo
     assert not any(powered_home_counts)
 
 
-@mark_known_issue("a fixed volt-var response needs no active power", is_strict=False)
-@pytest.mark.parametrize("seed", VOLT_VAR_SEEDS.values(), ids=VOLT_VAR_SEEDS)
+NEW_HOME = mark_known_issue("a new home's curve is energised until its first lease")
+FIXED_RESPONSE_MARKS = {
+    7013082: NEW_HOME,
+    27000189: NEW_HOME,
+    9650604: mark_known_issue("defaults are screened for curves only at uniform loads"),
+}
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(seed, id=name, marks=FIXED_RESPONSE_MARKS.get(seed, ()))
+        for name, seed in VOLT_VAR_SEEDS.items()
+    ],
+)
 def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
     assert list_safety_failures(seed) == []
 

@@ -13,7 +13,15 @@ import numpy as np
 from cellvpp.audit.network.conditions import Conditions
 from cellvpp.audit.power_flow import Injections
 from cellvpp.grid.model import Grid
-from cellvpp.numerics.arrays import EXPORT, IMPORT, PHASORS, Float32Array, Int32Array, UInt8Array
+from cellvpp.numerics.arrays import (
+    DE_ENERGISED_W,
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    Float32Array,
+    Int32Array,
+    UInt8Array,
+)
 from cellvpp.numerics.compiler import kernel
 
 # A corner is the sum of the bits of the homes at the upper end. The phases have the bits 1, 2, 4.
@@ -49,9 +57,13 @@ class Box(NamedTuple):
         return Box._make(None if array is None else array[homes] for array in self)
 
     def add_responses(self, fractions: Float32Array) -> "Box":
-        """Export `fractions` of `curve_va` as var, which has priority within that rating."""
+        """Export `fractions` of `curve_va` as var, which has priority within that rating.
+
+        A home whose limit is `DE_ENERGISED_W` exports none.
+        """
         if (rating_va := self.curve_va) is None:
             return self
+        rating_va = rating_va * (self.export_limit_w > DE_ENERGISED_W)
         ceiling_w = np.where(rating_va > 0, rating_va * np.sqrt(1 - fractions**2), np.inf)
         maximum_w = np.minimum(self.maximum_w, ceiling_w).astype(np.int32)
         return self._replace(curve_var=fractions * rating_va, maximum_w=maximum_w)

@@ -54,7 +54,7 @@ class FeederStep:
         curve_var, curve_va = network.world.curve_var, network.compute_curve_va()
         if curve_var is None or curve_va is None:
             return np.zeros_like(self.is_violated)
-        rating_va = curve_va[feeder.homes]
+        rating_va = (curve_va * network.world.is_energised)[feeder.homes]
         other_var = actual.reactive_var - curve_var[feeder.homes]
         settled = settle_curves(
             rating_va,

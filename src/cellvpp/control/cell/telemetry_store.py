@@ -18,6 +18,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.protocol.energisation import merge_flags
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     BLOCK_FIELDS,
@@ -137,7 +138,9 @@ class TelemetryStore:
         self.status[homes] = frame.status
         self.settled_id[homes] = settled_id
         self.is_settled[homes] = settled_id >= max(frame.lease_id.pack(), 1)
-        self.default_w[EXPORT, homes] = frame.default_export_w
+        self.default_w[EXPORT, homes] = merge_flags(
+            frame.default_export_w, frame.default_is_energised
+        )
         self.default_w[IMPORT, homes] = frame.default_import_w
         self.load_w[homes] = frame.load_w.clip(0)
         self.has_load_reading[homes] = frame.load_w != UNKNOWN

@@ -56,6 +56,7 @@ from cellvpp.protocol.gateway_frames import (
     AVAILABILITY_READING,
     BLOCK_CONTROL,
     BLOCK_FIELDS,
+    ENERGISATION_CONTROL,
     LEASED,
     MAX_CHANGE_POINT_COUNT,
     OFFLINE,
@@ -87,7 +88,13 @@ _BLOCK_RANGES: Final = {
         names, (_BLOCK_TIME_MS, _BLOCK_TIME_MS, _LIMIT_W, _LIMIT_W, _BATTERY_CHANGE_W), strict=True
     )
 }
-_CAPABILITIES: Final = REACTIVE_CONTROL | VOLT_VAR_DISABLED | BLOCK_CONTROL | AVAILABILITY_READING
+_CAPABILITIES: Final = (
+    ENERGISATION_CONTROL
+    | REACTIVE_CONTROL
+    | VOLT_VAR_DISABLED
+    | BLOCK_CONTROL
+    | AVAILABILITY_READING
+)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch
 

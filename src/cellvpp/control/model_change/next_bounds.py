@@ -16,7 +16,10 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.next_residuals import ResidualMapper
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
+from cellvpp.envelopes.curves.default_screen import DefaultScreen
+from cellvpp.envelopes.curves.energisation import Screen
 from cellvpp.envelopes.curves.settling import CurveSolver
 from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.planned_state import restrict_state
@@ -82,6 +85,9 @@ class MeasuredBounds:
         self._estimators = defaultdict[int, StateEstimator](lambda: StateEstimator(model.tiers))
         self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
+        # The homes whose leases, and those whose defaults, the next model needs de-energised.
+        self.is_off: BoolArray = np.zeros(len(old_homes), np.bool_)
+        self.defaults = DefaultScreen(model.tiers, model.register.installed_w, self.is_off)
 
     @cached_property
     def _curves(self) -> CurveCorrection:
@@ -101,6 +107,7 @@ class MeasuredBounds:
                 remap_array(values, old_homes, axis=-1) for values in observation.responses
             )
             solver = CurveSolver.from_state(tiers, states[-1])
+            responses = yield from self._screen_curves(solver, responses)
             state = yield from self._curves.correct_state(solver, state, capacity_w, responses)
         unabsorbed_w = remap_array(observation.rows.trees.base_w, old_homes, np.inf) - state.load_w
         # Homes that the next model does not ask to absorb still do, until their first lease in it.
@@ -144,6 +151,23 @@ class MeasuredBounds:
         )
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
+
+    def _screen_curves(
+        self, solver: CurveSolver, responses: Responses
+    ) -> Generator[None, None, Responses]:
+        """Select the homes to de-energise. Return `responses` with the inverters that are added."""
+        model, old_homes, (*_, has_curve, can_switch) = self._model, self._old_homes, responses
+        added_w = model.register.installed_w[EXPORT] - remap_array(
+            self._active.register.installed_w[EXPORT], old_homes
+        )
+        rating_va = responses.rating_va + (added_w.clip(0) * has_curve).astype(np.float32)
+        screen = Screen(solver, np.zeros(len(old_homes), np.complex64), METER_ERROR_PU)
+        self.is_off, _ = yield from screen.select_inverters(rating_va, can_switch, self.is_off)
+        yield from self.defaults.run_cases(model.cells.signed_defaults_w, has_curve, can_switch)
+        return responses._replace(
+            rating_va=rating_va * ~self.is_off,
+            credited_va=responses.credited_va * ~(self.is_off | self.defaults.is_off),
+        )
 
     def _estimate_states(
         self, observation: Observation, has_same_supply: BoolArray

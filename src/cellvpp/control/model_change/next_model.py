@@ -7,8 +7,8 @@ with unchanged physics always fits, because the active model's ledgers already k
 Each horizon is checked under its own bounds. New readings can make charges that once fitted exceed
 them. Rule 6 then keeps the feeder safe, as in the active model, so it stays ready.
 
-On any feeder, a home's own charges must also fit its ceiling: a lowered contractual cap, or the
-negative default of a home that gets its first generator.
+On any feeder, a home's own charges must also fit its ceiling: a lowered contractual cap, the
+negative default of a home that gets its first generator, or the end of an unsafe volt-var curve.
 """
 
 from collections.abc import Generator
@@ -41,7 +41,14 @@ from cellvpp.leases.transition import (
 )
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
-from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    DE_ENERGISED_W,
+    EXPORT,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.entries import PrepareModel
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT, BlockingHome, MovedHomes
 
@@ -141,7 +148,8 @@ class NextModel:
         if len(self._changed):
             yield from self._measured.update_rows(observation, self._has_same_supply)
         caps, fits = yield from self._plan_horizons(horizons, new_image, desired, is_reachable)
-        caps = Caps(*(np.minimum(cap_w, self._ceiling_w) for cap_w in caps))
+        ceilings = self._add_de_energised_homes()
+        caps = Caps(*map(np.minimum, caps, ceilings))
         self._has_fitted |= fits & self._mark_observed(new_image, is_reachable, observation)
         self._was_reachable = is_reachable
         yield
@@ -151,13 +159,17 @@ class NextModel:
         )
         removed = self._removed[is_charged]
         fixed_w = compute_fixed_charges(new_image, is_reachable, default_w)
+        default_charges_w = compute_total_charges(select_horizon(new_image, Horizon.DEFAULT))
+        is_above = compute_total_charges(new_image) > ceilings.limits
         above_ceiling = np.flatnonzero(
-            (compute_total_charges(new_image) > self._ceiling_w).any(axis=0)
+            (is_above | (default_charges_w > ceilings.defaults)).any(axis=0)
         )
         kept = np.union1d(
             self._find_blocking_homes(new_image, fixed_w, self._has_fitted | fits), above_ceiling
         )
         is_waiting = len(unreported) + len(above_ceiling) > 0
+        if observation.responses and len(self._changed):
+            is_waiting |= not self._measured.defaults.has_passed
         return Assessment(
             self._convert_caps(caps, image, neighbours.requested_defaults),
             bool(self._has_fitted.all()) and not is_waiting and not len(removed),
@@ -176,6 +188,15 @@ class NextModel:
         is_stopped = (default_w < 0) & (new.installed_w[EXPORT] > 0) & ~had_generator
         np.copyto(ceiling_w[EXPORT], default_w, where=is_stopped)
         return ceiling_w
+
+    def _add_de_energised_homes(self) -> Caps:
+        """Return the ceilings, with those of the curves that are unsafe on a changed feeder."""
+        measured, ceilings = self._measured, Caps(self._ceiling_w.copy(), self._ceiling_w.copy())
+        is_changed = self._homes_by_feeder.mark_holders(self._changed)
+        is_default_off = measured.is_off | measured.defaults.is_off
+        ceilings.defaults[EXPORT, is_default_off & is_changed] = DE_ENERGISED_W
+        ceilings.limits[EXPORT, measured.is_off & is_changed] = DE_ENERGISED_W
+        return ceilings
 
     def _mark_observed(
         self, image: LedgerImage, is_reachable: BoolArray, observation: Observation

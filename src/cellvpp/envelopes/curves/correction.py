@@ -31,6 +31,8 @@ class Responses(NamedTuple):
     is_absorbing: BoolArray  # on command, in proportion to its net export
     charges_w: Int32Array  # (2, homes)
     largest_w: Int32Array  # (2, homes) the most that the round may issue; at least `charges_w`
+    has_curve: BoolArray  # even if its inverters are not running
+    can_switch: BoolArray  # it can be de-energised
 
 
 class CurveCorrection:

@@ -36,18 +36,26 @@ class CurveSolver:
     """Adds device power to one state of the uncontrolled power."""
 
     def __init__(
-        self, tiers: Tiers, uncontrolled_va: Phasors, idle_pu: Float32Array | float
+        self,
+        tiers: Tiers,
+        uncontrolled_va: Phasors,
+        idle_pu: Float32Array | None = None,
+        source_sign: int = 0,
     ) -> None:
-        """`idle_pu` is N at every bus. A float instead shifts the model's N."""
+        """`idle_pu` is N at every bus. Without it, each source is at one end of its band."""
         self.tiers, self._uncontrolled_va = tiers, uncontrolled_va
         model = solve_tiers(tiers, uncontrolled_va, 0.0)
         model_pu = np.vstack([model.voltage_pu, model.feeder_voltage_pu])
         self._tap_pu = model.tap_pu
-        offset_pu = np.full_like(model_pu, idle_pu) - model_pu * (np.ndim(idle_pu) > 0)
+        if idle_pu is None:
+            source_pu = source_sign * tiers.source_error_pu[:, None] + 0 * model.feeder_voltage_pu
+            cell_pu = tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(source_pu))
+            idle_pu = model_pu + np.vstack([cell_pu, source_pu])
+        offset_pu = idle_pu - model_pu
         self._terminal_offset_pu = offset_pu[tiers.cells.trees.bus_start[:-1]]
         self._offset_pu = np.zeros_like(model_pu)
         idle = self.solve_flow(np.zeros_like(uncontrolled_va))
-        self.idle = idle._replace(voltage_pu=model_pu + offset_pu)
+        self.idle = idle._replace(voltage_pu=idle_pu)
         self._offset_pu = self.idle.voltage_pu - idle.voltage_pu
 
     @classmethod

@@ -137,6 +137,7 @@ class Tiers:
             self._tap_step_pu[zone] = abs(regulators.tap_step[bus])
             half_width_pu[zone] = (highest_pu - lowest_pu) / 2
         self._feeder_unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
+        self.source_error_pu: Float32Array = half_width_pu  # (MV buses,) half of a band's width
         self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
         # The most by which the residuals of two phases of one MV bus differ, of shape (buses,).
         unbalanced_pu = bound_unbalanced_effect(self.feeders, grid.mv, self.mv_buses)

@@ -12,8 +12,11 @@ from cellvpp.model.gateway_scope import GatewayScope, locate_gateways
 from cellvpp.model.register import Register
 from cellvpp.model.topology import Shard
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float32Array
+from cellvpp.protocol.energisation import merge_envelopes, split_limits
 from cellvpp.protocol.gateway_frames import (
     ANY_VERSION,
+    ENERGISATION_CONTROL,
+    Envelopes,
     FieldFrame,
     HeadFrame,
     HomeRegister,
@@ -45,6 +48,7 @@ class GatewayGroup:
         table = homes.equipment.table
         self._home_start, self._send = table.home_start, send
         self._home_ids, self._reported_loads = shard.homes, homes.audit.network.reported_loads
+        self._inverters = homes.inverters
         cell_count = len(shard.cells)
         self._lengths = {"cells": cell_count, "homes": len(shard.homes), "devices": len(table.home)}
         self.scopes = locate_gateways(
@@ -72,6 +76,8 @@ class GatewayGroup:
             scope.header = header
         elif header == scope.header or frame.model_version == ANY_VERSION:
             check_lengths(frame, scope.lengths)
+            if isinstance(frame, Envelopes):
+                frame = merge_envelopes(frame)
             self.members[scope.id].receive_frame(node_id, self._expand_frame(scope, frame))
         elif isinstance(frame, Poll):
             self._send(node_id, RegisterRequest(*header))
@@ -100,7 +106,8 @@ class GatewayGroup:
             return frame
         arrays = {}
         for name, axis, values in iterate_arrays(frame):
-            arrays[name] = np.full(self._lengths[axis], UNKNOWN * (axis == "homes"), values.dtype)
+            fill_value = UNKNOWN * (axis == "homes" and values.dtype == np.int32)
+            arrays[name] = np.full(self._lengths[axis], fill_value, values.dtype)
             arrays[name][getattr(scope, axis)] = values
         return replace(frame, **arrays)
 
@@ -116,9 +123,21 @@ class GatewayGroup:
             return Impairments(self._home_start, is_foreign, loss, duplicate)
         return impairments._replace(is_offline=impairments.is_offline | is_foreign)
 
+    def _report_energisation(self, frame: Telemetry) -> Telemetry:
+        """Every simulated inverter with a fixed volt-var curve can be de-energised."""
+        default_w, is_energised = split_limits(frame.default_export_w)
+        frame = replace(frame, default_export_w=default_w, default_is_energised=is_energised)
+        if frame.export_limit_w is not None:
+            frame = replace(frame, export_limit_w=split_limits(frame.export_limit_w)[0])
+        if frame.capabilities is None:
+            return frame
+        capabilities = self._inverters.has_volt_var * np.uint8(ENERGISATION_CONTROL)
+        return replace(frame, capabilities=frame.capabilities | capabilities)
+
     def _send_part(self, scope: GatewayScope, node_id: int, frame: FieldFrame) -> None:
         if isinstance(frame, Telemetry):
             self._reported_loads.record_loads(frame, scope.home_indices)
+            frame = self._report_energisation(frame)
         arrays = {
             name: values[getattr(scope, axis)] for name, axis, values in iterate_arrays(frame)
         }

@@ -11,7 +11,15 @@ import numpy as np
 
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    DE_ENERGISED_W,
+    EXPORT,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
@@ -45,6 +53,7 @@ class InverterState(NamedTuple):
     solar_limit_w: Int32Array  # (homes,)
     reactive_var: Float32Array  # (homes,) exported
     charger_step_w: Int32Array  # (homes,)
+    is_energised: BoolArray  # (homes,)
 
 
 class VoltageResponse:
@@ -60,6 +69,7 @@ class VoltageResponse:
             homes.solar_w.astype(np.int32),
             np.zeros(home_count, np.float32),
             homes.charger_step_w,
+            np.ones(home_count, np.bool_),
         )
         self._time_s = -math.inf
         self._has_volt_var = has_volt_var
@@ -108,8 +118,9 @@ def _limit_powers(
     effects = inverters.effects
     for home in range(len(powers.load_w)):
         share = effects[SUPPLY_VAR, home] - effects[ABSORB_VAR, home]
-        battery_va = inverters.battery_va[home]
-        solar_va = inverters.solar_va[home] * (powers.maximum_w[SOLAR, home] > 0)
+        is_energised = inverters.is_energised[home] = limits_w[EXPORT, home] > DE_ENERGISED_W
+        battery_va = inverters.battery_va[home] * is_energised
+        solar_va = inverters.solar_va[home] * (is_energised & (powers.maximum_w[SOLAR, home] > 0))
         inverters.reactive_var[home] = share * (solar_va + battery_va)
         output_w = _compute_limit_w(solar_va, share, effects[REDUCE_OUTPUT, home])
         discharge_w = _compute_limit_w(battery_va, share, effects[REDUCE_OUTPUT, home])

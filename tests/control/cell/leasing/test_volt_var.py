@@ -9,24 +9,25 @@ from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.numerics.arrays import EXPORT
-from cellvpp.protocol.gateway_frames import Telemetry
+from cellvpp.numerics.arrays import DE_ENERGISED_W, EXPORT, NO_GENERATION_W
+from cellvpp.protocol.gateway_frames import Envelopes, Telemetry
+from cellvpp.protocol.requests import GetCell, GetHome
+from cellvpp.protocol.views import CellView, HomeView
 from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.model_player import ModelPlayer
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.control.cell.test_validation import alter_frames
 from tests.envelopes.cable import CABLE_SCRIPT
-from tests.simulator.virtual.clusters import start_cluster
+from tests.simulator.virtual.clusters import record_messages, start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
-UNBOUNDED_RESPONSE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fixed volt-var response needs no active power"
-)
 FIELDS = [
     pytest.param(FieldSettings(), id="absent"),
     pytest.param(FieldSettings(volt_var=True, fixed_volt_var_fraction=0), id="disabled"),
-    pytest.param(FIXED_RESPONSE, id="fixed", marks=UNBOUNDED_RESPONSE),
+    pytest.param(FIXED_RESPONSE, id="fixed"),
 ]
 ONE_PHASE_STREET = [1] * 6, 600, 200, 50
 FULL_TRANSFORMER = [1, 2, 3] * 2, 10, 15, 2200
@@ -75,10 +76,77 @@ def test_response_does_not_overload_a_transformer(tmp_path, monkeypatch, field):
     assert list_violations(plant) == []
 
 
+def mark_de_energised(plant):
+    return ~plant.shard.homes.inverters.response.state.is_energised
+
+
+def list_alarms(plant):
+    return plant.cluster.send_request(GetCell(0), CellView).alarms
+
+
+def test_only_the_needed_inverters_are_de_energised_and_they_are_listed(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, [1] * 6, 200, 200, 50)
+    is_off, homes = mark_de_energised(plant), plant.shard.homes
+
+    assert 0 < is_off.sum() < len(is_off)
+    assert not homes.inverters.response.state.reactive_var[is_off].any()
+    assert not homes.equipment.powers.actual_w[:, is_off].any()
+    assert sum("is de-energised" in alarm for alarm in list_alarms(plant)) == is_off.sum()
+    home = plant.cluster.send_request(GetHome(int(is_off.argmax())), HomeView)
+    assert "an unsafe volt-var curve" in home.binding_constraint
+
+
+def test_inverters_stay_de_energised_through_a_failover_and_a_lapse(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+    cluster, is_off = plant.cluster, mark_de_energised(plant)
+    frames = record_messages(cluster, Envelopes)
+
+    cluster.kill_node(cluster.find_head_node(CELL_GROUP))
+    assert plant.run_for(20) == 0
+    for process in cluster.list_running_processes():
+        cluster.kill_node(process.machine.settings.node_id)
+    cluster.run_for(cluster.scenario.timing.lease_expiry_s)
+
+    assert is_off.any() and frames
+    for frame in frames:
+        assert not frame.is_energised[is_off].any()
+        assert frame.export_limit_w.min() == NO_GENERATION_W
+    assert not plant.shard.homes.leases.state.is_leased.any()
+    assert mark_de_energised(plant)[is_off].all()
+    assert list_violations(plant) == []
+
+
+def test_leases_are_energised_again_once_the_voltage_has_fallen(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+    assert mark_de_energised(plant).any()
+
+    plant.network.source_step_pu = -0.04
+    assert plant.run_for(80) == 0
+
+    assert not mark_de_energised(plant).any()
+    # The planning bounds still include the old source voltage.
+    assert (plant.shard.homes.leases.state.default_w[EXPORT] == DE_ENERGISED_W).any()
+
+
+def test_model_change_waits_until_curves_that_it_makes_unsafe_are_off(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, [1] * 6, 100, 200, 50)
+    cluster, fleet = plant.cluster, plant.cluster.fleet.machine
+    assert not mark_de_energised(plant).any()
+
+    ModelPlayer(cluster).start_event(ApplyModelEvent(at_s=0, planning={"voltage_max_pu": 1.085}))
+    cluster.wait_until(lambda: fleet.index.version > 1, 60)
+
+    assert mark_de_energised(plant).any()
+    cluster.run_for(20)
+    assert list_violations(plant) == []
+
+
 def test_audit_reports_a_fixed_response_that_breaks_another_phase(tmp_path, monkeypatch):
+    monkeypatch.setattr("cellvpp.simulator.fleet.gateway_group.ENERGISATION_CONTROL", 0)
     plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
 
     assert "voltage" in {violation.kind for violation in list_violations(plant)}
+    assert any("can neither disable nor de-energise" in alarm for alarm in list_alarms(plant))
 
 
 @pytest.mark.parametrize(

@@ -1,26 +1,60 @@
-"""The volt-var curves of a shard's homes, in each sample of its envelope loop."""
+"""The volt-var curves of a shard's homes, in each sample of its envelope loop.
+
+A de-energised home has the lowest export limit, `DE_ENERGISED_W`, so the lease rules hold for that
+too. Its curve harms while any charge is higher, and relieves only while its default is.
+"""
 
 from collections.abc import Generator
 from functools import cached_property
+from typing import Final
 
 import numpy as np
 
+from cellvpp.control.cell.alarms import AlarmTable
+from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
+from cellvpp.envelopes.curves.default_screen import DefaultScreen
+from cellvpp.envelopes.curves.energisation import Screen
 from cellvpp.envelopes.curves.evidence import CurveEvidence
 from cellvpp.envelopes.curves.settling import CurveSolver
 from cellvpp.envelopes.safety.estimation import Readings, State
+from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.leases.image import NO_CEILING
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
-from cellvpp.protocol.gateway_frames import OFFLINE, VOLT_VAR_DISABLED
+from cellvpp.leases.transition import Caps
+from cellvpp.numerics.arrays import (
+    DE_ENERGISED_W,
+    EXPORT,
+    IMPORT,
+    NO_GENERATION_W,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
+from cellvpp.protocol.gateway_frames import ENERGISATION_CONTROL, OFFLINE, VOLT_VAR_DISABLED
+
+_MIN_OFF_S: Final = 60.0  # so that a load that comes and goes does not cycle an inverter
 
 
 class CurveTracker:
-    """A shard whose curves are all disabled costs nothing, and allocates nothing."""
+    """A shard whose curves are all disabled solves nothing. Masks have shape (homes,)."""
 
-    def __init__(self, model: ShardModel, telemetry: TelemetryStore) -> None:
+    def __init__(
+        self,
+        model: ShardModel,
+        telemetry: TelemetryStore,
+        issuer: EnvelopeIssuer,
+        alarms: AlarmTable,
+    ) -> None:
         self._model, self._tiers, self._telemetry = model, model.tiers, telemetry
+        self._issuer, self._alarms, ledger = issuer, alarms, issuer.ledger
+        # A new head energises no home before its own screens have passed it.
+        self.is_off: BoolArray = ledger.limits[EXPORT] == DE_ENERGISED_W
+        is_default_off = ledger.defaults[EXPORT] == DE_ENERGISED_W
+        self.defaults = DefaultScreen(model.tiers, model.register.installed_w, is_default_off)
+        self._was_unsafe_s: dict[int, float] = {}  # by home, when it was de-energised
 
     @cached_property
     def _correction(self) -> CurveCorrection:
@@ -28,36 +62,119 @@ class CurveTracker:
 
     @cached_property
     def _evidence(self) -> CurveEvidence:
-        return CurveEvidence(self._tiers.planning.volt_var, len(self._telemetry.status))
+        return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
 
-    def describe_responses(
+    def include_curves(
         self,
         readings: Readings,
-        running_va: Float32Array,
-        is_absorbing: BoolArray,
-        charges_w: Int32Array,
-        desired_w: Int32Array,
-    ) -> Responses | None:
-        """Return None if no curve may be enabled, or if no home is online to get a lease."""
-        telemetry = self._telemetry
-        rating_va = running_va * (telemetry.capabilities & VOLT_VAR_DISABLED == 0)
-        if not (rating_va.any() and (telemetry.status != OFFLINE).any()):
-            return None
+        states: tuple[State, State],
+        devices: tuple[Float32Array, Float32Array, BoolArray],
+        limits_w: tuple[Int32Array, Int32Array],
+        now_s: float,
+    ) -> Generator[None, None, tuple[State, Responses | None]]:
+        """Choose the homes to de-energise, and return the first of `states` with the other curves.
+
+        The second is the measured state, whose voltages the curves follow. `devices` has the
+        capacities, the ratings of running inverters and the homes that absorb on command.
+        `limits_w` has the charges and the planned limits.
+        """
+        (state, measured), (capacity_w, running_va, is_absorbing) = states, devices
+        telemetry, (charges_w, desired_w) = self._telemetry, limits_w
+        if not (is_online := telemetry.status != OFFLINE).any():
+            return state, None
+        has_curve = telemetry.capabilities & VOLT_VAR_DISABLED == 0
+        can_switch = has_curve & (telemetry.capabilities & ENERGISATION_CONTROL > 0)
+        self.is_off = self.is_off & (can_switch | ~is_online)
+        self.defaults.is_off = self.defaults.is_off & (can_switch | ~is_online)
+        is_uncontrolled, rating_va = np.zeros_like(has_curve), running_va * has_curve
+        if not rating_va.any():
+            self._set_alarms(is_uncontrolled)
+            return state, None
+        solver = CurveSolver.from_state(self._tiers, measured)
+        is_uncontrolled = yield from self._screen_leases(
+            solver, rating_va, can_switch & is_online, now_s
+        )
+        self._set_alarms(is_uncontrolled & ~can_switch)
+        yield from self.defaults.run_cases(self._issuer.target_defaults_w, has_curve, can_switch)
+
+        desired_w = np.maximum(desired_w, NO_GENERATION_W)
+        largest_w = np.maximum(charges_w, self._cap_limits(desired_w, self.is_off))
+        is_firm = ~(self.is_off | self.defaults.is_off)
+        is_firm &= self._issuer.ledger.defaults[EXPORT] > DE_ENERGISED_W
         self._evidence.add_sample(readings, rating_va)
+        self._evidence.discard_evidence(~is_firm)
         credited_va = self._evidence.compute_credited_va(rating_va)
         credited_va *= self._model.bounded_state is None
-        largest_w = np.maximum(charges_w, desired_w)
-        return Responses(rating_va, credited_va, is_absorbing, charges_w, largest_w)
+        rating_va *= (largest_w[EXPORT] > DE_ENERGISED_W) | ~can_switch
+        responses = Responses(
+            rating_va, credited_va, is_absorbing, charges_w, largest_w, has_curve, can_switch
+        )
+        state = yield from self._correction.correct_state(solver, state, capacity_w, responses)
+        return state, responses
 
-    def correct_state(
-        self, state: State, measured: State, capacity_w: Float32Array, responses: Responses
-    ) -> Generator[None, None, State]:
-        """The curves follow the voltages of `measured`, even if `state` has the planning bounds."""
-        solver = CurveSolver.from_state(self._tiers, measured)
-        return (yield from self._correction.correct_state(solver, state, capacity_w, responses))
+    def limit_demand(self, demand: Demand) -> Demand:
+        """A de-energised home asks for nothing that it cannot get."""
+        if not self.is_off.any():
+            return demand
+        return Demand(*(self._cap_limits(power_w, self.is_off).clip(0) for power_w in demand))
 
-    def compute_ceilings_w(self, responses: Responses) -> Int32Array:
-        """Return the box whose harm the rows include. It binds only in MV trees with a curve."""
+    def energise_homes(self, target: Caps) -> Caps:
+        """Raise what earlier rounds have left de-energised. `cap_round` then lowers it again."""
+        return Caps(*(np.maximum(limits_w, NO_GENERATION_W) for limits_w in target))
+
+    def cap_round(self, target: Caps, responses: Responses | None) -> Caps:
+        """In an MV tree with a curve, also keep to the box whose harm the rows include."""
+        is_off = self.is_off | (target.limits[EXPORT] == DE_ENERGISED_W)  # by a model change
+        is_default_off = is_off | self.defaults.is_off | (target.defaults[EXPORT] == DE_ENERGISED_W)
+        target = Caps(*map(self._cap_limits, target, (is_default_off, is_off)))
+        if responses is None:
+            return target
+        if not self.defaults.has_passed:  # a curve's default is not yet known to be safe
+            is_kept = (responses.rating_va > 0) & (self._telemetry.status != OFFLINE)
+            stored_w = np.where(is_kept, self._telemetry.default_w, NO_CEILING)
+            target = target._replace(defaults=np.minimum(target.defaults, stored_w))
         home_start = self._tiers.cells.trees.connection_start[self._tiers.grid.mv.connection_start]
         has_curve = np.logical_or.reduceat(responses.rating_va > 0, home_start[:-1])
-        return np.where(has_curve.repeat(np.diff(home_start)), responses.largest_w, NO_CEILING)
+        ceilings_w = np.where(
+            has_curve.repeat(np.diff(home_start)), responses.largest_w, NO_CEILING
+        )
+        return Caps(*(np.minimum(limits_w, ceilings_w) for limits_w in target))
+
+    def compute_caps_w(self) -> Int32Array:
+        return self._cap_limits(np.full((2, len(self.is_off)), NO_CEILING, np.int32), self.is_off)
+
+    def _cap_limits(self, limits_w: Int32Array, is_off: BoolArray) -> Int32Array:
+        """A marked home with a battery also gets no import, which its offers would count on."""
+        if not is_off.any():
+            return limits_w
+        limits_w = limits_w.copy()
+        limits_w[EXPORT, is_off] = DE_ENERGISED_W
+        limits_w[IMPORT, is_off & (self._model.register.battery_w > 0)] = 0
+        return limits_w
+
+    def _screen_leases(
+        self, solver: CurveSolver, rating_va: Float32Array, can_switch: BoolArray, now_s: float
+    ) -> Generator[None, None, BoolArray]:
+        """Update `is_off` for zero active power, and return the homes that remain unsafe."""
+        screen, was_off = (
+            Screen(solver, np.zeros(len(rating_va), "c8"), METER_ERROR_PU),
+            self.is_off,
+        )
+        is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, was_off)
+        self._was_unsafe_s = {
+            home: time_s
+            for home, time_s in self._was_unsafe_s.items()
+            if now_s < time_s + _MIN_OFF_S
+        } | dict.fromkeys(np.flatnonzero(is_off & ~was_off).tolist(), now_s)
+        may_return = is_off & can_switch
+        may_return[list(self._was_unsafe_s)] = False
+        if may_return.any():
+            is_off = is_off & ~(yield from screen.find_returning(rating_va, is_off, may_return))
+        self.is_off = is_off
+        return is_uncontrolled
+
+    def _set_alarms(self, is_uncontrolled: BoolArray) -> None:
+        text = "is de-energised, because its volt-var curve is unsafe; check its cell's tap"
+        self._alarms.set_alarm(None, "home", np.flatnonzero(self.is_off), text)
+        text = "has an unsafe volt-var curve that it can neither disable nor de-energise"
+        self._alarms.set_alarm(None, "home", np.flatnonzero(is_uncontrolled), text)

@@ -20,6 +20,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
     Selection,
 )
+from cellvpp.protocol.energisation import merge_envelopes
 from cellvpp.protocol.gateway_frames import NO_LEASE, OFFLINE, Envelopes, Telemetry
 from cellvpp.simulator.fleet.carry_over import Match
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -41,7 +42,7 @@ class LiveEnvelopes:
         self, cluster: VirtualCluster, shard: Shard, predecessors: Sequence["LiveEnvelopes"] = ()
     ) -> None:
         self.shard, self._fleet = shard, cluster.fleet.machine
-        self.index = self._fleet.index
+        self.index, self.has_predecessors = self._fleet.index, bool(predecessors)
         simulation = cluster.fleet.machine.simulations[shard.id]
         self.homes, self._scopes = simulation.homes, simulation.gateways.scopes
         self._loop = cluster.loop
@@ -107,7 +108,7 @@ class LiveEnvelopes:
         return is_unreleased & (sent.live_until_s > self._loop.now_s)
 
     def _add_round(self, packet: Packet) -> None:
-        frame: Envelopes = packet.message
+        frame = merge_envelopes(packet.message)
         if not self.covers(frame):
             return
         lease_id, homes = frame.lease_id.pack(), self._scopes[frame.gateway].homes

@@ -1,0 +1,177 @@
+"""Selects the inverters to de-energise, because their curves are unsafe whatever their limits.
+
+A curve acts at zero active power. Invariant: with the selected inverters off, settled curves take
+no voltage or branch beyond its limit, and add almost nothing where load alone does. Only inverters
+that cannot be de-energised break that.
+
+*Constraints* have shape (buses, P, 3): the upper voltage, the lower voltage and the loading.
+"""
+
+from collections.abc import Generator
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.envelopes.curves.settling import (
+    CurveSolver,
+    Flow,
+    add_responses,
+    compute_feeder_phase_shares,
+)
+from cellvpp.envelopes.safety.flows import Phasors
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+
+_MAX_PASS_COUNT: Final = 16
+# What curves may always add to a constraint, in pu or as a fraction of the rating.
+_LEAST_ROOM: Final = np.float32(0.001)
+_MAX_LOADING: Final = np.float32(0.98)  # the rest covers the error of the loads' readings
+_RETURN_FRACTION: Final = 0.7  # of a constraint's room, inside which an inverter is energised again
+
+
+class Selection(NamedTuple):
+    """Arrays have shape (homes,)."""
+
+    is_off: BoolArray
+    is_uncontrolled: BoolArray  # it cannot be de-energised, and worsens an exceeded constraint
+
+
+class Screen:
+    """One state, and one set of active powers."""
+
+    def __init__(self, solver: CurveSolver, device_va: Phasors, margin_pu: float) -> None:
+        """`margin_pu` is the error of the solver's voltages."""
+        self._solver, self._device_va, tiers = solver, device_va, solver.tiers
+        self._cell_bus_count = len(tiers.cells.trees.branches)
+        self._rating_va = np.vstack(
+            [
+                np.broadcast_to(rating_va, (len(tier.trees.branches), 1, 1))[..., 0]
+                for tier, rating_va in (
+                    (tiers.cells, tiers.cell_rating_va),
+                    (tiers.feeders, tiers.feeder_current_rating_va),
+                )
+            ]
+        )
+        edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
+        self._unity = self._measure_constraints(solver.solve_flow(device_va))
+        limits = np.zeros_like(self._unity) + np.append(edges_pu - margin_pu, _MAX_LOADING)
+        limits[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
+        self._room = np.maximum(limits - self._unity, _LEAST_ROOM)
+        self._fractions = np.zeros(len(device_va), np.float32)
+
+    def select_inverters(
+        self, rating_va: Float32Array, can_switch: BoolArray, is_off: BoolArray
+    ) -> Generator[None, None, Selection]:
+        """Return `is_off` with the homes that must join it, the largest effects first."""
+        for _ in range(_MAX_PASS_COUNT):
+            running_va = rating_va * ~is_off
+            values = yield from self._settle_constraints(running_va)
+            excess = values - self._unity - self._room
+            if excess.max() <= 0:
+                return Selection(is_off, np.zeros_like(is_off))
+            is_harmful = yield from self._find_harmful(running_va, values, excess, can_switch)
+            if not is_harmful.any():
+                break
+            is_off = is_off | is_harmful
+        is_uncontrolled = yield from self._find_harmful(running_va, values, excess, ~can_switch)
+        return Selection(is_off, is_uncontrolled)
+
+    def find_returning(
+        self, rating_va: Float32Array, is_off: BoolArray, may_return: BoolArray
+    ) -> Generator[None, None, BoolArray]:
+        """Mark the homes that can be energised again: at most the smallest one in each cell."""
+        tiers, is_tried = self._solver.tiers, np.zeros_like(is_off)
+        trees, cell_start = tiers.cells.trees, tiers.grid.mv.connection_start
+        homes = np.flatnonzero(may_return)
+        homes = homes[rating_va[homes].argsort(kind="stable")]
+        cells = trees.connection_start.searchsorted(homes, side="right")
+        is_tried[homes[np.unique(cells, return_index=True)[1]]] = True
+        before, after = (
+            (yield from self._settle_constraints(rating_va * ~is_off)),
+            (yield from self._settle_constraints(rating_va * (is_tried | ~is_off))),
+        )
+        is_full = after - self._unity > _RETURN_FRACTION * self._room
+        is_blocked = (is_full & (after > before + _LEAST_ROOM / 4)).any(axis=(1, 2))
+        is_cell_blocked = np.logical_or.reduceat(
+            is_blocked[: self._cell_bus_count], trees.bus_start[:-1]
+        )
+        is_exceeded = (after - self._unity > self._room).any(axis=(1, 2))
+        is_blocked |= is_exceeded & ~self._expand_cells(is_tried)
+        first_buses = trees.bus_start[cell_start[:-1]]
+        is_tree_blocked = np.logical_or.reduceat(
+            is_blocked[self._cell_bus_count :], tiers.feeders.trees.bus_start[:-1]
+        )
+        is_tree_blocked |= np.logical_or.reduceat(
+            (is_blocked & ~self._expand_cells(is_tried))[: self._cell_bus_count], first_buses
+        )
+        is_cell_blocked |= is_tree_blocked.repeat(np.diff(cell_start))
+        return np.asarray(is_tried & ~trees.expand_to_connections(is_cell_blocked))
+
+    def _expand_cells(self, is_marked: BoolArray) -> BoolArray:
+        """Mark, among all buses, those of the cells with a marked home."""
+        trees = self._solver.tiers.cells.trees
+        by_bus = trees.expand_to_buses(
+            np.logical_or.reduceat(is_marked, trees.connection_start[:-1])
+        )
+        return np.pad(by_bus, (0, len(self._room) - len(by_bus)))
+
+    def _measure_constraints(self, flow: Flow) -> Float32Array:
+        loading = abs(flow.flow_va) / (self._rating_va * flow.voltage_pu.clip(0.5))
+        return np.dstack([flow.voltage_pu, -flow.voltage_pu, loading])
+
+    def _settle_constraints(self, rating_va: Float32Array) -> Generator[None, None, Float32Array]:
+        flow = yield from self._solver.settle_curves(self._device_va, rating_va, self._fractions)
+        return self._measure_constraints(flow)
+
+    def _find_harmful(
+        self,
+        rating_va: Float32Array,
+        values: Float32Array,
+        excess: Float32Array,
+        is_candidate: BoolArray,
+    ) -> Generator[None, None, BoolArray]:
+        """For the worst constraint of each cell and MV tree, mark enough homes to end its excess.
+
+        They are on the MV phase whose var adds most to it, and in its cell if any are.
+        """
+        tiers, is_harmful = self._solver.tiers, np.zeros_like(is_candidate)
+        shares = compute_feeder_phase_shares(tiers) * is_candidate
+        harms = []
+        for share in shares:
+            yield
+            device_va = add_responses(self._device_va, rating_va, self._fractions * (share == 0))
+            harms.append(values - self._measure_constraints(self._solver.solve_flow(device_va)))
+        excess = np.where(np.max(harms, axis=0) > _LEAST_ROOM, excess, 0)
+        response_var = abs(self._fractions) * rating_va * shares
+        for buses, home_spans in self._list_scopes(excess.max(axis=(1, 2)) > 0):
+            index = np.unravel_index(excess[buses].argmax(), excess[buses].shape)
+            by_phase = np.array([harm[buses][index] for harm in harms])
+            phase_var = response_var[by_phase.argmax()]
+            homes = next((each for each in home_spans if phase_var[each].any()), home_spans[-1])
+            if is_harmful[homes].any() and homes is home_spans[-1]:
+                continue  # the next pass shows what remains of an excess that the cells share
+            order = homes.start + np.argsort(-phase_var[homes], kind="stable")
+            needed_var = phase_var[homes].sum() * min(excess[buses][index] / by_phase.max(), 1)
+            count = phase_var[order].cumsum().searchsorted(needed_var) + 1
+            is_harmful[order[:count]] |= phase_var[order[:count]] > 0
+        return is_harmful
+
+    def _list_scopes(self, is_exceeded: BoolArray) -> list[tuple[slice, list[slice]]]:
+        """Return the buses of each marked cell or MV tree, with its homes and its MV tree's."""
+        tiers, scopes = self._solver.tiers, []
+        trees, cell_start = tiers.cells.trees, tiers.grid.mv.connection_start
+        feeder_start = self._cell_bus_count + tiers.feeders.trees.bus_start
+
+        def get_span(starts: Int32Array, index: int) -> slice:
+            return slice(int(starts[index]), int(starts[index + 1]))
+
+        home_start = trees.connection_start[cell_start]
+        bus_start = np.append(trees.bus_start[:-1], feeder_start)
+        for index in np.flatnonzero(np.logical_or.reduceat(is_exceeded, bus_start[:-1])).tolist():
+            if (tree := index - len(tiers.ratio)) >= 0:
+                spans = [get_span(home_start, tree)]
+            else:
+                tree = int(cell_start.searchsorted(index, side="right")) - 1
+                spans = [get_span(trees.connection_start, index), get_span(home_start, tree)]
+            scopes.append((get_span(bus_start, index), spans))
+        return scopes
