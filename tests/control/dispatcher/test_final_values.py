@@ -72,8 +72,7 @@ class FinalRun:
         change_w = 0
         for simulation in self.cluster.fleet.machine.simulations.values():
             homes = simulation.homes
-            if homes.actuators.is_exact:  # such devices are moved only on demand
-                homes.actuate_devices()
+            homes.actuate_devices()  # the simulator applies commands lazily
             change_w += sum_true_change_w(homes.equipment.powers, homes.leases.state)
         self._samples.append((self.cluster.read_wall_clock().timestamp(), change_w))
         self.cluster.loop.call_later(SAMPLE_INTERVAL_S, self._sample_change)

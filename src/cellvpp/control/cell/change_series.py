@@ -5,20 +5,20 @@ time before its start. Offline and polled homes are estimated. Any other home co
 """
 
 from collections import deque
-from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import DOWN, UP, sum_rows
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import BoolArray, Float64Array
-from cellvpp.protocol.forecast import Estimate
+from cellvpp.numerics.arrays import Float64Array
 from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, LAPSED, OFFLINE, Telemetry
 from cellvpp.protocol.messages import ChangeSeries
 
@@ -51,10 +51,10 @@ class ChangeReporter:
         context: HeadContext,
         model: ShardModel,
         telemetry: TelemetryStore,
-        estimate_homes: Callable[[BoolArray, float], Estimate],
+        offering: CellOffering,
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
-        self._estimate_homes = estimate_homes
+        self._offering = offering
         self._series: dict[int, _GatewaySeries] = {}  # by gateway id
         self._estimates: deque[_Unmetered] = deque(maxlen=16)
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
@@ -91,30 +91,42 @@ class ChangeReporter:
             *(s.times_s for s in self._series.values()),
         ]
         times_s = np.unique(np.hstack(points_s).round(3).clip(start_s, end_s))
-        sums = np.zeros((2, len(times_s)))
-        for series in self._series.values():
-            sums += [np.interp(times_s, series.times_s, row) for row in series.sums]
-        metered_w, metered_count = np.diff(sums) / np.diff(times_s)
-        home_count = len(self._telemetry.status) - metered_count
-        power_w, unknown_count = self._interpolate_estimates(times_s, home_count)
-        is_early = unknown_count > _MAX_UNKNOWN_FRACTION * len(self._telemetry.status)
-        is_early &= times_s[1:] > now_s - _DETECTION_S
-        count = np.append(is_early, True).argmax()
-        arrays = (
-            now_s - times_s[: count + 1],
-            (power_w + metered_w)[:, :count],
-            unknown_count[:count],
-        )
+        metered_w, metered_count, blind_count = self._sum_gateways(times_s)
+        home_count = len(self._telemetry.status)
+        power_w, excess_count = self._interpolate_estimates(times_s, home_count - metered_count)
+        # Between two rounds, a home can lose or regain its link with neither round's estimate.
+        unknown_count = excess_count.clip(0, blind_count)
+        moving_count = abs(excess_count - unknown_count)
+        power_w += metered_w + np.outer([0, -HOME_BOUND_W, HOME_BOUND_W], moving_count)
+        is_early = abs(excess_count) > _MAX_UNKNOWN_FRACTION * home_count
+        count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
+        arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
         context.send_to_head(ChangeSeries(DISPATCHER_GROUP, self._model.shard.id, *arrays))
 
+    def _sum_gateways(self, times_s: Float64Array) -> Float64Array:
+        """Return each span's metered power, its homes, and the homes that no series covers."""
+        sums = np.zeros((3, len(times_s)))
+        for gateway in self._telemetry.gateways.values():
+            sums[2] += len(gateway.home_indices) * times_s
+            if series := self._series.get(gateway.id):
+                sums[:2] += [np.interp(times_s, series.times_s, row) for row in series.sums]
+                sums[2] -= len(gateway.home_indices) * times_s.clip(*series.times_s[[0, -1]])
+        means: Float64Array = np.diff(sums) / np.diff(times_s)
+        return np.vstack([means[:2], means[2].clip(0).round()])
+
     def _estimate_unmetered(self, now_s: float) -> _Unmetered:
-        """A polled home that holds a lease changes only for a block, which the dispatcher adds."""
+        """A polled home that holds a lease changes only for a block."""
         status, is_polled = self._telemetry.status, self._model.register.is_polled
         is_offline = status == OFFLINE
         is_listed = is_offline | (is_polled & (status == LAPSED))
-        estimate = sum_rows(self._estimate_homes(is_listed, now_s))
+        estimate = self._offering.estimator.estimate_homes(is_listed, now_s)
+        return_w = estimate.bias_w.copy()  # a home that returns has readings again
+        if self._offering.polled:
+            self._offering.polled.add_estimate(estimate, now_s)
+        estimate = sum_rows(estimate._replace(bias_w=estimate.bias_w - return_w))
         doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
-        doubt_w += estimate.common_w
+        doubt_w += combine_spans_w(estimate.saturation_w2)
+        doubt_w += estimate.common_w + estimate.bias_w + estimate.hidden_w
         change_w, home_count = float(estimate.expected_w), int((is_offline | is_polled).sum())
         return _Unmetered(
             now_s, home_count, change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP]
@@ -123,19 +135,20 @@ class ChangeReporter:
     def _interpolate_estimates(
         self, times_s: Float64Array, home_count: Float64Array
     ) -> tuple[Float64Array, Float64Array]:
-        """Return each span's power as `ChangeSeries` has it, and its homes without an estimate.
+        """Return each span's power as `ChangeSeries` has it, and its homes beyond the estimates.
 
         `home_count` homes have no reading in each span. If many go offline or return between two
         rounds, that number says which round's estimate applies.
         """
         estimates, middle_s = np.array(self._estimates).T, (times_s[1:] + times_s[:-1]) / 2
         indices = estimates[0].searchsorted(middle_s)
-        # Of the next two rounds, take the first that has detected the homes without a reading.
-        next_counts = estimates[1].take([indices, indices + 1], mode="clip")
-        is_late = home_count - next_counts[0] > 2 * abs(home_count - next_counts[1]) + 1
+        # Of the next rounds, take the first that has detected the homes without a reading.
+        next_counts = estimates[1].take(indices + np.arange(3)[:, None], mode="clip")
+        distances = abs(home_count - next_counts)
+        delays = (distances <= 2 * distances.min(axis=0) + 1).argmax(axis=0)
         earlier, later = (
             _Unmetered(*estimates.take(each, axis=1, mode="clip"))
-            for each in (indices - 1, indices + is_late)
+            for each in (indices - 1, indices + delays)
         )
         time_weight = (middle_s - earlier.time_s) / np.maximum(later.time_s - earlier.time_s, 1e-3)
         count_step = later.home_count - earlier.home_count
@@ -147,4 +160,4 @@ class ChangeReporter:
             np.maximum(earlier.high_w, later.high_w),
         ]
         counts = np.sort([earlier.home_count, later.home_count], axis=0)
-        return np.array(power_w), abs(home_count - home_count.clip(*counts))
+        return np.array(power_w), home_count - home_count.clip(*counts)

@@ -111,7 +111,6 @@ class CellHead:
         self._inspector = CellInspector(
             context, model, self.telemetry, self.envelopes, self.dispatch, held_limits
         )
-        estimate_homes = self.envelopes.offering.estimator.estimate_homes
         self._history = HistoryRecorder(
             context,
             state,
@@ -120,9 +119,9 @@ class CellHead:
             held_limits,
             self._clock,
             self._inspector.create_sampler,
-            estimate_homes,
+            self.envelopes.offering.estimator.estimate_homes,
         )
-        self._changes = ChangeReporter(context, model, self.telemetry, estimate_homes)
+        self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         self._meters = MeterCollector(
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering

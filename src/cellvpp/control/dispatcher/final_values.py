@@ -3,16 +3,20 @@
 Invariant: a report gets one final value, which never changes. It depends only on the log and on
 the shards' `ChangeSeries`, which repeat the recent past, so a new head computes the same value.
 
-An interval starts when its target is issued. It lasts `dispatch_interval_s`, or until the next.
+An interval starts at its report's `issued_at`, by the clocks of a majority of the replicas. It
+lasts `dispatch_interval_s`, or until the next one starts.
 """
 
 import math
 from collections import deque
+from collections.abc import Callable
+from datetime import datetime
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
@@ -28,7 +32,6 @@ _TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
 _MIN_INTERVAL_S: Final = 0.1
 _MAX_INHERITED_COUNT: Final = 64
 _FIRST_FINAL_AGE_S: Final = 120.0  # older reports without any final value are an earlier release's
-_UNKNOWN_HOME_W: Final = 5000  # one inverter
 _BASELINE_ERROR_W: Final = 200  # three standard deviations of one home's error in its baseline
 # Rows of a shard's spans.
 _START, _END, _UNKNOWN_COUNT, _MEAN, _LOW, _HIGH = range(6)
@@ -37,7 +40,7 @@ _START, _END, _UNKNOWN_COUNT, _MEAN, _LOW, _HIGH = range(6)
 class _Interval(NamedTuple):
     report: Report
     previous: Report | None
-    start_s: float
+    opened_s: float  # no later than which it has started
 
 
 class _Measurement(NamedTuple):
@@ -51,8 +54,10 @@ class _Measurement(NamedTuple):
 
 
 class FinalValues:
-    def __init__(self, context: HeadContext, state: DispatcherState) -> None:
-        self._context, self._state = context, state
+    def __init__(
+        self, context: HeadContext, state: DispatcherState, read_time: Callable[[], datetime]
+    ) -> None:
+        self._context, self._state, self._read_time = context, state, read_time
         self._spans = [np.zeros((_HIGH + 1, 0)) for _ in context.topology.shards]
         self._open: deque[_Interval] = deque()
         self._newest: Report | None = None
@@ -62,11 +67,7 @@ class FinalValues:
     def handle_report(self, sequence: int) -> None:
         """Open the interval of a report that has just been committed."""
         if report := self._state.archive.get(sequence):
-            start_s = self._convert_issue_time(report)
-            posted_s = self._context.now_s - report.latency_ms / 1000
-            if not -self._context.timing.request_timeout_s <= start_s - posted_s <= _TIME_ERROR_S:
-                start_s = posted_s  # a wall clock is wrong
-            self._open_interval(report, start_s)
+            self._open_interval(report)
 
     def handle_series(self, message: ChangeSeries) -> None:
         """Keep what an earlier message has said, because its estimates were newer at the time."""
@@ -74,7 +75,7 @@ class FinalValues:
         times_s = (now_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
         new = np.vstack([times_s[:-1], times_s[1:], message.unknown_home_count, message.power_w])
         spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
-        oldest_s = self._open[0].start_s if self._open else now_s
+        oldest_s = self._compute_start_s(self._open[0]) if self._open else now_s
         self._spans[message.shard] = spans[:, spans[_END] > oldest_s - 2 * CHANGE_SERIES_S]
         self._finalise_intervals()
 
@@ -86,38 +87,38 @@ class FinalValues:
             (each.sequence for each in reports if each.final_mw is not None), default=0
         )
         for report in reversed(reports):
-            start_s = min(self._convert_issue_time(report), self._context.now_s)
-            is_recent = self._context.now_s - start_s < _FIRST_FINAL_AGE_S
+            is_recent = (self._read_time() - report.issued_at).total_seconds() < _FIRST_FINAL_AGE_S
             if report.sequence > final_sequence and (final_sequence or is_recent):
-                self._open_interval(report, start_s)
+                self._open_interval(report)
             self._newest = report
 
-    def _convert_issue_time(self, report: Report) -> float:
-        age = self._context.settings.read_wall_clock() - report.issued_at
-        return self._context.now_s - age.total_seconds()
+    def _compute_start_s(self, interval: _Interval) -> float:
+        age = self._read_time() - interval.report.issued_at
+        return min(self._context.now_s - age.total_seconds(), interval.opened_s)
 
-    def _open_interval(self, report: Report, start_s: float) -> None:
+    def _open_interval(self, report: Report) -> None:
         context = self._context
-        self._open.append(_Interval(report, self._newest, start_s))
+        self._open.append(interval := _Interval(report, self._newest, context.now_s))
         self._newest = report
-        due_s = max(start_s + context.timing.dispatch_interval_s + _TIMEOUT_S, self._first_due_s)
-        context.call_later(
-            max(due_s - context.now_s, 0), lambda: self._finalise_intervals(report.sequence)
-        )
+        end_s = self._compute_start_s(interval) + context.timing.dispatch_interval_s
+        delay_s = max(end_s + _TIMEOUT_S, self._first_due_s, context.now_s) - context.now_s
+        context.call_later(delay_s, lambda: self._finalise_intervals(report.sequence))
 
     def _finalise_intervals(self, overdue_sequence: int = 0) -> None:
         """Log the final values of the intervals that all shards have covered, or are overdue."""
         covered_s = min(spans[_END, -1] if spans.size else -math.inf for spans in self._spans)
         while self._open:
             interval = self._open[0]
-            end_s = interval.start_s + self._context.timing.dispatch_interval_s
+            start_s = self._compute_start_s(interval)
+            end_s = start_s + self._context.timing.dispatch_interval_s
             if len(self._open) > 1:
-                end_s = min(end_s, max(self._open[1].start_s, interval.start_s + _MIN_INTERVAL_S))
+                next_s = self._compute_start_s(self._open[1])
+                end_s = min(end_s, max(next_s, start_s + _MIN_INTERVAL_S))
             if covered_s < end_s + _TIME_ERROR_S and interval.report.sequence > overdue_sequence:
                 return
             self._open.popleft()
             parts = [
-                _measure_spans(spans, interval.start_s, end_s, len(shard.homes))
+                _measure_spans(spans, start_s, end_s, len(shard.homes))
                 for spans, shard in zip(self._spans, self._context.topology.shards, strict=True)
             ]
             home_count = sum(len(shard.homes) for shard in self._context.topology.shards)
@@ -144,19 +145,16 @@ def _measure_spans(
 
 
 def _create_entry(interval: _Interval, measured: _Measurement, home_count: int) -> Finalised:
-    """Add the blocks of polled homes, and the homes of which no shard knows anything.
+    """Add the homes of which no shard knows anything.
 
     For many such homes the prediction is better than a bound, and the range then also spans
     the predictions for the interval's start and end.
     """
     report, previous = interval.report, interval.previous
-    expected_w, polled_w = 1e6 * (report.expected_mw or 0), 1e6 * (report.polled_mw or 0)
+    expected_w = 1e6 * (report.expected_mw or 0)
     range_w = 1e6 * np.array(report.expected_range_mw or (0, 0))
-    mean_w, doubt_w = measured.mean_w + polled_w, _BASELINE_ERROR_W * math.sqrt(home_count)
-    final_w = polled_w + np.array([measured.low_w, measured.high_w])
-    previous_polled_w = 1e6 * ((previous and previous.polled_mw) or 0)
-    if polled_w or previous_polled_w:
-        final_w += range_w - expected_w + np.sort([0, previous_polled_w - polled_w])
+    mean_w, doubt_w = measured.mean_w, _BASELINE_ERROR_W * math.sqrt(home_count)
+    final_w = np.array([measured.low_w, measured.high_w])
 
     # The previous target may have expired, so the interval may also start from zero.
     ends_w = [*range_w, *(1e6 * np.array((previous and previous.expected_range_mw) or (0, 0)))]
@@ -165,8 +163,8 @@ def _create_entry(interval: _Interval, measured: _Measurement, home_count: int) 
     unknown_count = max(home_count - measured.known_count, 0)
     share_w = expected_w * unknown_count / home_count
     mean_w, final_w = mean_w + share_w, final_w + share_w
-    if 2 * unknown_count * _UNKNOWN_HOME_W <= np.ptp(ends_w):
-        doubt_w += unknown_count * _UNKNOWN_HOME_W
+    if 2 * unknown_count * HOME_BOUND_W <= np.ptp(ends_w):
+        doubt_w += unknown_count * HOME_BOUND_W
     elif unknown_count >= 1:
         mean_w = expected_w + measured.mean_w - measured.last_w
         final_w = np.array([min(*ends_w, *final_w), max(*ends_w, *final_w)])

@@ -59,8 +59,8 @@ class DispatcherHead:
         self.market = Market(context)
         self.market.memory.restore_table(state.feeders, state.baselines_w)
         self.lease_probe = LeaseProbe(context, self.market.offers)
-        self._metering = MeteringLog(context, state, self.market)
         self._schedules = ScheduleStore(context, state, lambda: self.sequencer.submit_scheduled())
+        self._metering = MeteringLog(context, state, self.market, self._schedules.read_time)
         combiner = TargetCombiner(
             context, self._schedules, self.market, state.open_plan or state.reported_plan
         )

@@ -1,6 +1,8 @@
 """Adds the metered power to each report, once its interval has ended."""
 
 import math
+from collections.abc import Callable
+from datetime import datetime
 
 from cellvpp.control.dispatcher.final_values import FinalValues
 from cellvpp.control.dispatcher.market import Market
@@ -15,12 +17,18 @@ from cellvpp.protocol.messages import ChangeSeries, Metering
 class MeteringLog:
     """A report without readings times out with 0 MW from no homes. That is final too."""
 
-    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+    def __init__(
+        self,
+        context: HeadContext,
+        state: DispatcherState,
+        market: Market,
+        read_time: Callable[[], datetime],
+    ) -> None:
         self._context, self._state, self._market = context, state, market
         self._collector = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._sum_shards
         )
-        self._final_values = FinalValues(context, state)
+        self._final_values = FinalValues(context, state, read_time)
         self._deferred_entry: Metered | None = None  # of the open plan
         for sequence in sorted(state.unmetered_sequences):
             self._start_timeout(sequence)

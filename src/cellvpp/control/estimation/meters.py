@@ -21,6 +21,7 @@ from cellvpp.protocol.messages import (
 
 _Reading = TypeVar("_Reading")
 
+HOME_BOUND_W: Final = 5000  # the change of a home of which nothing is known: one inverter
 MAX_OPEN_COUNT: Final = 64
 MAX_UNMETERED_FRACTION: Final = 0.05  # of the homes; above it the net export is unknown
 

@@ -62,9 +62,9 @@ class SimulatedHomes:
 
     def expire_leases(self) -> None:
         self._run_deferred()
-        if self._scheduler.now_s >= self.leases.next_lapse_s:
-            self._count_present_powers(self._scheduler.now_s)
         has_lapsed = self.leases.expire_leases(self._scheduler.now_s)
+        if self.leases.has_new_commands:
+            self.counters.record_command(self._scheduler.now_s)
         if has_lapsed is not None and has_lapsed.any():
             was_offline: BoolArray | bool = False
             if self.churn:
@@ -84,7 +84,7 @@ class SimulatedHomes:
 
     def reboot_homes(self, homes: Int32Array) -> None:
         self.expire_leases()
-        self._count_present_powers(self._scheduler.now_s)
+        self.counters.record_command(self._scheduler.now_s)
         self.leases.reboot_homes(homes, self._scheduler.now_s)
         self.actuators.reset_homes(homes)
         self.counters.reset_homes(homes)
@@ -97,7 +97,7 @@ class SimulatedHomes:
         if frame.lease_id > self._delivered_envelope_id:
             self._delivered_envelope_id = frame.lease_id
             self._check_worst_case()
-        self._count_present_powers(now_s)
+        self.counters.record_command(now_s)
         is_accepted = self.leases.accept_envelopes(frame, is_delivered, now_s)
         self.polled.record_leases(frame, is_accepted, home_start)
         self.audit.leases.observe_envelopes(frame, is_accepted, home_start, now_s)
@@ -172,12 +172,7 @@ class SimulatedHomes:
         self.inverters.override_powers(powers, self.leases.state)
         if is_step:
             self.sensors.measure_powers(self.actuators.availability_error_w, now_s)
-        self.counters.integrate_powers(self.sensors.powers, self.leases.state, now_s, is_step)
-
-    def _count_present_powers(self, time_s: float) -> None:
-        """Call this before commands change, unless earlier ones have yet to be applied."""
-        if not self.leases.has_new_commands:
-            self.counters.integrate_powers(self.sensors.powers, self.leases.state, time_s, False)
+        self.counters.update_powers(self.sensors.powers, self.leases.state, now_s, is_step)
 
     def _run_deferred(self) -> None:
         for action in self._deferred:
@@ -185,7 +180,7 @@ class SimulatedHomes:
         self._deferred, self._deferred_frame = [], None
 
     def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
-        self._count_present_powers(time_s)
+        self.counters.record_command(time_s)
         is_accepted = self.leases.accept_setpoints(
             frame, self.equipment.table, is_delivered & self.polled.is_direct, time_s
         )
