@@ -81,6 +81,10 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
         block_until(get_metered_mw, 0.25)
         assert get_metered_mw() == pytest.approx(TARGET_MW, rel=0.02)
 
+        final = cluster.call_api(lambda client: client.wait_for_final(report.sequence))
+        assert final.final_mw == pytest.approx(TARGET_MW, rel=0.25)  # of which latency takes a part
+        assert final.final_range_mw[0] < final.final_mw != final.expected_mw
+
         head = cluster.call_api(lambda client: client.get_cell(1)).head
         cluster.send_until_closed(
             head, encode_frames([ChangeNotice(1, 0, 1, np.ones(1, np.int32))])
@@ -203,3 +207,23 @@ async def test_restarted_gateway_dials_announced_nodes_unless_revoked(tmp_path, 
     monkeypatch.setattr(gateway.Gateway, "_maintain_connection", record_dial)
     assert await run_gateway(nodes[1:], revoked_ids=[]) == [0, 1, 2]
     assert await run_gateway(nodes[1:2], revoked_ids=[1]) == [0, 2]
+
+
+def test_counters_integrate_a_home_and_restart_after_it_was_unreachable(tmp_path, monkeypatch):
+    times_s = [100.0]
+    monkeypatch.setattr(gateway, "read_clock_s", lambda: times_s[-1])
+    head = ScriptedHead(tmp_path, [7])
+    head.send_envelopes([1, 1], [4000])
+    lease = {"token": head.replies["token"], "lease_id": [1, 1], "duration_s": 12.0}
+    head.send_frame("Setpoints", **lease, meter_after_s=3.6, addressed=[1], change_w=[-1000])
+    home = head.store.homes[7]
+    times_s.append(102.0)
+    home.control_devices()
+    head.send_frame("Poll", needs_home_readings=True)
+    counters_ws = [head.replies[name] for name in gateway.COUNTERS]
+    assert counters_ws == [[6000], [2**31 - 2000], [2000]]
+
+    epoch, home.write_devices = head.replies["counter_epoch"], raise_timeout
+    home.control_devices()
+    head.send_frame("Poll", needs_home_readings=True)
+    assert head.replies["counter_epoch"] != epoch

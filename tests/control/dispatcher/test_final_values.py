@@ -5,14 +5,12 @@ import random
 import numpy as np
 import pytest
 
-from cellvpp.audit.true_state import compute_baseline_w, sum_devices
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import ChangePoint
 from cellvpp.protocol.requests import GetCell, ListReports
 from cellvpp.protocol.views import CellView, ReportPage
-from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_events import CutCells, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import KillNode
@@ -20,16 +18,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-
-SAMPLE_INTERVAL_S = 0.05
-
-
-@kernel
-def sum_true_change_w(powers, state):
-    total_w = 0
-    for home in range(len(powers.load_w)):
-        total_w += sum_devices(powers.actual_w, home) - compute_baseline_w(powers, state, home)
-    return total_w
+from tests.control.true_energy import TrueEnergy
 
 
 class FinalRun:
@@ -48,34 +37,22 @@ class FinalRun:
             events=list(events),
             field=FieldSettings(**field),
         )
-        self.cluster, self._samples = VirtualCluster(scenario, physics_step_s=1), []
-        self._run = VirtualRun(self.cluster)
-        self._sample_change()
+        self.cluster = VirtualCluster(scenario, physics_step_s=1)
+        self._run, self._energy = VirtualRun(self.cluster), TrueEnergy(self.cluster, 0.05)
 
     def finish_run(self):
         """Return the true means, the final values and the ends of their ranges, in MW."""
         self._run.play_to_end()
         self.cluster.run_for(20)
         self.reports = self.list_reports()
-        times_s, true_w = np.array(self._samples).T
         starts_s = [report.issued_at.timestamp() for report in self.reports]
         ends_s = np.minimum(np.add(starts_s, 4), [*starts_s[1:], np.inf])
-        energy_mj = np.cumsum(true_w) * SAMPLE_INTERVAL_S / 1e6
-        start_mj, end_mj = np.interp([starts_s, ends_s], times_s + SAMPLE_INTERVAL_S / 2, energy_mj)
+        _, change_ws = self._energy.integrate_powers_ws(starts_s, ends_s)
         finals_mw = [(report.final_mw, *report.final_range_mw) for report in self.reports]
-        return (end_mj - start_mj) / (ends_s - starts_s), *np.array(finals_mw).T
+        return change_ws / 1e6 / (ends_s - starts_s), *np.array(finals_mw).T
 
     def list_reports(self):
         return self.cluster.send_request(ListReports(250), ReportPage).dispatches
-
-    def _sample_change(self):
-        change_w = 0
-        for simulation in self.cluster.fleet.machine.simulations.values():
-            homes = simulation.homes
-            homes.actuate_devices()  # the simulator applies commands lazily
-            change_w += sum_true_change_w(homes.equipment.powers, homes.leases.state)
-        self._samples.append((self.cluster.read_wall_clock().timestamp(), change_w))
-        self.cluster.loop.call_later(SAMPLE_INTERVAL_S, self._sample_change)
 
 
 FAULTS = (
@@ -135,3 +112,12 @@ def test_prediction_stands_in_for_a_missing_or_impossible_series(monkeypatch, po
     assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
     alarms = run.cluster.send_request(GetCell(0), CellView).alarms
     assert any("change_series" in alarm for alarm in alarms) == bool(points)
+
+
+@pytest.mark.parametrize("model", ["ideal", "realistic"])
+def test_range_holds_homes_that_reboot_and_stay_offline(model):
+    run = FinalRun(
+        RebootDevices(at_s=21, devices=300, duration_s=30), duration_s=60, seed=3, model=model
+    )
+    true_mw, _, low_mw, high_mw = run.finish_run()
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()

@@ -5,7 +5,6 @@ import random
 import polars as pl
 import pytest
 
-from cellvpp.audit.scoring import score_intervals
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CutCells, HeatWave, RebootDevices
@@ -17,41 +16,41 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from checks.harness.history import VirtualHistory
+from tests.control.true_energy import TrueEnergy
 
-TRUE_POWERS = {"net_export_wh": "true_net_export_mw", "dispatched_wh": "true_mw"}
+COLUMNS = ("net_export_wh", "dispatched_wh")
 
 
 class EnergyRun:
     """A run with a new target in every interval, whose periods start at 20 s."""
 
     def __init__(self, directory, *events, period_count=2, **field):
-        rng, self.end_s = random.Random(1), 20 + 300 * period_count
-        times_s = range(0, self.end_s + 32, 4)
+        rng, end_s = random.Random(1), 20 + 300 * period_count
+        times_s = range(0, end_s + 32, 4)
         scenario = Scenario(
             grid=GridSpec(homes=300, cells=4, feeders=2),
             cluster=ClusterTable(cells_per_group=2),
             start_time="11:59:40",
-            duration_s=self.end_s + 32,
+            duration_s=end_s + 32,
             desk=DeskTable(targets=tuple(Target(s, rng.uniform(-0.5, 0.1)) for s in times_s)),
             events=list(events),
             field=FieldSettings(**field),
         )
         self.cluster = VirtualCluster(scenario, physics_step_s=2)
         run, self._history = VirtualRun(self.cluster), VirtualHistory(self.cluster, directory)
-        self._scores = score_intervals(run.play_to_end())
+        start_s, energy = self.cluster.read_wall_clock().timestamp(), TrueEnergy(self.cluster, 0.25)
+        run.play_to_end()
+        true_ws = energy.integrate_powers_ws(start_s + 20, start_s + end_s)
+        self.true_wh = {name: ws / 3600 for name, ws in zip(COLUMNS, true_ws, strict=True)}
 
     def read_rows(self, axis):
         return self._history.read_rows(axis).filter(pl.col("start").dt.hour() == 12)
 
-    def sum_true_wh(self, column):
-        scores = (score for score in self._scores if 20 <= score.at_s < self.end_s)
-        return sum(getattr(score, TRUE_POWERS[column]) for score in scores) * 4e6 / 3600
-
     def check_energy(self, axis):
         rows = self.read_rows(axis)
-        for column in TRUE_POWERS:
+        for column in COLUMNS:
             stored_wh = rows[column].sum() + rows[f"backfill_{column}"].sum()
-            assert stored_wh == pytest.approx(self.sum_true_wh(column), rel=0.01), column
+            assert stored_wh == pytest.approx(self.true_wh[column], rel=0.01), column
 
 
 def test_moved_cells_count_once_on_every_axis(tmp_path):
@@ -84,7 +83,7 @@ def test_energy_of_polled_homes_follows_a_load_that_changes_between_polls(tmp_pa
 
 def test_feeders_estimate_the_lapse_of_homes_that_stay_offline(tmp_path):
     run = EnergyRun(tmp_path, CutCells(at_s=100, cells=1, link="devices"), period_count=1)
-    feeders, true_wh = run.read_rows("feeders"), run.sum_true_wh("dispatched_wh")
+    feeders, true_wh = run.read_rows("feeders"), run.true_wh["dispatched_wh"]
 
     missing_wh = true_wh - feeders["dispatched_wh"].sum()
     assert missing_wh < -1000
