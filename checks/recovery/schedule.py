@@ -13,8 +13,10 @@ from itertools import pairwise
 from pathlib import Path
 
 from cellvpp.api.client import Client
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.records import RecordReader
+from cellvpp.simulator.field_plan import read_field_plan, write_field_plan
 from checks.harness.live_cluster import LiveCluster
 from checks.harness.processes import run_cli
 
@@ -79,6 +81,9 @@ class ScheduleCheck:
         old_path = cluster.operator.path.rename(cluster.path / "old-operator")
         options = "--output", cluster.operator.path, "--data-dir", old_path
         self._record_result("restore", run_cli("restore", backup_path, *options) == 0)
+        # A backup does not describe the simulated field, whose homes poll every 10 s.
+        plan = read_field_plan(get_host_directory(ClusterDirectory(old_path), "field"))
+        write_field_plan(get_host_directory(cluster.operator, "field"), plan)
         self._start_hosts()
         self._check_power("restore, unconfirmed", 0)
         self._record_result("is_confirmed", not cluster.call_api(Client.get_schedule).is_confirmed)
