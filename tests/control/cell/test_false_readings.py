@@ -39,10 +39,10 @@ def test_false_power_inside_its_bound_spares_the_other_cells(values):
     assert (sum_other_limits_w(field, **values) > 0.5 * sum_other_limits_w(field)).all()
 
 
-@mark_known_issue(
-    "an outlier counts until two other homes of its cell have polled", is_strict=False
-)
+@mark_known_issue("an outlier counts until two other homes of its cell have polled")
 def test_false_voltage_of_one_polled_home_spares_the_other_cells():
     field = FieldSettings(polled_fraction=1, poll_interval_s=300)
 
-    assert (sum_other_limits_w(field, voltage_mpu=850) > 0.5 * sum_other_limits_w(field)).all()
+    limits_w = [sum_other_limits_w(field, voltage_mpu=mpu) for mpu in (800, 850, 900, 1150)]
+
+    assert (limits_w > 0.5 * sum_other_limits_w(field)).all()

@@ -24,9 +24,8 @@ from tests.control.model_change.support import compile_change, list_faults, star
 from tests.control.support import start_cluster
 from tests.known_issues import mark_known_issue
 
-# A small change of timing can make one of these cases pass.
-SLOW_RECOVERY = mark_known_issue("disks or nodes lack the spare time to recover", is_strict=False)
-SHORT_LEASES = mark_known_issue("a shard's first leases end before its next round", is_strict=False)
+SLOW_RECOVERY = mark_known_issue("disks or nodes lack the spare time to recover")
+SHORT_LEASES = mark_known_issue("a shard's first leases end before its next round")
 
 
 def count_lost_intervals(cluster, interval_count=8):
@@ -104,8 +103,14 @@ def test_partition_between_two_of_three_sites_costs_at_most_one_interval(load):
     assert lost_count <= 1
 
 
-@pytest.mark.parametrize("load", [0.5, pytest.param(2, marks=SHORT_LEASES)])
-def test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes(load):
+@pytest.mark.parametrize("loads", [[0.5], pytest.param([3, 2.5, 2], marks=SHORT_LEASES)], ids=str)
+def test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes(loads):
+    """A change of timing can make any one load pass, so only all of them show a fix."""
+    for load in loads:
+        check_gateway_return(load)
+
+
+def check_gateway_return(load):
     scenario = Scenario(grid=GridSpec(homes=1200, cells=24, feeders=12))
     cluster = start_loaded_cluster(scenario, load, shard_count=12, gateway_count=2)
     GatewayFaultInjector(cluster)._cut_off(cluster.topology.gateways[1], 60)

@@ -191,17 +191,12 @@ def test_range_covers_the_true_change_of_a_fall_to_the_defaults(event, reboot_mw
     assert report.expected_range_mw[0] < reboot_mw - 0.5 + LOAD_NOISE_MW
 
 
-@pytest.mark.parametrize(
-    ("event", "reboot_mw"),
-    [
-        pytest.param(*CUT_REBOOT, marks=mark_known_issue(WIDE_RANGE)),
-        pytest.param(*OFFLINE_REBOOT, marks=mark_known_issue(WIDE_RANGE, is_strict=False)),
-    ],
-)
-def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired(event, reboot_mw):
-    report = post_targets_after_a_cut(event, -8, -0.5)[-1]
+@mark_known_issue(WIDE_RANGE)
+def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired():
+    for event, reboot_mw in (CUT_REBOOT, OFFLINE_REBOOT):
+        report = post_targets_after_a_cut(event, -8, -0.5)[-1]
 
-    assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
+        assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])

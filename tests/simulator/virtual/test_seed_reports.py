@@ -50,13 +50,6 @@ def test_plant_meets_its_target_while_volt_watt_blocks_charging():
     assert run_seed(8707983).failures == []
 
 
-@mark_known_issue(
-    "a cell whose load alone is below the voltage band offers no decrease", is_strict=False
-)
-def test_plant_meets_its_target_where_only_part_of_the_solar_power_relieves_an_undervoltage():
-    assert [each for each in run_seed(8003384).failures if "is on target" in each] == []
-
-
 @pytest.mark.parametrize(
     "seed",
     [
@@ -68,10 +61,11 @@ def test_plant_meets_its_target_soon_after_polled_homes_return_or_a_model_change
     assert run_seed(seed, has_reserve=seed != 9320183).failures == []
 
 
-@mark_known_issue("a cell that relieves an undervoltage offers no decrease", is_strict=False)
-@pytest.mark.parametrize("seed", [91029, 16000368])
-def test_plant_meets_its_feasible_target_beside_an_undervoltage(seed):
-    assert run_seed(seed).failures == []
+@mark_known_issue("a cell that relieves an undervoltage offers no decrease")
+def test_plant_meets_its_feasible_target_beside_an_undervoltage():
+    """A change of timing can make any one seed pass, so only all of them show a fix."""
+    failures = [each for each in run_seed(8003384).failures if "is on target" in each]
+    assert failures + run_seed(91029).failures + run_seed(16000368).failures == []
 
 
 def test_infeasible_target_follows_capacity_that_grows_in_each_interval():
@@ -82,12 +76,11 @@ def test_reports_are_accurate_while_setpoints_arrive_late():
     assert run_seed(7113072).failures == []
 
 
-@mark_known_issue("reports omit a reboot, and the revisions that follow them", is_strict=False)
 def test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers():
     assert [each for each in run_seed(26000093).failures if "false_report" in each] == []
 
 
-@mark_known_issue("pooled EV charging leaves a steady tracking error", is_strict=False)
+@mark_known_issue("pooled EV charging leaves a steady tracking error")
 def test_plant_meets_a_steady_target_with_additional_ev_charging():
     assert run_seed(17000548).failures == []
 
