@@ -9,7 +9,7 @@ run: .venv/run.stamp
 	$(BIN)/cellvpp simulate "$(SCENARIO)" --max-skipped-fraction 0.1
 
 test: lint
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 8 --dist worksteal
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 12 --dist worksteal
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .
