@@ -19,6 +19,9 @@ which is why these readings had been left out: in a fully polled cell, 8 s of ov
 | Also keep counting a reading that is frozen beyond a limit | Chosen. Both pass. A saturated meter shows nothing about relief |
 | Keep counting every frozen reading | Not run. One that is frozen near a limit would lower its cell's limits in every round, down to zero |
 
+The first version also held the polled readings that a new head found. Those were up to a poll old, and were compared with the present powers: after a block had
+started, they were wrong by up to 0.05 pu, and a model change cut export for a minute. Such a reading is now held only if it is outside the band.
+
 ## Cost
 
 Solar curtailed in the short scorecard, seed 1, town and uneven grid: `noon` 27.8 and 27.6% before, 27.8 and 28.1% after; `noon-polled` 42.6 and 41.8% before,

@@ -36,6 +36,13 @@ def test_polled_reading_below_its_cell_adds_no_room(tiers):
     assert (room_pu <= unread_pu).all()
 
 
+def test_polled_reading_inside_the_band_restricts_only_if_it_was_seen_when_new(tiers):
+    estimator = StateEstimator(tiers)
+    assert estimate_export_room_pu(estimator, tiers, 1.09, 1.04).min() > 0.03
+
+    assert estimate_export_room_pu(estimator, tiers, 1.091, 1.04).min() < 0.015
+
+
 def test_polled_reading_does_not_prolong_a_step_of_the_source(tiers):
     estimator = StateEstimator(tiers)
     assert estimate_export_room_pu(estimator, tiers, 1.11, 1.11).max() < 0
