@@ -15,11 +15,11 @@ which those exceed the known commands. No stored format changed. The same run no
 target. With all homes online, the reports' ranges and the true change are the same as before. With 3% offline, the ends of the
 range and the true change move by at most 3 kW.
 
-**Open.** Both need more in the log or the snapshot, and have a test that is expected to fail.
+**Remaining cases,** which [the logged evidence](log-as-memory.md) has since fixed:
 
 - The new head expects silent homes to hold the newest commands, because the log has no acknowledgements. In the run above,
   one report has `overshoot_mw` 0.561, and 1.155 without the failover.
 - A snapshot has no revisions. A replica that restores one, and becomes head within about 16 s of it, can omit a correction
   beyond the shares from a silent gateway's range.
 
-**Tests.** `tests/control/cell/evidence/test_inheritance.py`.
+**Tests.** `tests/control/cell/evidence/test_memory.py`.

@@ -14,6 +14,6 @@ clock step.
 
 **Limit.** With a wrong clock, the head is wrong until its first reading, after about a second.
 
-**Test.** `tests/control/cell/tracking/test_checkpoint.py`.
+**Test.** `tests/control/cell/tracking/test_memory.py`. [The log clock](log-as-memory.md) has since replaced this fix.
 
 **Cost.** Not measured separately.

@@ -16,4 +16,4 @@ expected and a range of -49.1 to 75.8 kW.
 less than it could. That was not measured. A new head spends 8 ms on 50,000 homes. For an ordinary failover, see
 [the missed stop](bug-failover-forgets-missed-stop.md).
 
-**Tests.** The first three of `tests/control/cell/evidence/test_inheritance.py`.
+**Tests.** The first three of `tests/control/cell/evidence/test_memory.py`.

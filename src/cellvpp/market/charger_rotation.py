@@ -6,7 +6,7 @@ import numpy as np
 
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.flexibility import Flexibility
-from cellvpp.market.offers import DOWN
+from cellvpp.market.offers import DOWN, sum_spans
 from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, Float64Array, Int32Array, Int64Array
 
 MINIMUM_CHARGING_W: Final = 6 * 230
@@ -31,6 +31,18 @@ def rotate_setpoints(
     return -baseline_w - pool_charging_power(
         power_w, np.zeros_like(power_w), demand_w, table.band_start, now_s
     )
+
+
+def locate_charging(table: DeviceTable, band_w: Int32Array, setpoints_w: Int32Array) -> Int32Array:
+    """Return `band_w` (cells, kinds) with its additional charging where `setpoints_w` have it."""
+    if not (total_w := band_w[:, EV_CHARGER].clip(max=0).sum()):
+        return band_w
+    sums_w = sum_spans(setpoints_w.clip(max=0), table.band_start)[EV_CHARGER::KIND_COUNT].cumsum()
+    located_w = band_w.copy()
+    if sums_w[-1]:
+        charging_w = np.diff(np.rint(total_w * (sums_w / sums_w[-1])), prepend=0)
+        located_w[:, EV_CHARGER] = band_w[:, EV_CHARGER].clip(min=0) + charging_w
+    return located_w
 
 
 def pool_charging_power(

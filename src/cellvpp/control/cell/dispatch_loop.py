@@ -23,6 +23,7 @@ from cellvpp.control.host.log_clock import Instant
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
+from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
 from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
@@ -389,6 +390,8 @@ class DispatchLoop:
         active.sent_s, requests = context.now_s, self._telemetry.list_requests()
         active.is_final = {gateway.id: None for gateway, _ in requests if gateway.is_responsive}
         self._send_frames(active, active.addressed, active.revision)
+        # Feedback compares each cell's reading with its own command.
+        band_w = locate_charging(self._telemetry.table, band_w, self._offering.setpoints_w)
         tracker.record_command(band_w, active.addressed, expiry_s)
         self._send_outcome(active)
 
