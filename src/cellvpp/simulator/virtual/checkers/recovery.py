@@ -78,8 +78,9 @@ class PendingLeaseMonitor:
 
     def _measure_devices(self, post_index: int) -> None:
         simulations = self._cluster.fleet.machine.simulations.values()
+        has_steps = self._cluster.scenario.field.create_model().has_ev_current_steps
         self.uncontrollable_w[post_index] = sum(
-            measure_uncontrollable_w(shard.homes) for shard in simulations
+            measure_uncontrollable_w(shard.homes, has_steps) for shard in simulations
         )
 
     def _record_round(self, packet: Packet) -> None:
