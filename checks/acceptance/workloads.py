@@ -28,7 +28,8 @@ GOALS = {
     "failovers": {"overstated_percent": Goal(maximum=10)},
     "cloud": {},
     "cuts": {},
-    "reboots": {},
+    # Until restarted homes reconnect, no message shows their overshoot. The audit judges the rest.
+    "reboots": {"missed_overshoot_run_s": Goal()},
 }
 
 

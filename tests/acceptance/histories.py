@@ -63,13 +63,15 @@ def play_cut_cells():
     """The cut cells are clear or dark, and their homes reboot or do not, one interval later."""
     cloud = CloudEdge(at_s=FAULT_S + 4, solar_systems=1, ramp_s=0, irradiance=0)
 
-    def reboot(cluster):
-        schedule_reboot(cluster, FAULT_S + 4, select_cells(CUT, cluster.topology.layout, 0))
+    def reboot(has_reboot, cluster):
+        """A reboot of no home rounds the simulator's energy counters at the same instant."""
+        cells = select_cells(CUT, cluster.topology.layout, 0)
+        schedule_reboot(cluster, FAULT_S + 4, cells if has_reboot else [])
 
     with patch.object(field_events, "select_area", lambda _, *others: select_cells(CUT, *others)):
         return [
-            play_history(create_scenario({0: -1}, 64, CUT, *events), prepare)
-            for prepare in (None, reboot)
+            play_history(create_scenario({0: -1}, 64, CUT, *events), partial(reboot, has_reboot))
+            for has_reboot in (False, True)
             for events in ((), (cloud,))
         ]
 
