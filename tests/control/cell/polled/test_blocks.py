@@ -22,6 +22,7 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
@@ -363,3 +364,13 @@ def test_homes_that_ignore_their_terms_are_not_counted_once_they_have_reported()
     polled_w = meter.measure_interval().reachable_w
     outcomes = run.play_to_end().list_received_reports()
     assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.05)
+
+
+def test_block_is_met_while_the_envelopes_rise():
+    limit = OperatorLimitEvent(
+        at_s=0, duration_s=120, name="storm", feeders=(0,), export_limit_mw=0.9
+    )
+    block = ScenarioBlock(80, net_export_mw=-0.1)
+    outcomes = finish_run(start_run([block], 220, limit))
+    assert outcomes.change_mw[-1] < outcomes.select_period(112).change_mw[0] - 0.3
+    assert_on_target(outcomes, 80, net_export_mw=-0.1)
