@@ -165,3 +165,13 @@ def test_range_holds_the_correction_of_an_absolute_target_near_the_baseline():
     for post, report in records.list_received_reports()[30:]:
         low_mw, high_mw = report.expected_range_mw
         assert low_mw - 0.001 <= scores[post.index].true_mw <= high_mw + 0.001
+
+
+def test_inherited_reboot_event_needs_no_direct_home():
+    cluster = start_run({0: 0}, 100, RebootDevices(at_s=21, duration_s=8, devices=200)).cluster
+    cluster.run_for(37)
+    record = get_offering(cluster).record
+    record.restarts._is_direct = np.zeros_like(record.restarts._is_direct)
+    late_s = record.round_s + 2 * POLL_INTERVAL_S
+    probabilities = record.restarts.compute_probabilities(record.evidence, late_s)
+    assert probabilities.max() == 1

@@ -83,7 +83,9 @@ class RestartEvents:
         if not prior.any():
             return np.asarray(prior)
         # Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
-        churn = ((evidence.readings.status != LEASED) & ~evidence.is_common)[self._is_direct].mean()
+        # A model change may have removed the last direct home since the event.
+        is_churning = ((evidence.readings.status != LEASED) & ~evidence.is_common)[self._is_direct]
+        churn = is_churning.sum() / max(len(is_churning), 1)
         posterior = prior / np.maximum(prior + (1 - prior) * churn, np.finfo(float).tiny)
         return np.asarray(np.where(now_s > fetched_s + self._missed_after_s, posterior, prior))
 
