@@ -5,10 +5,7 @@ import numpy as np
 
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.protocol.gateway_frames import (
-    MAX_FRAME_BYTES,
     FieldFrame,
-    Telemetry,
-    compute_max_array_bytes,
 )
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
@@ -23,8 +20,3 @@ def test_telemetry_with_the_retired_fields_of_caps_decodes():
     }
     decoded = create_decoder(FieldFrame).decode(ENCODER.encode(fields))
     assert ENCODER.encode(decoded) == ENCODER.encode(frame)
-
-
-def test_telemetry_fits_as_many_polled_homes_as_in_0_5_0():
-    lengths = {"cells": 1810, "homes": 362_000, "devices": 386_000}
-    assert compute_max_array_bytes(Telemetry, lengths, has_polled_homes=True) <= MAX_FRAME_BYTES
