@@ -18,6 +18,7 @@ from tests.control.cell.test_validation import (
 )
 from tests.control.cluster.test_recovery import accept_lost_disks, lose_disks, start_all_nodes
 from tests.control.support import restart_every_node
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID
 
 pytestmark = pytest.mark.usefixtures("current_clock")
@@ -106,3 +107,11 @@ def test_gateway_with_false_ids_alone_cannot_cause_the_reuse_of_a_sequence():
     cluster.run_for(10)
     report = cluster.post_target(TARGET_MW)
     assert isinstance(report, Report) and report.sequence > lost_sequence
+
+
+@mark_known_issue("without a checksum it equals the proof of a real loss")
+def test_false_id_without_a_checksum_does_not_stop_the_cluster():
+    cluster = start_cluster()
+    falsify_id(cluster, "setpoints_id", **NO_CHECKSUMS)
+    restart_every_node(cluster)
+    assert {group.state for group in cluster.get_status().groups} == {"healthy"}
