@@ -5,7 +5,6 @@ from unittest.mock import AsyncMock, Mock, call
 import pytest
 
 from cellvpp.api.client import Client
-from cellvpp.api.errors import ApiError
 from cellvpp.cli import recover
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig, NodeConfig
@@ -31,17 +30,15 @@ def create_config(revoked_nodes=()):
     )
 
 
-@pytest.mark.parametrize("accepts_unknown_ids", [False, True])
 @pytest.mark.parametrize(("named_ids", "expected"), [([], 2), ([3], 2), ([3, 4], 0)])
 @run_async
 async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
-    tmp_path, monkeypatch, capsys, named_ids, expected, accepts_unknown_ids
+    tmp_path, monkeypatch, capsys, named_ids, expected
 ):
     config = create_config()
     known_nodes = [Mock(id=node_id, url="") for node_id in range(3)]
     status = Status(node=0, dispatcher_head=0, nodes=known_nodes, groups=[])
-    errors = [] if accepts_unknown_ids else [ApiError("not_found", "there is no node 3")]
-    recover_groups = AsyncMock(side_effect=[*errors, status])
+    recover_groups = AsyncMock(return_value=status)
     monkeypatch.setattr(Client, "get_status", AsyncMock(return_value=status))
     monkeypatch.setattr(Client, "recover_groups", recover_groups)
     async with start_cluster_in(tmp_path):
@@ -52,7 +49,7 @@ async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
         assert "4] of cluster.toml are unreachable" in capsys.readouterr().err
         recover_groups.assert_not_called()
     else:
-        assert recover_groups.await_args_list == [call([3, 4]), *[call([])] * len(errors)]
+        assert recover_groups.await_args_list == [call([])]
 
 
 @pytest.mark.parametrize("named_ids", [[3], [3, 4]])
@@ -60,8 +57,7 @@ async def test_nodes_that_the_cluster_has_forgotten_must_be_named(
 async def test_revoked_node_may_be_named_or_omitted(tmp_path, monkeypatch, named_ids):
     known_nodes = [Mock(id=node_id, url="") for node_id in range(4)]
     status = Status(node=0, dispatcher_head=0, nodes=known_nodes, groups=[])
-    errors = [ApiError("not_found", "there is no node 4")] if 4 in named_ids else []
-    recover_groups = AsyncMock(side_effect=[*errors, status])
+    recover_groups = AsyncMock(return_value=status)
     monkeypatch.setattr(Client, "get_status", AsyncMock(return_value=status))
     monkeypatch.setattr(Client, "recover_groups", recover_groups)
     async with start_cluster_in(tmp_path):

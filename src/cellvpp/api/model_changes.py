@@ -95,7 +95,12 @@ async def follow_change(
 
 def _mark_as_active(change: ChangeView) -> ChangeView:
     return replace(
-        change, stage="active", blocking_home_count=0, blocking_homes=[], unready_gateways=[]
+        change,
+        stage="active",
+        blocking_home_count=0,
+        blocking_homes=[],
+        unready_gateways=[],
+        silent_gateways=(),
     )
 
 
@@ -105,6 +110,9 @@ def format_progress(change: ChangeView, shard_count: int) -> str:
         line += f", {change.finished_shard_count} of {shard_count} shards"
     if change.unready_gateways:
         line += f"; gateways {change.unready_gateways} are loading it"
+    if change.silent_gateways:
+        gateway_ids = list(change.silent_gateways)
+        line += f"; waiting for gateways {gateway_ids}, whose shards have no readings"
     return line
 
 

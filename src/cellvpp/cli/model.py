@@ -84,7 +84,8 @@ def diff_model(
     if output_path and output_path.exists():
         raise InputError(f"{output_path} exists")
     with _fetch_active_model(data_directory) as (active, store):
-        index = _compile_model(active, store, data_directory, network, settings_path)
+        version = run_with_client(data_directory, Client.get_model).next_version
+        index = _compile_model(active, store, data_directory, network, settings_path, version)
         _print_diff(active, index, store, allow_withholding, output_path)
 
 
@@ -119,7 +120,8 @@ def apply_model(
     activation: Activation = "on_confirmation" if hold else "when_prepared"
     options = ChangeOptions("at_once" if already_switched else activation, disconnected, timeout_s)
     with _fetch_active_model(data_directory) as (active, store):
-        index = _compile_model(active, store, data_directory, network, settings_path)
+        version = run_with_client(data_directory, Client.get_model).next_version
+        index = _compile_model(active, store, data_directory, network, settings_path, version)
         if not _print_diff(active, index, store, allow_withholding):
             _check_no_other_change(data_directory, active)
             return
@@ -178,6 +180,7 @@ def _compile_model(
     data_directory: Path,
     network: Path | None,
     settings_path: Path | None,
+    version: int = 0,
 ) -> ModelIndex:
     from cellvpp.model import proposal
 
@@ -191,7 +194,6 @@ def _compile_model(
     directory = ClusterDirectory(data_directory)
     provisioned = directory.load_config().gateways if directory.cluster_file.exists() else ()
     gateways = [*active.gateways, *provisioned[len(active.gateways) :]]
-    version = run_with_client(data_directory, Client.get_model).next_version
     return proposal.compile_proposal(active, changes, gateways, store, version)
 
 

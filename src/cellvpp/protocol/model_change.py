@@ -73,6 +73,7 @@ class ChangeView(View, frozen=True, kw_only=True):
     blocking_homes: list[BlockingHome]  # at most 100
     error: str | None  # why the change was aborted
     unready_gateways: list[int]  # that have yet to load the model
+    silent_gateways: tuple[int, ...] = ()  # of the awaited shards that have made no offer
 
 
 class ModelView(View, frozen=True, kw_only=True):

@@ -3,13 +3,15 @@
 import dataclasses
 from datetime import timedelta
 
+import numpy as np
 import pytest
 
 from cellvpp.counters import compute_epoch_floor
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import Telemetry
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, Telemetry
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ReportPage
+from tests.acceptance.comparison import list_fields
 from tests.control.cluster.test_recovery import (
     accept_lost_disks,
     forget_gateway_ids,
@@ -62,33 +64,44 @@ def test_old_disks_that_go_unnoticed_reuse_no_number():
 def restart_on_old_disks(has_lost_dispatch):
     """Return the cluster, its accepted sequences, and all that its nodes can observe."""
     cluster = start_large_cluster()
-    sequences = [cluster.post_target(-0.1).sequence]
+    sequences = [cluster.post_target(0).sequence]
     cluster.run_for(1)
     for node in cluster.nodes:
         node.back_up_disk()
     end_s = cluster.loop.now_s + 3
     if has_lost_dispatch:
-        sequences.append(cluster.post_target(-0.1).sequence)
+        sequences.append(cluster.post_target(0).sequence)
     cluster.run_for(end_s - cluster.loop.now_s)
     lose_disks(cluster, range(3), "stale")
     forget_gateway_ids(cluster)
+    for simulation in cluster.fleet.machine.simulations.values():
+        simulation.homes.reboot_homes(
+            np.arange(len(simulation.homes.leases.state.is_leased), dtype=np.int32)
+        )
     disks = [
         {path: bytes(content) for path, content in node.disk.durable_files.items()}
         for node in cluster.nodes
     ]
+    cluster.run_for(2 * CHANGE_SERIES_S)  # a restarted gateway has no older measurements
     frames = hold_messages(cluster, Telemetry)
     start_all_nodes(cluster)
-    cluster.wait_until(lambda: frames)
-    ids = frames[0].message.lease_id, frames[0].message.setpoints_id
+    cluster.run_for(5)
+    telemetry = {each.message.shard: list_fields(cluster, each.message) for each in frames[::-1]}
+    for fields in telemetry.values():
+        del fields["token"]  # a reading of the gateway's clock at the poll
     cluster.network.drop_rules.clear()
     cluster.run_for(10)
-    return cluster, sequences, (disks, ids)
+    return cluster, sequences, (disks, telemetry)
 
 
 def test_loss_that_leaves_no_trace_equals_a_restart_and_reuses_no_sequence():
     histories = [restart_on_old_disks(has_lost_dispatch) for has_lost_dispatch in (False, True)]
 
-    assert histories[0][2] == histories[1][2]
+    (disks, telemetry), (other_disks, other_telemetry) = (history[2] for history in histories)
+    assert disks == other_disks
+    assert telemetry.keys() == other_telemetry.keys() != set()
+    for shard_id, fields in telemetry.items():
+        assert [name for name in fields if fields[name] != other_telemetry[shard_id][name]] == []
     for cluster, sequences, _ in histories:
         report = cluster.post_target(-0.2)
         assert report.delivered_mw == pytest.approx(-0.2, rel=0.02)

@@ -41,6 +41,7 @@ def forget_gateway_ids(cluster):
     for simulation in cluster.fleet.machine.simulations.values():
         for gateway in simulation.gateways.members.values():
             gateway.telemetry._envelope_id = gateway.telemetry._setpoints_id = NO_LEASE_ID
+            gateway.telemetry._checksums, gateway.telemetry._lease_end_s = {}, None
 
 
 def isolate_nodes(cluster, node_ids):

@@ -278,6 +278,11 @@ class ChangeCoordinator:
                 error = f"the limits that homes hold did not fit it in {unready_count} shards"
                 if gateway_ids := self._list_unready_gateways():
                     error = f"gateways {gateway_ids} did not load it"
+                elif gateway_ids := self._list_silent_gateways(change):
+                    error = (
+                        f"the shards of gateways {gateway_ids} have no readings; connect those "
+                        "gateways, or pass --already-switched if no home has had a lease"
+                    )
                 self._abort_change(change, error)
         elif is_held and change.stage == "preparing":
             self._commit_change(replace(change, stage="prepared"))
@@ -322,6 +327,17 @@ class ChangeCoordinator:
     def _list_unready_gateways(self) -> list[int]:
         until_s, now_s = self._unready_until_s, self._context.now_s
         return sorted(gateway_id for gateway_id in until_s if now_s < until_s[gateway_id])
+
+    def _list_silent_gateways(self, change: ModelChange) -> list[int]:
+        """A shard makes its first offer after a gateway's telemetry, within two renewals."""
+        context = self._context
+        is_due = context.now_s > self._stage_started_s + 2 * context.timing.renewal_s
+        if not is_due or change.stage not in ("preparing", "activating"):
+            return []
+        pairs = zip(context.topology.shards, self._market.links, strict=True)
+        return sorted(
+            {each for shard, link in pairs if not link.request for each in shard.gateway_ids}
+        )
 
     def _list_progress(self, change: ModelChange) -> list[ShardProgress]:
         return [shard for shard in self._progress.values() if shard.change_id == change.id]
@@ -384,6 +400,7 @@ class ChangeCoordinator:
             blocking_homes=change.blocking_homes,
             error=node_error if is_blocked else change.error,
             unready_gateways=self._list_unready_gateways() if change.is_open else [],
+            silent_gateways=tuple(self._list_silent_gateways(change)),
         )
 
 
