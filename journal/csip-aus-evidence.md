@@ -38,6 +38,15 @@ The sources are the schemas in py20305 0.16.1, that client's document builders, 
 - `rampTms` only around blocks made py20305 apply its default for a moment whenever a replacement omitted it. Cancelling a control
   that a block splits would do the same at each poll. So every control has `rampTms`, and a succession supersedes like one control.
   It releases the older lease only if the client has received enough of it to outlast that lease's control.
+- In a block, the API reported 934 W for an inverter that read 0: history added a change from estimated sunlight to the rating. Only
+  the run below showed it, because its sunlight was well below the rating.
+
+## A live run
+
+Three nodes served the Melbourne `lv28` area, with py20305 in its default reading profile on one of 114 homes. In one run, sampled
+every 10 s, a target of -20 kW was metered as -20 kW. A block that was scheduled 45 s ahead took the inverter from 5,000 W to 0. The
+API had the inverter's power in 18 of 20 samples. The other two each followed a rise of its limit, and had 4,204 and 0 W for 5,000.
+All 30 conformance procedures pass. No real client has been sent `opModEnergize` of false.
 
 ## What no message shows
 
