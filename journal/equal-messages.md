@@ -5,7 +5,7 @@ too much: it had never been checked that the messages are equal, nor that the ra
 
 **Method.** `tests/acceptance/histories.py` plays each family of histories in virtual time, on 1,800 ideal homes. A test asserts that every
 gateway frame that reaches the observing nodes is equal, in time and in each field, and that the reports are equal too. Only the values of offline
-homes are left out: the simulator fills them in, and the protocol ignores them. The truths must be over two tolerances apart. The range must
+homes are left out: the simulator fills them in, and the protocol ignores them. Energy counters may differ by their rounding, up to 5 Ws a home. The truths must be over two tolerances apart. The range must
 hold them all, and be at most 1.5 times as wide as the distance of the farthest pair, plus its width before the fault.
 
 | family | the histories | largest distance | range of 0.5.0 |

@@ -10,7 +10,13 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit.false_report import ROUNDING_MW
-from cellvpp.protocol.gateway_frames import OFFLINE, Telemetry, iterate_arrays
+from cellvpp.protocol.gateway_frames import (
+    COUNTER_FIELDS,
+    COUNTER_MODULUS,
+    OFFLINE,
+    Telemetry,
+    iterate_arrays,
+)
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import GATEWAY
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -18,6 +24,7 @@ from checks.acceptance.measures import compute_series
 
 MAX_WIDTH_FACTOR = 1.5
 CALM_INTERVAL_COUNT = 3  # before the histories diverge; they give the usual width
+MAX_ROUNDING_WS = 5  # of one home's counter
 _VALID_OFFLINE_FIELDS = ("status", "capabilities")
 
 
@@ -74,9 +81,21 @@ def check_equal_messages(histories):
         for expected, actual in zip(first.frames, other.frames, strict=True):
             (*header, fields), (*actual_header, actual_fields) = expected, actual
             assert actual_header == header
-            assert [name for name in fields if fields[name] != actual_fields[name]] == [], header
+            names = [key for key in fields if not is_equal(key, fields[key], actual_fields[key])]
+            assert names == [], header
         for name in ("expected_mw", "expected_range_mw", "baseline_mw", "shortfall_mw"):
-            assert (first.get_reported(name) == other.get_reported(name)).all(), name
+            assert abs(first.get_reported(name) - other.get_reported(name)).max() < 1e-4, name
+
+
+def is_equal(name, first, second):
+    """The simulator rounds a shard's counters at each lapse of any home, even an offline one."""
+    if name in COUNTER_FIELDS and first and second:
+        errors_ws = (np.subtract(first, second) + MAX_ROUNDING_WS) % COUNTER_MODULUS
+        return errors_ws.max() <= 2 * MAX_ROUNDING_WS
+    if name == "change_series" and first and second:
+        first_ws, second_ws = (sum(each.change_ws for each in points) for points in (first, second))
+        return abs(first_ws - second_ws) <= MAX_ROUNDING_WS * first[-1].home_count
+    return first == second
 
 
 def compute_distance_mw(histories, name="true_mw"):
