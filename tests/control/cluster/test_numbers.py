@@ -8,7 +8,7 @@ import pytest
 
 from cellvpp.counters import compute_epoch_floor
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, Telemetry
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, GatewayFrame, Telemetry
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ReportPage
 from tests.acceptance.comparison import list_fields
@@ -64,14 +64,16 @@ def test_old_disks_that_go_unnoticed_reuse_no_number():
 def restart_on_old_disks(has_lost_dispatch):
     """Return the cluster, its accepted sequences, and all that its nodes can observe."""
     cluster = start_large_cluster()
-    sequences = [cluster.post_target(0).sequence]
+    sequences = [cluster.post_target(-0.1).sequence]
     cluster.run_for(1)
     for node in cluster.nodes:
         node.back_up_disk()
     end_s = cluster.loop.now_s + 3
+    hold_messages(cluster, GatewayFrame)  # the homes' energy counters would show other leases
     if has_lost_dispatch:
-        sequences.append(cluster.post_target(0).sequence)
+        sequences.append(cluster.post_target(-0.1).sequence)
     cluster.run_for(end_s - cluster.loop.now_s)
+    cluster.environment.rng.seed(1)  # so that both restarts have the same delays
     lose_disks(cluster, range(3), "stale")
     forget_gateway_ids(cluster)
     for simulation in cluster.fleet.machine.simulations.values():
@@ -83,12 +85,11 @@ def restart_on_old_disks(has_lost_dispatch):
         for node in cluster.nodes
     ]
     cluster.run_for(2 * CHANGE_SERIES_S)  # a restarted gateway has no older measurements
+    cluster.network.drop_rules.clear()
     frames = hold_messages(cluster, Telemetry)
     start_all_nodes(cluster)
     cluster.run_for(5)
     telemetry = {each.message.shard: list_fields(cluster, each.message) for each in frames[::-1]}
-    for fields in telemetry.values():
-        del fields["token"]  # a reading of the gateway's clock at the poll
     cluster.network.drop_rules.clear()
     cluster.run_for(10)
     return cluster, sequences, (disks, telemetry)
