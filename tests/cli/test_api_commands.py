@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
-from cellvpp.protocol.requests import Refusal
+from cellvpp.protocol.requests import GetReport, Refusal
 from checks.harness.api import start_fake_cluster
 from checks.harness.processes import run_async, run_cli
 
@@ -85,3 +86,21 @@ async def test_failed_export_keeps_the_previous_file(tmp_path):
         cluster.nodes[0].refusal = Refusal("unavailable", "no quorum")
         assert await run_command(tmp_path, *arguments) == 1
     assert [line.split(",")[0] for line in path.read_text().splitlines()] == ["sequence", "2", "3"]
+
+
+@run_async
+async def test_dispatch_waits_for_the_final_value(tmp_path, capsys, monkeypatch):
+    monkeypatch.setattr("cellvpp.api.client.FINAL_POLL_INTERVAL_S", 0.05)
+    async with start_cluster_in(tmp_path) as cluster:
+        cluster.add_report = partial(cluster.add_report, final_mw=None)
+        arguments = ("dispatch", "--export-change-mw", -800, "--final")
+        command = asyncio.create_task(run_command(tmp_path, *arguments))
+        while not any(
+            isinstance(each, GetReport) for node in cluster.nodes for each in node.requests
+        ):
+            await asyncio.sleep(0.01)
+        cluster.archive.set_final(1, -790.5, (-801.0, -780.0))
+        assert await command == 0
+    assert (
+        "Dispatch 1: final -790.5000 MW, between -801.0000 and -780.0000" in capsys.readouterr().out
+    )

@@ -128,7 +128,8 @@ class ChangeSeries(HeadMessage, frozen=True):
     """The change that all of a shard's homes have made in consecutive spans of the recent past."""
 
     shard: int
-    ages_s: Float64Array  # (spans + 1,) of their boundaries, when it was sent
+    sent_at: datetime
+    ages_s: Float64Array  # (spans + 1,) of their boundaries, at that time
     power_w: Float64Array  # (3, spans) the mean, and the low and the high end of its range
     unknown_home_count: Float64Array  # (spans,) with neither a reading nor an estimate
 

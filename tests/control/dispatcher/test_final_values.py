@@ -8,6 +8,7 @@ import pytest
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import ChangePoint
+from cellvpp.protocol.messages import ChangeSeries, ClockReading
 from cellvpp.protocol.requests import GetCell, ListReports
 from cellvpp.protocol.views import CellView, ReportPage
 from cellvpp.simulator.field_events import CutCells, RebootDevices
@@ -121,3 +122,18 @@ def test_range_holds_homes_that_reboot_and_stay_offline(model):
     )
     true_mw, _, low_mw, high_mw = run.finish_run()
     assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+
+
+@pytest.mark.parametrize("message_type", [ChangeSeries, ClockReading])
+def test_slow_messages_between_nodes_do_not_shift_the_intervals(message_type):
+    run, delayed = FinalRun(duration_s=40), []
+
+    def delay_packet(packet):
+        if is_delayed := isinstance(packet.message, message_type):
+            delayed.append(packet)
+            run.cluster.loop.call_later(1.5, run.cluster.network.deliver_packet, packet)
+        return is_delayed
+
+    run.cluster.network.drop_rules.append(delay_packet)
+    true_mw, final_mw, _, _ = run.finish_run()
+    assert delayed and abs(final_mw - true_mw).max() < 0.01

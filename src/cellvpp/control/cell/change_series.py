@@ -101,7 +101,8 @@ class ChangeReporter:
         is_early = abs(excess_count) > _MAX_UNKNOWN_FRACTION * home_count
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
         arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
-        context.send_to_head(ChangeSeries(DISPATCHER_GROUP, self._model.shard.id, *arrays))
+        header = DISPATCHER_GROUP, self._model.shard.id, context.settings.read_wall_clock()
+        context.send_to_head(ChangeSeries(*header, *arrays))
 
     def _sum_gateways(self, times_s: Float64Array) -> Float64Array:
         """Return each span's metered power, its homes, and the homes that no series covers."""

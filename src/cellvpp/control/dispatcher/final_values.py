@@ -19,6 +19,7 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.majority_clock import TOLERANCE_S
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.numerics.arrays import Float64Array
 from cellvpp.protocol.entries import Finalised
@@ -29,6 +30,7 @@ from cellvpp.protocol.views import Report
 
 _TIMEOUT_S: Final = 14.0  # after an interval's end; it covers a failover and two polls
 _TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
+_MAX_DELAY_S: Final = 10.0  # of a `ChangeSeries`
 _MIN_INTERVAL_S: Final = 0.1
 _MAX_INHERITED_COUNT: Final = 64
 _FIRST_FINAL_AGE_S: Final = 120.0  # older reports without any final value are an earlier release's
@@ -72,7 +74,9 @@ class FinalValues:
     def handle_series(self, message: ChangeSeries) -> None:
         """Keep what an earlier message has said, because its estimates were newer at the time."""
         spans, now_s = self._spans[message.shard], self._context.now_s
-        times_s = (now_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
+        delay_s = (self._context.settings.read_wall_clock() - message.sent_at).total_seconds()
+        sent_s = now_s - delay_s * (0 <= delay_s <= _MAX_DELAY_S)  # or else a clock is wrong
+        times_s = (sent_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
         new = np.vstack([times_s[:-1], times_s[1:], message.unknown_home_count, message.power_w])
         spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
         oldest_s = self._compute_start_s(self._open[0]) if self._open else now_s
@@ -93,8 +97,12 @@ class FinalValues:
             self._newest = report
 
     def _compute_start_s(self, interval: _Interval) -> float:
-        age = self._read_time() - interval.report.issued_at
-        return min(self._context.now_s - age.total_seconds(), interval.opened_s)
+        """The majority's time lags by its messages' delay, so it only overrules a wrong clock."""
+        time, own_time = self._read_time(), self._context.settings.read_wall_clock()
+        if abs((own_time - time).total_seconds()) <= TOLERANCE_S:
+            time = own_time
+        age_s = (time - interval.report.issued_at).total_seconds()
+        return min(self._context.now_s - age_s, interval.opened_s)
 
     def _open_interval(self, report: Report) -> None:
         context = self._context

@@ -43,11 +43,11 @@ class EnergyCounters:
     def update_powers(
         self, measured: HomePowers, state: ControllerState, now_s: float, is_step: bool
     ) -> None:
-        """Devices with a lag are measured only at physics steps."""
+        """Devices with a lag are measured only at physics steps, so each counts half a step."""
         if self._has_lag and not is_step:
             return
         if not self._has_command:
-            self._integrate_powers(now_s)
+            self._integrate_powers((self.updated_s + now_s) / 2 if self._has_lag else now_s)
         _measure_powers(measured, state, self._is_dispatched, self.power_w)
         self._has_command = False
         self._integrate_powers(now_s)
