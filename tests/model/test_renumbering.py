@@ -39,3 +39,8 @@ def test_second_loss_within_minutes_skips_the_ids_of_a_large_lost_change(version
     restored = renumber_index(versions[0], EPOCH, EPOCH)
     lost_next_id = restored.next_ids.homes + 1000
     assert renumber_index(restored, EPOCH + 600, EPOCH + 600).next_ids.homes >= lost_next_id
+
+
+@mark_known_issue("ids have 31 bits, so their floor gains only one in 2 s")
+def test_unnoticed_loss_within_minutes_skips_the_ids_of_a_large_lost_change():
+    assert compute_id_floor(EPOCH + 600) >= compute_id_floor(EPOCH) + 1000
