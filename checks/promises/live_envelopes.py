@@ -106,9 +106,6 @@ class ShardEnvelopes:
         newest = {frame["gateway"]: frame for frame in self.telemetry if frame.sent_s <= time_s}
         return np.all([frame["status"] == OFFLINE for frame in newest.values()], axis=0)
 
-    def get_measured_var(self, time_s: float) -> np.ndarray:
-        return _get_newest_values(self.telemetry, "net_export_var", time_s)
-
     def compute_capacity_w(self, time_s: float) -> np.ndarray:
         """Return each cell's lowest and highest change, by the protocol's rules for a home's power.
 

@@ -30,7 +30,7 @@ ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
 BLOCK_PREFIXES = ("block_", "next_block_")
 UNUSED_TELEMETRY_FIELDS = """net_export_ws change_ws curtailed_dispatch_ws counter_epoch
     measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
-    storable_wh fetched_duration_ms export_limit_w import_limit_w"""
+    net_export_var storable_wh fetched_duration_ms export_limit_w import_limit_w"""
 
 
 async def read_payload(reader: asyncio.StreamReader) -> bytes:
@@ -48,8 +48,6 @@ def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestA
         case "Telemetry":
             for key in UNUSED_TELEMETRY_FIELDS.split():
                 fields.pop(key, None)
-            if not settings.has_curves:
-                fields.pop("net_export_var", None)
             if not settings.is_ideal:
                 for key in DEVICE_FIELDS - {"preferred_w"}:
                     fields.pop(key, None)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from checks.promises.live_envelopes import NO_POWER_W, ShardEnvelopes, iterate_shards
-from checks.promises.physics import find_home_phases, solve_voltages
+from checks.promises.physics import find_home_phases, locate_connections, solve_voltages
 from checks.promises.promise import INTERVAL_S, NEW_PLANNING, Results
 from checks.promises.record import Record
 
@@ -27,6 +27,9 @@ READING_AGES_S = INTERVAL_S * np.arange(4)  # a round may rest on any of these r
 ALL_PHASES = 7  # a corner is the mask of the phases whose homes are at their upper end
 # Export with commanded absorption raises the voltage by about this fraction of that without.
 ABSORBED_EFFECT = 0.6
+# The volt-var curve of AS/NZS 4777.2:2020, Australia A: exported var over the rating, by voltage.
+CURVE_VOLTAGES_PU, CURVE_FRACTIONS = np.array([207, 220, 240, 258]) / 230, (0.44, 0, 0, -0.6)
+CURVE_GAIN, CURVE_TOLERANCE, MAX_CURVE_ITERATION_COUNT = 0.4, 5e-4, 60
 
 
 class Case(NamedTuple):
@@ -34,9 +37,10 @@ class Case(NamedTuple):
 
     limits_w: np.ndarray  # (2, homes)
     load_w: np.ndarray
-    export_var: np.ndarray  # of load and volt-var response
+    export_var: np.ndarray  # of load
     source_offset_pu: float = 0.0
     absorbed_var_per_w: np.ndarray | float = 0.0
+    has_curves: bool = False  # every inverter's, at the voltages at which they settle
 
 
 def check_default_voltages(record: Record) -> Results:
@@ -105,7 +109,7 @@ def _check_live_box(
 ) -> Results:
     """Fail the buses that growth at `time_s` worsened, if they fail under every recent reading."""
     limits_w = shard.compute_live_limits(time_s, time_s)
-    create_case = cache(partial(_create_live_case, shard, limits_w, side, time_s))
+    create_case = cache(partial(_create_live_case, shard, limits_w, time_s))
     newest, earlier_s = create_case(READING_AGES_S[0]), np.nextafter(time_s, 0)
     for corner in corners:
         voltages_pu, is_violated = _evaluate_case(shard, newest, side, corner, time_s)
@@ -123,18 +127,16 @@ def _check_live_box(
 
 
 def _create_live_case(
-    shard: ShardEnvelopes, limits_w: np.ndarray, side: int, time_s: float, age_s: float
+    shard: ShardEnvelopes, limits_w: np.ndarray, time_s: float, age_s: float
 ) -> Case:
-    """Volt-var response counts only for the upper limit. A default commands no absorption."""
+    """A default commands no absorption."""
     load_w = shard.get_measured_load_w(time_s - age_s)
-    export_var = -LOAD_VAR_PER_W * load_w
-    if shard.has_curves and side == UPPER:
-        export_var = shard.get_measured_var(time_s - age_s)
     unabsorbed_w = shard.compute_live_limits(time_s, time_s, includes_absorbing=False)[0]
     is_absorbing = ABSORBED_EFFECT * limits_w[0] > unabsorbed_w
     export_w = np.where(is_absorbing, limits_w[0], unabsorbed_w)
     ratios = shard.absorbed_var_per_w * is_absorbing
-    return Case(np.stack([export_w, limits_w[1]]), load_w, export_var, absorbed_var_per_w=ratios)
+    limits_w = np.stack([export_w, limits_w[1]])
+    return Case(limits_w, load_w, -LOAD_VAR_PER_W * load_w, 0.0, ratios, shard.has_curves)
 
 
 def _iterate_planning_cases(
@@ -171,7 +173,7 @@ def _evaluate_case(
     voltages_pu = _solve_corner(shard, case, corner, time_s)
     is_violated = ~(side * voltages_pu <= side * limit_pu)
     if is_violated.any():
-        load_alone = case._replace(limits_w=NO_POWER_W, export_var=-LOAD_VAR_PER_W * case.load_w)
+        load_alone = case._replace(limits_w=NO_POWER_W, has_curves=False)
         load_alone_pu = _solve_corner(shard, load_alone, corner, time_s)
         is_outside = side * load_alone_pu > side * limit_pu
         is_excused = is_outside & (side * (voltages_pu - load_alone_pu) <= LOAD_ALONE_ALLOWANCE_PU)
@@ -180,11 +182,32 @@ def _evaluate_case(
 
 
 def _solve_corner(shard: ShardEnvelopes, case: Case, corner: int, time_s: float) -> np.ndarray:
+    grid = shard.grid
+    fractions, is_connected = np.zeros(grid.home_count), find_home_phases(grid)
+    for _ in range(MAX_CURVE_ITERATION_COUNT):
+        voltages_pu = _solve_powers(shard, case, corner, time_s, fractions)
+        if not case.has_curves:
+            break
+        home_pu = voltages_pu[len(grid.mv.parent) + locate_connections(grid.lv)]
+        home_pu = home_pu.mean(axis=1, where=is_connected)
+        errors = np.interp(home_pu, CURVE_VOLTAGES_PU, CURVE_FRACTIONS) - fractions
+        if abs(errors).max() < CURVE_TOLERANCE:
+            break
+        fractions += CURVE_GAIN * errors
+    return voltages_pu
+
+
+def _solve_powers(
+    shard: ShardEnvelopes, case: Case, corner: int, time_s: float, fractions: np.ndarray
+) -> np.ndarray:
+    """Each inverter exports `fractions` of its rating as var, which has priority over watts."""
     (export_w, import_w), homes = case.limits_w, shard.grid.homes
-    upper_w = (export_w + case.load_w).clip(0, homes.solar_w + homes.battery_w)
+    rating_va = homes.solar_w + homes.battery_w
+    upper_w = (export_w + case.load_w).clip(0, rating_va * np.sqrt(1 - fractions**2))
     lower_w = -np.minimum(import_w, homes.ev_charger_w + homes.battery_w)
     net_w = np.where(_find_exporting_homes(shard, corner), upper_w, lower_w) - case.load_w
-    net_va = net_w + 1j * (case.export_var - case.absorbed_var_per_w * net_w.clip(0))
+    export_var = case.export_var + fractions * rating_va
+    net_va = net_w + 1j * (export_var - case.absorbed_var_per_w * net_w.clip(0))
     return solve_voltages(shard.grid, shard.locate_cells(time_s), net_va, case.source_offset_pu)
 
 
