@@ -41,4 +41,5 @@ def merge_envelopes(frame: Envelopes) -> Envelopes:
     )
     if default_w is not None:
         default_w = merge_flags(default_w, frame.default_is_energised)
-    return replace(frame, export_limit_w=export_w, default_export_w=default_w)
+    frame = replace(frame, export_limit_w=export_w, default_export_w=default_w)
+    return replace(frame, is_energised=None, default_is_energised=None)

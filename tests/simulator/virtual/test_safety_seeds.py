@@ -94,7 +94,6 @@ def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
     assert list_safety_failures(seed) == []
 
 
-@mark_known_issue("the newest grants omit part of a cut-off cell's defaults", is_strict=False)
 def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():
     assert list_safety_failures(35100148) == []
 
@@ -105,3 +104,9 @@ def test_home_with_an_unread_load_does_not_take_a_bus_beyond_its_limit():
 
 def test_limits_add_no_current_to_the_worst_of_three_overloaded_conductors():
     assert list_safety_failures(17004810) == []
+
+
+def test_model_changes_while_a_polled_home_is_de_energised():
+    failures = runner.run_seed(50002075, has_blocks=True).failures
+
+    assert [failure for failure in failures if failure.startswith("at ")] == []
