@@ -55,3 +55,9 @@ would drop stored rows, so a cell can still differ from its homes there. Each ro
 A CSIP-AUS gateway reports the rating while a limit binds, which gave 66 kW of curtailment on a street that had none. The gateway now marks
 such a home. Its available power is its unlimited neighbours' fraction of the rating, and only while it is at its limit. Unlimited homes
 tend to be the shaded ones, so this probably understates the loss. That bias was not measured.
+
+## Cost
+
+One run of 30,000 ideal homes on a busy machine: the counters took 34 of the fleet's 222 ns per home-second, and 24 of 196 once updates without a
+new command were skipped. A sample grew from 5.9 to 10.0 bytes a home, and its summation by 16%. By their arrays' sizes, a simulated home takes 39 bytes more, and a
+head 17. Nothing was run at 3,000,000 homes.

@@ -123,3 +123,14 @@ def test_feeders_sum_their_cells_in_the_period_of_a_move(old_end_s):
     shards = create_moving_shards(old_end_s, 54, 300, model_since_s=44)
     feeders = pl.concat(sum_period(0, samples)["feeders"] for samples in shards)
     assert feeders["net_export_wh"].to_list() == [2 * 300 + 44, 2 * 300 + 256]
+
+
+@pytest.mark.parametrize("sampled_shard", [0, 1])
+def test_move_just_after_a_period_starts_counts_once_if_one_shard_has_sampled(sampled_shard):
+    energy_wh = 0
+    for shard, (old_count, new_count) in enumerate([(3, 2), (2, 3)]):
+        samples = [create_sample(1, old_count, shard)] * (shard == sampled_shard)
+        for time_s in 5, *range(10, 301, 10):
+            samples.append(replace(create_sample(time_s, new_count, shard, 2), model_since_s=3))
+        energy_wh += sum_period(0, samples)["feeders"]["net_export_wh"].item()
+    assert energy_wh == 5 * 300

@@ -103,6 +103,8 @@ def _list_intervals(
             switch_s = sample.model_since_s or sample.time_s
             if not 0 <= sample.time_s - switch_s <= MAX_SAMPLE_INTERVAL_S:
                 switch_s = sample.time_s  # the activation was slow, or the dispatcher's clock wrong
+            elif switch_s <= start_s + MIN_SAMPLE_INTERVAL_S:
+                switch_s = start_s  # as in a shard that has no earlier sample in the period
             if since_s == previous_s < end_s:  # a sample after the closing one may not be logged
                 spans_s[-1][1] = since_s = switch_s
                 spans_s = [[min(time_s, switch_s) for time_s in span_s] for span_s in spans_s]

@@ -44,7 +44,7 @@ class EnergyCounters:
         self, measured: HomePowers, state: ControllerState, now_s: float, is_step: bool
     ) -> None:
         """Devices with a lag are measured only at physics steps, so each counts half a step."""
-        if self._has_lag and not is_step:
+        if not (is_step or self._has_command):
             return
         if not self._has_command:
             self._integrate_powers((self.updated_s + now_s) / 2 if self._has_lag else now_s)
