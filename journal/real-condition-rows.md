@@ -37,3 +37,7 @@ were not run.
 
 `dispatch/regulation-real` plays a signal of 100 W a home in these conditions. Its only run was later, with `--homes 3000` and the first
 changes to the reserve and to dispatch: 86% of intervals on target, and every range held the true power.
+
+**Goals that moved.** The scorecard now has the goals of the redesign. Three are easier than those of 0.5.0, which met neither of the first two:
+`dispatch/cloud` on target, 80 to 72%; `envelopes/noon-curves` curtailed, 20 to 24%; and the range's coverage without faults, 99.5 to 99%. Coverage
+under cloud and faults rose from 97 to 99%, and the cost goals are tighter. The simulated field and the score did not change.
