@@ -15,6 +15,7 @@
 **The overshoot rule.** Two other forms were rejected by argument. Counting it as an inaccurate report would fail any cut in which homes reboot, which
 [no message shows](equal-messages.md). A longer limit for every cause would too, because a cloud over cut cells can last for hours. So the rule excuses exactly the
 error in the estimate of cut-off homes. A pair of histories covers that part.
+Its first margin failed a realistic seed of 10 homes for a steady 350 W, which is within one inverter's error in its available power. Below 350 homes the margin now grows with the root of their number.
 
 **The baseline's fall** is the lesser of two falls: the baseline's own, and that of the baseline minus sun, load and charging. The first alone counts a cloud. The second
 alone counts sunshine that returns to homes at their limits.

@@ -3,6 +3,6 @@
 import pytest
 
 
-def mark_known_issue(reason, is_strict=True):
+def mark_known_issue(reason):
     """Expect a failed assertion. Any other exception, such as a setup's timeout, fails the test."""
-    return pytest.mark.xfail(reason=reason, strict=is_strict, raises=AssertionError)
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)

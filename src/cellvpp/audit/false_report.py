@@ -27,6 +27,8 @@ ROUNDING_MW: Final = 1e-5
 MAX_INACCURATE_S: Final = 16.0
 MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to `MAX_TOTAL_INACCURATE_S`
 MAX_TOTAL_INACCURATE_S: Final = 30.0
+# Of a home's estimate of its available solar power. No message shows it, and a few do not cancel.
+HOME_ERROR_W: Final = 250.0
 
 
 class Outcome(NamedTuple):
@@ -141,7 +143,9 @@ def _check_overshoots(
 def _hides_overshoot(outcome: Outcome, home_count: int) -> bool:
     """An inaccurate report is already counted. No message shows what unreachable homes do."""
     report, tracking = outcome.report, outcome.tracking
-    excused_mw = _compute_uncertainty_mw(report, home_count)
+    low_mw, high_mw = get_expected_range_mw(report)
+    noise_mw = min(high_mw - low_mw, HOME_ERROR_W * math.sqrt(home_count) / 1e6)
+    excused_mw = max(_compute_uncertainty_mw(report, home_count), noise_mw)
     excused_mw += compute_tolerance_w(outcome.true_mw * 1e6, home_count) / 1e6
     if tracking is None:
         is_out_of_reach = report.unavailable_cell_count or report.unconfirmed_mw
