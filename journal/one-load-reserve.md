@@ -36,3 +36,23 @@ keeps 77 kW, so it was dropped.
 - With fewer binding limits, the meters of a noiseless cell stand still, so they cannot contradict a false reading. Its first step of
   0.02 pu then cost a third of the cell's export. The steps are now 0.01 and 0.085 pu. Those values are fitted to the relief tests.
 - The audit also judges a box at the loads last reported. Seed 8001746 needs that: a new home drew 4.4 kW and never reported it.
+
+## Offers
+
+The prototype ended a feeder's offers in a direction once a full dispatch would take a weak bus's reserve. In 3 of 170 fresh seeds the
+plant then delivered almost nothing, although 45 to 99% of each device's range was safe. A row is linear between the expected and the
+dispatched powers, so each device now offers the fraction at which its slack ends. All three seeds pass.
+
+## Result
+
+The polled town of 3,400 homes with curves, seed 1, from 40 to 50 minutes, with [the curves in the corners](curves-in-the-corners.md) too. Single runs.
+
+| | solar curtailed at noon | EV power served at 19:00 |
+| --- | --- | --- |
+| three reserves | 69% | 4% |
+| prototype | 32% | 45% |
+| now | 38% | 39% |
+| now, but with averaged polled loads | 34% | not run |
+| now, but with relief from every curve, shown or not | 38% | not run |
+
+The goals were 30% and 50%. Counting polled loads as reported costs about four points of solar power, and is what the promise says.

@@ -13,6 +13,7 @@ from cellvpp.numerics.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     BoolArray,
+    Float32Array,
     Int32Array,
 )
 from cellvpp.numerics.compiler import kernel
@@ -41,6 +42,22 @@ def create_flexibility(table: DeviceTable) -> Flexibility:
     home_count = table.home_start[-1]
     home_w, device_w = np.zeros((2, home_count), np.int32), np.zeros((3, len(table.home)), np.int32)
     return Flexibility(device_w[:2], home_w[0], home_w[1], device_w[2])
+
+
+@kernel
+def scale_flexibility(
+    table: DeviceTable, fractions: Float32Array, result: Flexibility, offers: Offers
+) -> None:
+    """Multiply each device's range by its cell's `fractions`, of shape (cells, 2), and sum anew."""
+    for band in range(len(table.band_start) - 1):
+        cell, kind = divmod(band, KIND_COUNT)
+        for direction in range(2):
+            total_w = 0
+            for device in get_span(table.band_start, band):
+                device_w = int(result.device_w[direction, device] * fractions[cell, direction])
+                result.device_w[direction, device] = device_w
+                total_w += device_w
+            offers.available_w[cell, direction, kind] = total_w
 
 
 @kernel

@@ -110,3 +110,8 @@ def test_model_changes_while_a_polled_home_is_de_energised():
     failures = runner.run_seed(50002075, has_blocks=True).failures
 
     assert [failure for failure in failures if failure.startswith("at ")] == []
+
+
+@pytest.mark.parametrize("seed", [44000025, 50002023])
+def test_reserve_of_a_weak_bus_leaves_its_feeder_a_decrease_to_offer(seed):
+    assert runner.run_seed(seed).failures == []

@@ -15,10 +15,10 @@ from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import rotate_setpoints
-from cellvpp.market.flexibility import compute_flexibility, create_flexibility
+from cellvpp.market.flexibility import compute_flexibility, create_flexibility, scale_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
-from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Int32Array
+from cellvpp.numerics.arrays import EV_CHARGER, BoolArray, Float32Array, Int32Array
 from cellvpp.protocol.forecast import create_forecast
 
 
@@ -49,8 +49,8 @@ class CellOffering:
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
         self.flexibility = create_flexibility(telemetry.table)
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
-        # (cells, 2) by direction, where it would worsen a voltage that is beyond its limit.
-        self.is_withdrawn: BoolArray = np.zeros((cell_count, 2), np.bool_)
+        # (cells, 2) by direction: the part of each device's range that the voltages let it offer.
+        self.offer_fractions: Float32Array = np.ones((cell_count, 2), np.float32)
         self.offered_s = -np.inf
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
@@ -72,10 +72,8 @@ class CellOffering:
         compute_flexibility(
             telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
         )
-        if self.is_withdrawn.any():
-            device_counts = np.diff(telemetry.table.band_start[::KIND_COUNT])
-            flexibility.device_w[self.is_withdrawn.T.repeat(device_counts, axis=1)] = 0
-            offers.available_w[self.is_withdrawn] = 0
+        if (is_reduced := self.offer_fractions < 1).any():
+            scale_flexibility(telemetry.table, self.offer_fractions, flexibility, offers)
         self.limit_steps.record_limits(limits, flexibility.baseline_w, now_s)
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.offered_s = offers, now_s
@@ -91,9 +89,7 @@ class CellOffering:
         offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.polled and self.blocks:
             self.polled.update_offers(limits, flexibility, self.compliance.counts.sum(), offers)
-            self.blocks.update_offers(
-                leases.limits_w, limits.is_offering, self.is_withdrawn, offers
-            )
+            self.blocks.update_offers(leases.limits_w, limits.is_offering, is_reduced, offers)
         self.forecast = self.estimator.complete_offers(offers, now_s)
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)

@@ -154,6 +154,13 @@ class JointRows:
         has_mark[find_trees(tiers.feeders.trees, is_marked[..., bus_count:, :, :])] = True
         return has_mark
 
+    def minimise_by_tree(self, values: Float32Array) -> Float32Array:
+        """Return the least of `values`, of shape (buses, ...), in each tree."""
+        tiers, bus_count = self.cells.tiers, len(self.cells.trees.branches)
+        first_buses = tiers.cells.trees.bus_start[tiers.grid.mv.connection_start[:-1]]
+        least = np.minimum.reduceat(values[bus_count:], tiers.feeders.trees.bus_start[:-1])
+        return np.asarray(np.minimum(least, np.minimum.reduceat(values[:bus_count], first_buses)))
+
     def expand_trees(self, is_marked: BoolArray) -> BoolArray:
         """Mark the buses of the marked trees, with shape (buses, 1, 1)."""
         tiers = self.cells.tiers
