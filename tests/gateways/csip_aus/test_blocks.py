@@ -149,3 +149,13 @@ def test_home_with_a_battery_serves_no_block(gateway):
     gateway.send_register(0, 2, battery_w=np.int32([5000, 0, 0]))
     gateway.list_controls()
     assert not gateway.get_telemetry().capabilities[0] & BLOCK_CONTROL
+
+
+def test_restarted_gateway_waits_for_the_block_that_a_home_holds(tmp_path, gateway):
+    gateway.send_lease(1, export_w=4000, **BLOCK)
+    gateway.send_response()
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 10)
+
+    for sequence, terms, expected_count in [(2, {}, 1), (3, BLOCK, 0)]:
+        gateway.send_lease(sequence, export_w=4000, **terms)
+        assert gateway.states.count_unleased_homes(gateway.now_s) == expected_count

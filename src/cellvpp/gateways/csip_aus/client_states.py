@@ -78,10 +78,14 @@ class ClientStateStore:
         """Count the online homes that have had no lease in this process, registered or not.
 
         A registered home that has ever polled also counts until a round has brought its default.
+        One that holds a block counts until a lease has one, as a head's first may lack it.
         """
         rows, now = self._homes.rows, now_s + self._unix_offset_s
         is_unleased = (rows["contact_expiry_s"] > now_s) & (rows["lease_id"] == 0)
         is_unleased |= np.isfinite(rows["contact_expiry_s"]) & (rows["round_version"] < 0)
+        holds_block = (rows["served_block_spans_s"][..., 1] > now_s).any(axis=1)
+        has_block = (rows["block_spans_s"][..., 1] > now_s).any(axis=1)
+        is_unleased |= (rows["contact_expiry_s"] > now_s) & holds_block & ~has_block
         return int(is_unleased.sum()) + sum(
             record.columns["contact_expiry_s"] + record.unix_offset_s > now
             for record in self._pending_records.values()

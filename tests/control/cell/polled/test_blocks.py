@@ -374,3 +374,15 @@ def test_block_is_met_while_the_envelopes_rise():
     outcomes = finish_run(start_run([block], 220, limit))
     assert outcomes.change_mw[-1] < outcomes.select_period(112).change_mw[0] - 0.3
     assert_on_target(outcomes, 80, net_export_mw=-0.1)
+
+
+def test_first_round_after_an_outage_of_the_gateway_has_the_terms_of_the_running_block():
+    run = start_run([BLOCK], 380)
+    run.cluster.run_for(START_S + POLL_INTERVAL_S + 8)
+    drop_packets(run, is_gateway_packet)
+    run.cluster.run_for(16)
+    frames = record_messages(run.cluster, Envelopes)
+    run.cluster.network.drop_rules.clear()
+    run.cluster.run_for(12)
+
+    assert frames and all(frame.block_export_limit_w is not None for frame in frames)

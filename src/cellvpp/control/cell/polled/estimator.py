@@ -29,7 +29,14 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
 from cellvpp.model.register import Register
-from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float32Array, Float64Array
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+)
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
@@ -106,6 +113,10 @@ class PolledEstimator:
         terms = join_terms(self._previous_terms, held)
         self.responses.record_readings(self._reported, terms, np.where(is_leased, read_s, np.nan))
         self._update_device_changes()
+
+    def find_block_holders(self) -> BoolArray:
+        """Mark the homes whose fetched terms have not ended, also if they are unreachable."""
+        return np.asarray((self._held_terms.end_s > self._context.now_s).any(axis=0))
 
     def update_terms(self, planned: BlockTerms) -> None:
         """Expect `planned` at the homes that poll after the next round."""

@@ -74,7 +74,10 @@ class BlockIssuer:
         self._capacity = self._measure_capacity(limits_w)
         stride = -(-len(devices.homes) // _MAX_SAMPLED_HOME_COUNT)
         sample, cells = self._capacity.select_homes(np.s_[::stride]), devices.cells[::stride]
-        weights = self._is_eligible * is_offering[devices.homes] * estimator.responses.gains
+        # An unreachable home keeps its terms, so its offer stays in the order. Otherwise the first
+        # round after a gateway's outage would end the block.
+        is_counted = is_offering[devices.homes] | estimator.find_block_holders()
+        weights = self._is_eligible * is_counted * estimator.responses.gains
         weights = weights[:, ::stride] * len(devices.homes) / len(cells)
         periods = self._order.periods if self._order else ()
         battery_w, limit_w = np.zeros((2, len(HORIZONS_S))), np.zeros((2, LIMIT_LEVEL_COUNT))
@@ -84,6 +87,7 @@ class BlockIssuer:
             )
             battery_w[side], limit_w[side] = sustained_w @ weights[side], change_w @ weights[side]
             total_w = (sustained_w[0] + change_w[-1].clip(0)) * weights[side]
+            total_w *= is_offering[devices.homes[::stride]]
             offers.polled_w[:, side] = np.bincount(cells, total_w, len(offers.polled_w))
         if is_capable.any():
             self._offers = BlockOffers(battery_w.astype(np.int64), limit_w.astype(np.int64))
