@@ -34,7 +34,8 @@ def test_shard_is_refused_until_its_homes_are_divided_among_gateways(
     names = np.array([b"%0*d" % (name_bytes, home) for home in range(HOME_COUNT)])
     source = StoredGrid(grid._replace(names=grid.names._replace(homes=names)))
     limit_bytes = HOME_COUNT * limit_bytes_per_home
-    monkeypatch.setattr(shard_compiler, "MAX_FRAME_BYTES", limit_bytes, raising=False)
+    for name in ("MAX_FRAME_BYTES", "MAX_GATEWAY_FRAME_BYTES"):
+        monkeypatch.setattr(shard_compiler, name, limit_bytes)
 
     with pytest.raises(InputError, match="gateway 0 has 240 homes in shard 0"):
         compile_for(ONE_GATEWAY)

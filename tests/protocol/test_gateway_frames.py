@@ -10,7 +10,6 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
     compute_max_array_bytes,
 )
-from tests.known_issues import mark_known_issue
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 
@@ -26,7 +25,6 @@ def test_telemetry_with_the_retired_fields_of_caps_decodes():
     assert ENCODER.encode(decoded) == ENCODER.encode(frame)
 
 
-@mark_known_issue("telemetry has more optional arrays, but the same limit")
 def test_telemetry_fits_as_many_polled_homes_as_in_0_5_0():
     lengths = {"cells": 1810, "homes": 362_000, "devices": 386_000}
     assert compute_max_array_bytes(Telemetry, lengths, has_polled_homes=True) <= MAX_FRAME_BYTES

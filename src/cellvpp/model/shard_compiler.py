@@ -19,6 +19,7 @@ from cellvpp.model.store import ModelStore, compute_digest, load_record, save_re
 from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.gateway_frames import (
     MAX_FRAME_BYTES,
+    MAX_GATEWAY_FRAME_BYTES,
     Axis,
     HomeRegister,
     Telemetry,
@@ -77,7 +78,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
 
 
 def _check_frame_sizes(grid: Grid, job: ShardJob) -> None:
-    """Refuse a shard whose frames to or from one gateway could exceed `MAX_FRAME_BYTES`."""
+    """Refuse a shard whose frames to or from one gateway could exceed their size limit."""
     homes, contracts = grid.homes, grid.get_contracts()
     device_counts = np.count_nonzero([homes.solar_w, homes.battery_w, homes.ev_charger_w], axis=0)
     name_lengths = np.strings.str_len(grid.list_names("homes"))
@@ -91,15 +92,16 @@ def _check_frame_sizes(grid: Grid, job: ShardJob) -> None:
         }
         size_bytes = compute_max_array_bytes(HomeRegister, lengths, has_polled_homes)
         size_bytes += int(name_lengths[is_served].sum())
-        if not job.is_simulated:  # a simulated fleet sends narrow arrays
-            size_bytes = max(
-                size_bytes, compute_max_array_bytes(Telemetry, lengths, has_polled_homes)
-            )
-        if size_bytes > MAX_FRAME_BYTES:
+        limit_bytes = MAX_GATEWAY_FRAME_BYTES
+        # A simulated fleet sends narrow arrays.
+        if size_bytes <= limit_bytes and not job.is_simulated:
+            size_bytes = compute_max_array_bytes(Telemetry, lengths, has_polled_homes)
+            limit_bytes = MAX_FRAME_BYTES
+        if size_bytes > limit_bytes:
             raise InputError(
                 f"gateway {gateway_id} has {lengths['homes']:,} homes in shard {job.shard_id}, so "
                 f"one frame could have {size_bytes:,} bytes, above the limit of "
-                f"{MAX_FRAME_BYTES:,}; divide them among more gateways, or lower cells_per_group"
+                f"{limit_bytes:,}; divide them among more gateways, or lower cells_per_group"
             )
 
 

@@ -27,7 +27,8 @@ from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseClass, LeaseId, Token
 from cellvpp.numerics.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
 
-MAX_FRAME_BYTES: Final = 32 << 20  # also between nodes
+MAX_FRAME_BYTES: Final = 56 << 20  # to a node, from a gateway or another node
+MAX_GATEWAY_FRAME_BYTES: Final = 32 << 20  # to a gateway
 
 # Values of `Telemetry.status`.
 OFFLINE: Final = 0  # did not answer; its other values are ignored
