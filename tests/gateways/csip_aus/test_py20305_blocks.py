@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 import sys
 from datetime import UTC, datetime
 
@@ -46,7 +47,7 @@ def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(
         )
         run_command("gateway", "test-client", *options)
         gateway = start_gateway("gateway.log")
-        stack.enter_context(start_process(client_command, log))
+        inverter = stack.enter_context(start_process(client_command, log))
         wait_until(lambda: call_client(Client.get_capacity).polled_down_mw > 0.001)
 
         block = Block(datetime.now(UTC), 300, net_export_mw=-9)
@@ -54,10 +55,13 @@ def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(
         wait_until(lambda: list_limits_w()[-1] == 0)
         wait_until(lambda: call_client(Client.get_capacity).polled_mw < -0.001)
 
+        # py20305 0.16 stops polling after failed polls, so its next one waits for the new gateway.
+        inverter.send_signal(signal.SIGSTOP)
         first = len(list_limits_w())
         gateway.kill()
         gateway.wait()
         start_gateway("restarted.log")
+        inverter.send_signal(signal.SIGCONT)
         wait_until(lambda: len(list_limits_w()) >= first + 2)
         assert set(list_limits_w()[first:]) == {0}
 
