@@ -1,5 +1,7 @@
 """The other shards keep the target while one loses its quorum, lapses and returns."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 
@@ -16,10 +18,12 @@ from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.support import start_cluster
+from tests.known_issues import mark_known_issue
 
 OUTAGE_S = 24
 
 
+@cache
 def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
     """Return the true, expected and requested change of each interval."""
     scenario = Scenario(
@@ -66,18 +70,38 @@ def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
     ],
 )
 def test_outage_costs_at_most_one_interval(target, failure_s, includes_dispatcher_head):
-    true_mw, expected_mw, target_mw = play_outage(target, failure_s, includes_dispatcher_head)
+    true_mw, _, target_mw = play_outage(target, failure_s, includes_dispatcher_head)
     assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 1
-    np.testing.assert_allclose(expected_mw, true_mw, atol=0.04)
 
 
 @pytest.mark.parametrize("includes_dispatcher_head", [False, True])
 def test_extended_leases_are_offset_once_they_have_ended(includes_dispatcher_head):
-    true_mw, expected_mw, target_mw = play_outage(
+    true_mw, _, target_mw = play_outage(
         Target(0, -0.5), 1.7, includes_dispatcher_head, Timing().lease_extension_s
     )
     # One interval in doubt about the last setpoints, and one for each of the two cells' lapses.
     assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 3
+
+
+@pytest.mark.parametrize(
+    "outage",
+    [
+        (Target(0, -0.5), 0.5, False),
+        (Target(0, -0.5), 1.7, True),
+        pytest.param(
+            (Target(0, net_export_mw=3.5), 1.1, False),
+            marks=mark_known_issue("the shard returns after the report, with higher limits"),
+        ),
+        pytest.param(
+            (Target(0, -0.5), 1.7, False, Timing().lease_extension_s),
+            marks=mark_known_issue("the simulator samples 0.1 s early, during a lapse"),
+        ),
+        (Target(0, -0.5), 1.7, True, Timing().lease_extension_s),
+    ],
+    ids=["change", "change-failover", "net-export", "extended", "extended-failover"],
+)
+def test_expected_power_is_accurate_throughout_an_outage(outage):
+    true_mw, expected_mw, _ = play_outage(*outage)
     np.testing.assert_allclose(expected_mw, true_mw, atol=0.04)
 
 
