@@ -36,7 +36,14 @@ def list_inaccuracies(outcomes):
     return [outcome.inaccuracy for outcome in outcomes if outcome.inaccuracy]
 
 
-@mark_known_issue("a mismatch that a zero target interrupts must last 11 s to count")
+def test_range_allows_for_unresponsive_devices_between_zero_targets():
+    outcomes = play_targets([-0.4, 0] * 4, unresponsive_fraction=0.15)
+    for outcome in outcomes[2:]:
+        low_mw, high_mw = outcome.report.expected_range_mw
+        assert low_mw - 0.005 <= outcome.true_mw <= high_mw + 0.005
+
+
+@mark_known_issue("the shortfall omits doubt below its precision")
 def test_report_allows_for_unresponsive_devices_between_zero_targets():
     """With a steady target, the reports are accurate from the third."""
     outcomes = play_targets([-0.4, 0] * 4, unresponsive_fraction=0.15)

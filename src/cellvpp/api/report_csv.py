@@ -13,17 +13,20 @@ from cellvpp.spreadsheets import escape_formula
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")
 _FIELD_COUNT_OF_0_5_0: Final = Report.__struct_fields__.index("resource")
+_CAUSE_COUNT_OF_0_5_0: Final = ShortfallByCause.__struct_fields__.index("overload")
+_CAUSE_COLUMNS: Final = [f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__]
 _RANGE_NAMES: Final = ("expected", "baseline", "net_export", "final")
 COLUMNS: Final = tuple(
     name
     for name in (
         *Report.__struct_fields__[:_FIELD_COUNT_BEFORE_CAUSES],
-        *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
+        *_CAUSE_COLUMNS[:_CAUSE_COUNT_OF_0_5_0],
         *Report.__struct_fields__[_FIELD_COUNT_BEFORE_CAUSES:_FIELD_COUNT_OF_0_5_0],
         *("expected_low_mw", "expected_high_mw"),
         *(f"planned_{kind}_mw" for kind in PowerByKind.__struct_fields__),
         *Report.__struct_fields__[_FIELD_COUNT_OF_0_5_0:],
         *(f"{name}_{end}_mw" for name in _RANGE_NAMES[1:] for end in ("low", "high")),
+        *_CAUSE_COLUMNS[_CAUSE_COUNT_OF_0_5_0:],
     )
     if name not in ("shortfall_by_cause_mw", "planned_by_kind_mw") and "_range_" not in name
 )

@@ -31,6 +31,7 @@ class Offers(NamedTuple):
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
     sun_range_w: Int64Array  # (rows, 2) the most that the sun can move their export on defaults
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
+    overload_w: Int64Array  # (rows, 2) what limits withhold while their head sheds replanning
     baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
     fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed
     lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
@@ -52,7 +53,7 @@ def create_offers(row_count: int) -> Offers:
         (2, len(HORIZONS_S)),
         (2, 2),
         (EXPIRY_BIN_COUNT,),
-        *[(2,)] * 5,
+        *[(2,)] * 6,
     ]
     shapes += [()] * (len(Offers._fields) - len(shapes))
     return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)

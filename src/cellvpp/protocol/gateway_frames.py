@@ -260,7 +260,6 @@ class MeterReading(GatewayFrame, frozen=True):
     kind_change_w: OptionalPerBand = None
     # Of `home_count`, the homes whose net export rests on an estimated load.
     estimated_home_count: Annotated[Int32Array | None, "cells"] = None
-    held_w: OptionalPerCell = None  # the sum of the setpoints in force at those readings
 
 
 class ChangeNotice(GatewayFrame, frozen=True):

@@ -20,6 +20,7 @@ class ShortfallByCause(View, frozen=True):
     unreachable: float = 0.0  # cells or homes are cut off
     no_quorum: float = 0.0  # a group has no head, or could not commit
     unconfirmed: float = 0.0  # power that may have moved, but that no home confirmed
+    overload: float = 0.0  # a node is too busy to raise its homes' limits
 
 
 class PowerByKind(View, frozen=True):

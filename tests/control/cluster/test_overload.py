@@ -3,13 +3,13 @@ import pytest
 
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.cli.status import format_load_shedding
-from cellvpp.control.host.shedding import LoadShedder
+from cellvpp.control.host.shedding import LoadShedder, Priority
 from cellvpp.control.warm_up import create_node
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Acknowledgement, Envelopes, MeterReading
 from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S
-from cellvpp.protocol.requests import GetCapacity, GetCell
+from cellvpp.protocol.requests import DerateFeeder, GetCapacity, GetCell
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
@@ -271,6 +271,25 @@ def test_large_heads_return_to_a_restarted_node_one_at_a_time(monkeypatch):
 
 def count_unforced_lapses(cluster):
     return sum(record.unforced_count for record in list_faults(cluster, Lapses))
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_shortfall_names_overload_for_at_most_the_withheld_power(monkeypatch, is_overloaded):
+    cluster = start_cluster()
+    capacity_mw = cluster.send_request(GetCapacity(), Capacity).down_mw
+    for feeder in range(3):
+        cluster.submit_request(0, DerateFeeder(feeder, 0.1), lambda _: None)
+    cluster.run_for(20)
+    monkeypatch.setattr(
+        LoadShedder,
+        "is_shed",
+        lambda _, priority: is_overloaded and priority >= Priority.REPLANNING,
+    )
+    cluster.run_for(8)
+    feasible, infeasible = (cluster.post_target(mw) for mw in (-capacity_mw, -100))
+    causes = feasible.shortfall_by_cause_mw
+    assert (causes.overload if is_overloaded else causes.capacity) > 0.9 * feasible.shortfall_mw > 1
+    assert infeasible.shortfall_by_cause_mw.capacity > 100 - 2 * capacity_mw
 
 
 def test_requests_for_a_queued_round_add_no_other():

@@ -5,10 +5,8 @@ from cellvpp.simulator.field_events import FieldLink
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages
-from tests.known_issues import mark_known_issue
 
 
-@mark_known_issue("delivered_mw omits a shard whose outcome misses the cutoff")
 def test_delivered_power_opposes_the_target_when_the_outcome_misses_the_report():
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)])
     for _ in range(2):

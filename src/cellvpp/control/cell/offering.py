@@ -13,12 +13,13 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import rotate_setpoints
 from cellvpp.market.flexibility import compute_flexibility, create_flexibility, scale_flexibility
-from cellvpp.market.offers import create_offers
+from cellvpp.market.offers import create_offers, sum_spans
 from cellvpp.market.setpoints import divide_bands
-from cellvpp.numerics.arrays import EV_CHARGER, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Float32Array, Int32Array
 from cellvpp.protocol.forecast import create_forecast
 
 
@@ -93,6 +94,8 @@ class CellOffering:
         self.forecast = self.estimator.complete_offers(offers, now_s)
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)
+        if self._context.is_shed(Priority.REPLANNING):
+            self._estimate_withheld_offers()
         self._estimate_lost_offers()
         self._estimate_lease_age()
         self.memory.commit_round(flexibility.lapse_change_w)
@@ -119,6 +122,20 @@ class CellOffering:
         self.compliance.add_test_setpoints(setpoints_w)
         self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
+
+    def _estimate_withheld_offers(self) -> None:
+        """Sum what the offering devices would add to the offers without limits."""
+        table, powers, flexibility = self._telemetry.table, self._telemetry.powers, self.flexibility
+        baseline_w = flexibility.device_baseline_w
+        ranges_w = (
+            powers.maximum_w - baseline_w,
+            np.maximum(powers.preferred_w, baseline_w) - powers.minimum_w,
+        )
+        is_counted = (self.is_offering & self._is_dispatchable)[table.home]
+        is_counted[self.compliance.unresponsive] = False
+        for side, withheld_w in enumerate((ranges_w - flexibility.device_w) * is_counted):
+            sums_w = sum_spans(withheld_w, table.band_start[::KIND_COUNT])
+            self.offers.overload_w[:, side] = sums_w * (self.offer_fractions[:, side] == 1)
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

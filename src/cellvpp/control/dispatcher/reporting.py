@@ -55,6 +55,8 @@ def build_report(
     discount_w, excess_w = compute_excess_doubt_w(
         np.array([error_w, error_w + other_w]), expected_w, market.home_count
     )
+    # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
+    discount_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)
     if direct_w * target_w >= 0:  # only earlier setpoints can reverse the direction
         discount_w = discount_w.clip(max=abs(direct_w) + estimate.late_w)
     direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
@@ -174,6 +176,7 @@ def _find_causes(
             has_offered = market.links[shard.id].request is not None
             cause = "stale" if market.has_heads(shard) else "no_quorum"
             missing_w[cause] += int(lost_w[feeders].sum()) if has_offered else uncleared_w
+    missing_w["overload"] = int(offers.overload_w[:, side].sum())
     limits_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
     limits_w["unreachable"] += sign * int(execution.delivery.unreached_w.sum())
     limits_w["no_quorum"] += sign * int(execution.share_w @ ~has_answered)

@@ -63,6 +63,7 @@ class OfferTable:
         self._setpoint_w, self._low_w, self._high_w = np.zeros((3, child_count))
         self._share_w = np.zeros(child_count)  # the newest, which slow devices go on approaching
         self._doubt_w = np.zeros((child_count, 2))  # of the last outcome, up and down
+        self._late_w = np.zeros((child_count, 2))  # likewise
         # The largest recent steps of each child's offers, up and down.
         self.rise_w, self.fall_w = np.zeros((2, child_count, 2))
         self._setpoint_expiry_s, self._range_expiry_s = np.full((2, child_count), -np.inf)
@@ -153,6 +154,7 @@ class OfferTable:
         low_w, high_w = np.minimum(low_w, self._share_w), np.maximum(high_w, self._share_w)
         doubt_w = combine_spans_w(estimate.squared_spans_w2[:, None], estimate.independent_w)
         self._doubt_w[has_answered] = (doubt_w + estimate.common_w + estimate.bias_w)[has_answered]
+        self._late_w[has_answered] = estimate.late_w[has_answered]
         np.copyto(self._setpoint_w, setpoint_w, where=has_answered)
         np.copyto(self._low_w, low_w, where=has_answered)
         np.copyto(self._high_w, high_w, where=has_answered)
@@ -162,6 +164,8 @@ class OfferTable:
             copy_rows(
                 estimate, ~has_answered, estimate_holders(holders, count, self._timing, end_s)
             )
+            is_late = ~has_answered & (self._setpoint_expiry_s > end_s)
+            estimate.late_w[is_late] = self._late_w[is_late]
 
     def find_reachable(self, now_s: float) -> BoolArray:
         return np.asarray(self._valid_until_s > now_s)
@@ -206,6 +210,7 @@ class OfferTable:
             lapse_range_w=last.lapse_range_w * is_known[:, None],
             sun_range_w=last.sun_range_w,
             unobserved_range_w=last.sun_range_w,
+            overload_w=last.overload_w * is_known[:, None],
             baseline_w=(last.baseline_w + expired_w) * is_known,
             fallback_w=fallback_w,
             lapse_change_w=lapse_change_w,

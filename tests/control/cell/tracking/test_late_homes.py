@@ -2,7 +2,12 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.false_report import describe_inaccuracy
-from cellvpp.control.cell.tracking.late_homes import AnswerSample, compute_late_fraction
+from cellvpp.control.cell.tracking.late_homes import (
+    AnswerSample,
+    compute_late_fraction,
+    compute_prompt_fraction,
+)
+from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.home_leases import HomeLeases
@@ -34,6 +39,21 @@ def test_small_sample_has_a_higher_bound_that_excludes_the_homes_that_answered()
     assert 0.7 < compute_late_fraction([AnswerSample(20, 3, 1.8)], 4.0) <= 0.85
 
 
+@pytest.mark.parametrize(
+    ("ages_s", "home_count", "expected_fraction"),
+    [
+        ((1.8, 1.8), 1000, 1),
+        ((1.8, 1.8), 10, 0),  # too few homes to bound the longest delay
+        ((1.8, 2.4), 1000, 0),
+        ((1.8, np.nan), 1000, 0.5),
+    ],
+)
+def test_young_readings_prove_that_homes_are_prompt(ages_s, home_count, expected_fraction):
+    counts = np.full(2, home_count)
+    reading = ShardReading(0, None, None, counts, np.array(ages_s), None, None, None)
+    assert compute_prompt_fraction(reading, counts, 4.0) == expected_fraction
+
+
 def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints():
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)])
     for _ in range(2):
@@ -54,7 +74,9 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     tracker = cluster.list_heads(CELL_GROUP)[-1].dispatch._tracker
     tracker._answer_samples.clear()  # as after a failover, which keeps only the mean delay
     report = cluster.post_target(0.04)
-    assert report.delivered_mw < -0.01 < 0 < report.expected_mw
+    cluster.run_for(3.6)
+    assert report.delivered_mw < -0.01
+    assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.005)
 
 
 def test_steady_target_is_short_while_setpoints_expire_on_slow_links(monkeypatch):

@@ -8,6 +8,7 @@ export const SHORTFALL_CAUSES = {
   unreachable: { color: "red", meaning: "cells or homes are cut off" },
   no_quorum: { color: "purple", meaning: "a group has no head, or could not commit" },
   unconfirmed: { color: "grey", meaning: "power may have moved, but no home confirmed it" },
+  overload: { color: "blue", meaning: "a node is too busy to raise its homes' limits" },
 };
 
 /** Return the causes of the report's shortfall, the largest first. */

@@ -15,6 +15,7 @@ from cellvpp.protocol.gateway_frames import NO_ANSWER
 class _Mismatch(NamedTuple):
     start_s: float
     relative_error: float  # of the newest reading that showed it
+    missed_w: float  # the part of the confirmed change that this reading lacked
     has_lasted: bool
     is_interrupted: bool  # by a matching reading that could not refute it
 
@@ -50,14 +51,24 @@ class FieldDetector:
             for each in self._mismatches.keys() & {(gateway.id, False), (gateway.id, True)}:
                 self._mismatches[each] = self._mismatches[each]._replace(is_interrupted=True)
             return False
-        start_s, _, _, is_interrupted = self._mismatches.get(key, (now_s, 0.0, False, False))
+        start_s, *_, is_interrupted = self._mismatches.get(key, (now_s, False))
         duration_s = self._min_interrupted_s if is_interrupted else self._min_duration_s
         has_lasted, relative_error = (
             now_s >= start_s + duration_s,
             error_w / max(abs(confirmed_w), 1),
         )
-        self._mismatches[key] = _Mismatch(start_s, relative_error, has_lasted, is_interrupted)
+        missed_w = np.sign(confirmed_w) * (confirmed_w - change_w[cells].sum())
+        self._mismatches[key] = _Mismatch(
+            start_s, relative_error, max(missed_w, 0), has_lasted, is_interrupted
+        )
         return has_lasted
+
+    def compute_missed_fraction(self, change_w: int) -> float:
+        """Return the part of `change_w` that homes lack if each unrefuted mismatch repeats."""
+        missed_w = sum(
+            each.missed_w for key, each in self._mismatches.items() if key[1] == (change_w > 0)
+        )
+        return min(missed_w / max(abs(change_w), 1), 1.0)
 
     def refute_mismatches(self, reading: ShardReading, command_w: float) -> bool:
         """Apply a `reading` that matches `command_w`. Return whether no mismatch has lasted."""

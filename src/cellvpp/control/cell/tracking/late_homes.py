@@ -2,6 +2,8 @@
 
 A gateway's final acknowledgement shows which fraction of its homes has a round trip below the time
 that it waited. If round trips are uniform from zero, the longest is that time over the fraction.
+Few homes have a short round trip if they share a minimum delay, so the age of the meter readings
+can refute that estimate.
 """
 
 from collections.abc import Iterable
@@ -9,6 +11,9 @@ from statistics import fmean
 from typing import Final, NamedTuple
 
 import numpy as np
+
+from cellvpp.control.cell.tracking.readings import ShardReading
+from cellvpp.numerics.arrays import Int64Array
 
 _DEVIATION_COUNT: Final = 2.0  # standard deviations, for a one-sided confidence of 97.7%
 MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
@@ -43,6 +48,22 @@ def compute_late_fraction(samples: list[AnswerSample], elapsed_s: float) -> floa
         return 0.0
     _, late = _compute_wilson_interval(1 - answered * elapsed_s / delay_s, home_count)
     return min(late, 1 - float(answer_counts.sum()) / home_count)
+
+
+def compute_prompt_fraction(
+    reading: ShardReading, home_counts: Int64Array, elapsed_s: float
+) -> float:
+    """Return the fraction of `home_counts` (cells,) whose readings prove a delay below `elapsed_s`.
+
+    A reading's age is at least its home's delay, and the longest is at most twice the mean.
+    """
+    counts = np.minimum(reading.home_count, home_counts) * np.isfinite(reading.age_s)
+    if not (count := counts.sum()):
+        return 0.0
+    mean_s = np.nan_to_num(reading.age_s) @ counts / count
+    # A uniform delay has a standard deviation of its mean over the root of 3.
+    longest_s = 2 * mean_s * (1 + _DEVIATION_COUNT / (3 * count) ** 0.5)
+    return float(count / home_counts.sum() * (longest_s <= elapsed_s))
 
 
 def _compute_wilson_interval(fraction: float, count: int) -> tuple[float, float]:

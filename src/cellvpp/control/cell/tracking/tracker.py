@@ -27,6 +27,7 @@ from cellvpp.control.cell.tracking.late_homes import (
     MAX_LINK_DELAY_S,
     AnswerSample,
     compute_late_fraction,
+    compute_prompt_fraction,
     estimate_link_delay_s,
 )
 from cellvpp.control.cell.tracking.memory import TrackerMemory
@@ -238,6 +239,10 @@ class Tracker:
             self._add_late_homes(estimate, answers, end_s)
         else:
             estimate.delivered_w[:] = answers.reachable_w
+            missed = self._detector.compute_missed_fraction(int(answers.reachable_w.sum()))
+            missed_w = split_by_side(-missed * answers.reachable_w)
+            estimate.bias_w[:] += missed_w
+            estimate.error_w[:] += missed_w
         estimate.expected_w[:] += estimate.delivered_w
         band_w = commands.band_w * fractions[:, None]
         doubt.add_saturation(estimate, band_w, offers.available_w, self._device_counts)
@@ -308,6 +313,9 @@ class Tracker:
         now_s, timing = self._context.now_s, self._context.timing
         samples = list(self._answer_samples.values())
         fraction = compute_late_fraction(samples, timing.dispatch_interval_s)
+        if reading := self._get_fresh_reading():
+            counts, elapsed_s = answers.reachable_count, timing.dispatch_interval_s
+            fraction = min(fraction, 1 - compute_prompt_fraction(reading, counts, elapsed_s))
         range_w = self.observer.commands.compute_range_w(now_s - timing.target_validity_s)
         range_w *= answers.is_addressed[:, None]
         # Until the delay is measured, `_predict_response` assumes that any home may be late.
