@@ -218,6 +218,7 @@ class ClockQuery(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
     model_version: int  # of that head
     group: int
+    queried_s: float  # by its monotonic clock
 
 
 class ClockReading(HeadMessage, frozen=True):
@@ -225,6 +226,7 @@ class ClockReading(HeadMessage, frozen=True):
 
     node: int
     time: datetime
+    queried_s: float  # of the query
 
 
 class SampleReceipt(HeadMessage, frozen=True):

@@ -8,7 +8,6 @@ def list_false_reports(seed):
     return [each for each in run_seed(seed, has_blocks=True).failures if "false_report" in each]
 
 
-@mark_known_issue("the dispatcher dates a cancellation before the block's start")
 def test_cancellation_ends_a_block_that_started_during_faults():
     assert list_false_reports(50005040) == []
 

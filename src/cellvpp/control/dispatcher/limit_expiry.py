@@ -39,7 +39,7 @@ class LimitExpiry:
         if not due:
             self._readings.clear()
             return set()
-        context.broadcast(ClockQuery(context.topology.index.version, context.group))
+        context.broadcast(ClockQuery(context.topology.index.version, context.group, context.now_s))
         nodes = context.list_nodes(context.group)
         times = [self._readings[node] for node in nodes if node in self._readings]
         return {

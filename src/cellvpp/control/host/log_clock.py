@@ -99,7 +99,7 @@ class LogClock:
         if isinstance(message, ClockQuery):
             node_id, time = self._settings.node_id, self._settings.read_wall_clock()
             reading = ClockReading(
-                message.group, node_id, time, model_version=message.model_version
+                message.group, node_id, time, message.queried_s, model_version=message.model_version
             )
             self._outbox.send_to_node(sender, reading)
         elif isinstance(message, LogClockQuery):

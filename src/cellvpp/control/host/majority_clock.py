@@ -14,20 +14,24 @@ class MajorityClock:
 
     def __init__(self, context: HeadContext) -> None:
         self._context = context
-        self._started_s = self._queried_s = context.now_s
+        self._started_s = context.now_s
         self._offsets_s: dict[int, float] = {}  # by node
+        self._delays_s: dict[int, float] = {}  # the round trip of each offset's reading
         self.request_readings()
 
     def request_readings(self) -> None:
         context = self._context
-        self._queried_s = context.now_s
+        query = ClockQuery(context.topology.index.version, context.group, context.now_s)
         for node_id in context.list_nodes(context.group):
-            context.send_to_node(node_id, ClockQuery(context.topology.index.version, context.group))
+            context.send_to_node(node_id, query)
 
     def handle_reading(self, reading: ClockReading) -> None:
+        """A reading delayed by over `TOLERANCE_S` replaces only one that was delayed more."""
         now_s = self._context.now_s
-        if now_s <= self._queried_s + TOLERANCE_S or reading.node not in self._offsets_s:
+        delay_s = now_s - reading.queried_s
+        if 0 <= delay_s <= max(TOLERANCE_S, self._delays_s.get(reading.node, delay_s)):
             self._offsets_s[reading.node] = reading.time.timestamp() - now_s
+            self._delays_s[reading.node] = delay_s
 
     def read_time(self) -> datetime | None:
         """Return None without a majority of clocks.
