@@ -75,7 +75,7 @@ async def test_record_that_cannot_be_deleted_fails_neither_command_nor_node(monk
     async with start_fake_cluster() as cluster:
         for has_log_quorum in (True, False):
             cluster.has_log_quorum = has_log_quorum
-            path, body = "/v1/nodes/2/drain", {"is_drained": True}
+            path, body = "/v1/feeders/0/derate", {"factor": 0.5, "rating_version": 0}
             assert (await cluster.send_request("POST", path, json=body))[0] == 200
         cluster.has_log_quorum = True
 

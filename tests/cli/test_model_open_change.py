@@ -17,7 +17,8 @@ def test_apply_without_a_difference_fails_if_another_model_is_pending(
     stage, digest, exit_code, tmp_path, monkeypatch
 ):
     active = SimpleNamespace(digest="active")
-    view = SimpleNamespace(change=SimpleNamespace(id=7, version=2, stage=stage, digest=digest))
+    change = SimpleNamespace(id=7, version=2, stage=stage, digest=digest)
+    view = SimpleNamespace(change=change, next_version=3)
     monkeypatch.setattr(model, "_fetch_active_model", lambda _: nullcontext((active, None)))
     monkeypatch.setattr(model, "_compile_model", lambda *_: active)
     monkeypatch.setattr(model, "_print_diff", lambda *_: False)
