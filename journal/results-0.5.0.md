@@ -64,4 +64,17 @@ Each row is one run of `python -m checks.promises`, on 8 to 12 cores of a busy m
   intervals, which is unexplained. Both had slow or missed answers in their first minute, probably while kernels compiled.
 - Data of 0.1.0, 0.2.0, 0.3.0 and 0.4.0, and a backup of 0.4.0, were upgraded, backed up and restored whole at 493ca1ea.
 - `make run` in a fresh clone of 68b1feca had no violation, 24 of 30 intervals on target, one shortfall understated by 72 MW, and a peak of 7,534 MB.
-- The short scorecard at 68b1feca gave the figures in [Results](../docs/results.md#cost-of-the-safety-fixes).
+- The short scorecard at 68b1feca gave the figures [below](#cost-of-the-safety-fixes).
+
+## Cost of the safety fixes
+
+The short scorecard, with seed 1. Pairs are for a town and an uneven town, on three phases.
+
+| row | measure | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- |
+| `envelopes/noon` | solar curtailed | 29.4%, 28.5% | 33.3%, 34.2% |
+| `envelopes/noon-curves` | solar curtailed | 39.0%, 37.7% | 44.0%, 43.6% |
+| `envelopes/noon-polled` | solar curtailed | 45.4%, 45.9% | 63.1%, 63.6% |
+| `envelopes/evening` | EV power served | 65.4%, 75.8% | 38.5%, 46.7% |
+| `dispatch/regulation` | intervals on target | 98.7% | 92.7% |
+| `dispatch/regulation` | mean error at the interval's end | 1.5 MW | 5.1 MW |
