@@ -128,7 +128,8 @@ def check_setpoints_fit_target(record: Record) -> Results:
         if not (target_mw and sent):
             continue
         sign, issued_s = int(np.sign(target_mw)), record.get_issue_time_s(report)
-        total_w = max(sign * total_w for total_w in _list_totals_in_force_w(sent))
+        totals_w = _list_totals_in_force_w(sent, [phase.started_s for phase in record.phases])
+        total_w = max(sign * total_w for total_w in totals_w)
         # Reports give the lapses at the start and the end of the interval. Any later are bounded.
         fallbacks_mw = [previous["fallback_mw"], report["fallback_mw"], report["unconfirmed_mw"]]
         opposing_mw = max(0, *(-sign * fallback_mw for fallback_mw in fallbacks_mw))
@@ -197,13 +198,20 @@ def check_target_expiry(record: Record) -> Results:
             )
 
 
-def _list_totals_in_force_w(frames: list[Frame]) -> list[int]:
-    """Return the sum of one dispatch's setpoints after each correction has reached all shards."""
-    newest_w, totals_w = {}, []
+def _list_totals_in_force_w(frames: list[Frame], fault_starts_s: list[float]) -> list[int]:
+    """Return the sum of one dispatch's setpoints after each correction has reached all shards.
+
+    A fault that starts during a correction can keep it from some shards. No sum counts until each
+    has been sent setpoints again.
+    """
+    newest, totals_w, split_s = {}, [], -np.inf
     for frame, following in pairwise([*frames, None]):
-        newest_w[frame.link] = frame["total_w"]
-        if not following or following.sent_s > frame.sent_s + REORDERING_S / 2:
-            totals_w.append(sum(newest_w.values()))
+        newest[frame.link] = frame
+        if totals_w and any(abs(frame.sent_s - each) < REORDERING_S / 2 for each in fault_starts_s):
+            split_s = frame.sent_s - REORDERING_S / 2
+        is_last = not following or following.sent_s > frame.sent_s + REORDERING_S / 2
+        if is_last and all(each.sent_s > split_s for each in newest.values()):
+            totals_w.append(sum(each["total_w"] for each in newest.values()))
     return totals_w
 
 
