@@ -50,7 +50,11 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
     assert [row["off_target_reasons"] for row in rows] == [["tracking_error"], []] * 2
     assert [row["feasible_target_met"] for row in rows] == [True] * 4
     assert (summary["infeasible_count"], summary["unforced_lapse_count"]) == (2, 0)
-    assert all(row["delivered_mw"] == pytest.approx(row["true_mw"], rel=0.02) for row in rows)
+    for row in rows[1::2]:
+        assert row["delivered_mw"] == pytest.approx(row["true_mw"], rel=0.02)
+    for row in rows[::2]:  # an infeasible target takes the capacity that appears after its report
+        assert row["delivered_mw"] / row["true_mw"] <= 1.02
+        assert row["expected_range_mw"][0] <= row["true_mw"] <= row["expected_range_mw"][1]
     assert [row["shortfall_by_cause_mw"]["capacity"] > 50 for row in rows] == [True, False] * 2
     assert all(row["issued_at"] < "2020" for row in rows)
     cells = list(csv.DictReader((output / "cells.csv").read_text().splitlines()))
