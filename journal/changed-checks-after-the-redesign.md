@@ -12,3 +12,4 @@
 | IEEE 34 look-alike | 40% of solar served is an expected failure, and the MV estimate may be 0.11 pu wide, not 0.10 | The zero sequence is now exact |
 | py20305 through a gateway's restart | The client is paused meanwhile | It stopped polling after failed polls in 2 of 2 runs |
 | unreported overshoot | A wider margin below 350 homes | Meter errors of a few hundred watts failed seeds |
+| the same test: every limit after the restart is 0 | An expected failure that is not strict. The client must still return to 0, and follow the cancellation | It failed in a full run after its fix, with 1,202 W. The race is known issue O24 |

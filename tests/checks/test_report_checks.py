@@ -38,6 +38,7 @@ def test_setpoints_may_pass_the_target_only_by_an_opposing_lapse(fallback_kw, to
         list_frames=lambda _: frames,
         get_issue_time_s=lambda _: 0,
         count_elements=lambda _: 10,
+        phases=[],
     )
     assert [has_passed for has_passed, _ in check_setpoints_fit_target(record)] == [expected]
 

@@ -94,6 +94,11 @@ def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
     assert list_safety_failures(seed) == []
 
 
+@mark_known_issue("the first envelopes permit an overvoltage; the cause is not traced")
+def test_first_envelopes_of_a_cluster_are_safe():
+    assert list_safety_failures(47000125) == []
+
+
 def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():
     assert list_safety_failures(35100148) == []
 
