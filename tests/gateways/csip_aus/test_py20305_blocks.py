@@ -6,12 +6,13 @@ import signal
 import sys
 from datetime import UTC, datetime
 
+import pytest
+
 from cellvpp.api.client import Client
 from cellvpp.protocol.schedule import Block
 from cellvpp.runtime.credentials import read_client_config
 from checks.harness.processes import block_until
 from tests.gateways.csip_aus.test_py20305 import TIMEOUT_S, read_limits, start_process
-from tests.known_issues import mark_known_issue
 from tests.live_cluster import create_command, run_command, start_cluster, write_scenario
 
 
@@ -75,5 +76,6 @@ def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(
         assert "HTTP 4" not in log.read_text()
 
     # The mark applies only from here, so a failure above is not expected. The bug is a race.
-    request.applymarker(mark_known_issue("a restart can interrupt the block", is_strict=False))
+    reason = "a restart can interrupt the block"
+    request.applymarker(pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError))
     assert restarted_limits_w == {0}
