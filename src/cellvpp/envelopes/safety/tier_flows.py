@@ -22,19 +22,22 @@ def solve_tiers(
     injected_va: Phasors,
     offset_pu: Float32Array | float,
     tap_pu: Float32Array | None = None,
+    relief_va: Phasors | float = 0.0,
 ) -> Solution:
     """Solve the feeders, then the cells, and then the feeders with the cells' losses.
 
     `offset_pu`, of shape (cells, P), corrects the currents. The voltages do not include it.
+    `relief_va`, of shape (ports,), is exported at the MV side of the cells' transformers.
     """
     cells, feeders = tiers.cells.trees, tiers.feeders.trees
     port_w, port_var = tiers.sum_ports(np.stack([injected_va.real, injected_va.imag]))
-    first_pu, _ = solve_flows(feeders, port_w + np.complex64(1j) * port_var, tiers.source_pu)
+    port_va = port_w + np.complex64(1j) * port_var + relief_va
+    first_pu, _ = solve_flows(feeders, port_va, tiers.source_pu)
     if tap_pu is None:
         tap_pu = tiers.compute_tap_rise_pu(first_pu)
     source_pu = (tiers.refer_to_cells(first_pu + tap_pu) + offset_pu).clip(0.8, 1.2)
     voltage_pu, flow_va = solve_flows(cells, injected_va, source_pu)
-    port_va = flow_va[cells.bus_start[:-1]].ravel()
+    port_va = flow_va[cells.bus_start[:-1]].ravel() + relief_va
     feeder_pu, feeder_va = solve_flows(feeders, port_va, tiers.source_pu)
     feeder_pu += tap_pu
     voltage_pu += cells.expand_to_buses(tiers.refer_to_cells(feeder_pu) - source_pu)
