@@ -2,6 +2,7 @@
 
 import pytest
 
+from cellvpp.deployment.provisioning import get_host_directory
 from checks.harness.processes import run_cli
 from tests.backup.support import create_operator, read_node_state, run_restore, write_backup
 
@@ -48,3 +49,11 @@ def test_history_goes_to_every_replica_that_keeps_it(tmp_path):
         assert {copy.parents[2].name for copy in copies} == {f"node-{each}" for each in node_ids}
         assert {copy.read_bytes() for copy in copies} == {b"rows"}
         assert len({copy.stat().st_ino for copy in copies}) == 1
+
+
+def test_restored_fleet_keeps_its_field_plan(tmp_path):
+    operator = create_operator(tmp_path)
+    restored = run_restore(write_backup(operator, tmp_path / "backup"), tmp_path / "restored")
+
+    original, copy = (get_host_directory(each, "field") for each in (operator, restored))
+    assert copy.field_plan_file.read_bytes() == original.field_plan_file.read_bytes()

@@ -41,7 +41,7 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
-from cellvpp.deployment.provisioning import get_host_directory, renew_secrets
+from cellvpp.deployment.provisioning import distribute_field_plan, get_host_directory, renew_secrets
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import GridIds
 from cellvpp.grid.model import Grid
@@ -100,6 +100,7 @@ def restore_cluster(
             host.store.link_files(operator.store, digests)
         _distribute_history(backup, index, _get_placement(checkpoints), directories)
         if config.tls:  # last, because a host's directory can start once it has a cluster file
+            distribute_field_plan(operator)
             renew_secrets(operator, None, (), ())
     return index
 

@@ -10,7 +10,11 @@ from cellvpp.cli.host_options import HostsPath, print_hosts
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
-from cellvpp.deployment.provisioning import get_host_directory, initialise_cluster, list_host_names
+from cellvpp.deployment.provisioning import (
+    distribute_field_plan,
+    initialise_cluster,
+    list_host_names,
+)
 from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
@@ -50,8 +54,8 @@ def run_command(
     operator = ClusterDirectory(output_directory)
     config = initialise_cluster(operator, spec, hosts)
     if isinstance(settings, Scenario):
-        for host in (host for host in hosts if host.fleets):
-            write_field_plan(get_host_directory(operator, host.name), create_field_plan(settings))
+        write_field_plan(operator, create_field_plan(settings))
+        distribute_field_plan(operator)
     typer.echo(f"Wrote {output_directory}. It holds the authority's key: keep it off the hosts.")
     typer.echo("Copy each of these directories to its host:")
     print_hosts(config, list_host_names(config), output_directory)

@@ -67,6 +67,7 @@ class ClusterDirectory:
         self.client_file = path / "client.json"
         self.ca_file = path / "ca.pem"
         self.tokens_file = path / TOKENS_FILE
+        self.field_plan_file = path / "field-plan.json"
         self.records = path / "records"
         self.logs = path / "logs"
         mapped_path = path / "mapped-model" if self.host_file.exists() else None

@@ -230,6 +230,14 @@ def distribute_tokens(operator: ClusterDirectory, tokens: Tokens) -> None:
     operator.save_tokens(tokens)
 
 
+def distribute_field_plan(operator: ClusterDirectory) -> None:
+    """Copy the scenario's field plan, if there is one, to each host of a simulated fleet."""
+    gateways = operator.load_config().gateways if operator.field_plan_file.exists() else ()
+    for host_name in {gateway.host for gateway in gateways if not gateway.is_external}:
+        path = get_host_directory(operator, host_name).field_plan_file
+        write_file_atomically(path, operator.field_plan_file.read_bytes())
+
+
 def distribute_config(operator: ClusterDirectory, config: ClusterConfig) -> None:
     """Write the gateways' manifests, the model and then `config` into the hosts' directories.
 

@@ -318,7 +318,13 @@ class LimitTable(Entry, frozen=True, tag=30):
     repeat_versions: dict[int, int] = {}  # by key of `limits`: the newest that set it unchanged
     lift_versions: dict[str, int] = {}  # by name, of the newest lifts, oldest first
     unnamed_lift_version: int = 0  # the newest that `lift_versions` omits, unless that is empty
-    set_times: dict[int, LogTime] = {}  # by key of `limits`; 0.5.0 stored none
+
+
+class LimitTimers(Entry, frozen=True, tag=62):
+    """Replaces the time that each timed operator limit had left at `time`."""
+
+    time: LogTime
+    remaining_s: dict[int, float]  # by key of `LimitTable.limits`
 
 
 class OfflineLoads(Entry, frozen=True, tag=32):
@@ -405,6 +411,7 @@ DispatcherEntry = (
     ModelEntry
     | ModelChange
     | LimitTable
+    | LimitTimers
     | Plan
     | Reported
     | Metered
@@ -479,3 +486,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     feeders: ChildEvidence | None = None
     schedules: dict[str, Schedule] = {}  # by resource
     last_post: tuple[str, int] | None = None  # its client and sequence; None from 0.5.0 and earlier
+    limit_timers: LimitTimers | None = None

@@ -1,6 +1,6 @@
 """The part of a scenario that fleet processes play, as a file in their data directory."""
 
-from typing import Any, Final
+from typing import Any
 
 import msgspec
 
@@ -10,8 +10,6 @@ from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
-
-_FILE_NAME: Final = "field-plan.json"
 
 
 class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,10 +50,10 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
 
 
 def write_field_plan(directory: ClusterDirectory, plan: FieldPlan) -> None:
-    write_file_atomically(directory.path / _FILE_NAME, msgspec.json.encode(plan))
+    write_file_atomically(directory.field_plan_file, msgspec.json.encode(plan))
 
 
 def read_field_plan(directory: ClusterDirectory) -> FieldPlan:
     """Return the stored plan. Without one, the homes stay at noon and no event plays."""
-    path = directory.path / _FILE_NAME
+    path = directory.field_plan_file
     return msgspec.json.decode(path.read_bytes(), type=FieldPlan) if path.exists() else FieldPlan()

@@ -5,9 +5,9 @@ from datetime import timedelta
 
 import pytest
 
+from cellvpp.control.dispatcher.limit_expiry import LOG_PERIOD_S
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
-from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -67,15 +67,20 @@ def test_limit_outlasts_a_failover_while_every_clock_is_ahead():
     assert not head.state.limit_table.limits
 
 
-@mark_known_issue("a step of every clock during a restart equals a longer outage")
-def test_limit_outlasts_a_restart_of_every_node_while_every_clock_is_ahead():
+@pytest.mark.parametrize(("outage_s", "is_ahead"), [(0, True), (30, False)])
+def test_limit_runs_for_its_whole_duration_through_a_restart_of_every_node(outage_s, is_ahead):
     cluster = start_cluster()
-    expires_at = cluster.read_wall_clock() + timedelta(seconds=60)
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=90)
     set_limit(cluster, cells=(0,), export_limit_mw=0, expires_at=expires_at)
+    cluster.run_for(45)
     for node in cluster.nodes:
         node.kill(False)
-        offset_clock(cluster, node, range(len(cluster.nodes)))
+        offset_clock(cluster, node, range(len(cluster.nodes) * is_ahead))
+    cluster.run_for(outage_s)
+    for node in cluster.nodes:
         node.start()
-    cluster.run_for(20)
+    cluster.run_for(44)
 
     assert list_limits(cluster).limits
+    cluster.run_for(LOG_PERIOD_S + 5)
+    assert not list_limits(cluster).limits

@@ -45,7 +45,7 @@ class LimitCoordinator:
         self._proposed = state.limit_table  # the newest, which may not have committed yet
         self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
         self._divisions: dict[int, Division] = {}  # by the version of each limit
-        self._expiry = LimitExpiry(context)
+        self._expiry = LimitExpiry(context, state.limit_timers)
         self._next_usage = NextLimitUsage(context, state)
         self._comparison_deadline_s = context.now_s + context.timing.renewal_s
         self._uncompared_ids: set[int] = set()  # of the shards that may have a newer table
@@ -116,10 +116,8 @@ class LimitCoordinator:
                 self._refuse_request(refusal, respond)
                 return
             version = self._compute_next_version()
-            set_times = {key: time for key, time in table.set_times.items() if key in others}
-            set_times[version] = self._context.create_log_time()
-            limits = others | {version: limit}
-            table = replace(table, version=version, limits=limits, set_times=set_times)
+            table = replace(table, version=version, limits=others | {version: limit})
+            self._expiry.update_timers(table)
         elif not is_outdated:
             # The limit keeps its key, but a delayed request for other terms must now conflict.
             next_version = self._compute_next_version()

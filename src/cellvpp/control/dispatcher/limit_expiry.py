@@ -1,24 +1,33 @@
-"""Decides when an operator limit has expired, so that no step of one wall clock lifts it.
+"""Decides when an operator limit has expired, so that no step of a wall clock lifts it.
 
-Its time must have passed on a majority of the dispatcher's nodes. Those may share a machine, so the
-time that remained when it was set must also have passed on the heads' monotonic clocks. Only after
-a restart of every replica do the wall clocks say how much of that has passed.
+Invariant: a limit ends only once its time has passed on a majority of the dispatcher's nodes, and
+its duration has passed on the heads' monotonic clocks.
+
+After a restart of every replica, an outage cannot be told from a step of every wall clock. Timers
+then continue from their last logged values, so a limit ends late by the outage, and never early.
 """
 
 from datetime import datetime
+from typing import Final
 
 from cellvpp.control.host.context import HeadContext
-from cellvpp.protocol.entries import LimitTable
+from cellvpp.protocol.entries import LimitTable, LimitTimers
 from cellvpp.protocol.messages import ClockQuery, ClockReading
+
+LOG_PERIOD_S: Final = 10.0  # of the timers, while one runs
 
 
 class LimitExpiry:
     """Asks for the other nodes' clocks only while a limit is due by this node's."""
 
-    def __init__(self, context: HeadContext) -> None:
+    def __init__(self, context: HeadContext, timers: LimitTimers | None) -> None:
         self._context = context
         self._deadlines_s: dict[int, float] = {}  # monotonic, by the version of each limit
         self._readings: dict[int, datetime] = {}  # by node
+        self._log_due_s = context.now_s
+        if timers:
+            logged_s = context.convert_log_time(timers.time).latest_s
+            self._deadlines_s = {key: logged_s + left for key, left in timers.remaining_s.items()}
 
     def handle_reading(self, reading: ClockReading) -> None:
         self._readings[reading.node] = reading.time
@@ -26,11 +35,8 @@ class LimitExpiry:
     def find_expired_versions(self, table: LimitTable) -> set[int]:
         """Call this periodically, because the other nodes' readings arrive after a call."""
         context, now = self._context, self._context.settings.read_wall_clock()
-        expiries = {key: each.expires_at for key, each in table.limits.items() if each.expires_at}
-        self._deadlines_s = {
-            key: self._deadlines_s.get(key) or self._compute_deadline_s(table, key, expires_at)
-            for key, expires_at in expiries.items()
-        }
+        expiries = _list_expiries(table)
+        self.update_timers(table)
         due = {
             key: expires_at
             for key, expires_at in expiries.items()
@@ -48,7 +54,20 @@ class LimitExpiry:
             if 2 * sum(expires_at <= time for time in times) > len(nodes)
         }
 
-    def _compute_deadline_s(self, table: LimitTable, key: int, expires_at: datetime) -> float:
-        set_time = table.set_times.get(key) or self._context.create_log_time()
-        set_s = self._context.convert_log_time(set_time).expected_s
-        return set_s + expires_at.timestamp() - set_time.unix_s
+    def update_timers(self, table: LimitTable) -> None:
+        """Start a timer for each new limit of `table`, and log the timers if that is due."""
+        context, now_s = self._context, self._context.now_s
+        now, expiries = context.settings.read_wall_clock(), _list_expiries(table)
+        is_due = now_s >= self._log_due_s or not expiries.keys() <= self._deadlines_s.keys()
+        self._deadlines_s = {
+            key: self._deadlines_s.get(key, now_s + (expires_at - now).total_seconds())
+            for key, expires_at in expiries.items()
+        }
+        if expiries and is_due:
+            self._log_due_s = now_s + LOG_PERIOD_S
+            remaining_s = {key: end_s - now_s for key, end_s in self._deadlines_s.items()}
+            context.commit(LimitTimers(context.create_log_time(), remaining_s), lambda: None)
+
+
+def _list_expiries(table: LimitTable) -> dict[int, datetime]:
+    return {key: limit.expires_at for key, limit in table.limits.items() if limit.expires_at}

@@ -25,6 +25,7 @@ from cellvpp.protocol.entries import (
     EpochStart,
     Finalised,
     LimitTable,
+    LimitTimers,
     LoggedOperation,
     Metered,
     ModelChange,
@@ -49,6 +50,7 @@ class DispatcherState:
         self.change: ModelChange | None = None  # the newest
         self.change_ids: dict[str, int] = {}  # by request id, for all changes
         self.limit_table = LimitTable()
+        self.limit_timers: LimitTimers | None = None
         self.last_sequence = 0
         self.last_epoch = 0
         self.open_plan: Plan | None = None
@@ -79,7 +81,9 @@ class DispatcherState:
                 self.feeders, self.baselines_w = feeders, None
             case Metered() | Finalised() as metered:
                 self._add_metered(metered)
-            case LoggedOperation() | Drains() | LimitTable() | Schedule() as command:
+            case (
+                LoggedOperation() | Drains() | LimitTable() | LimitTimers() | Schedule() as command
+            ):
                 self._apply_command(command)
             case ModelChange() as change:
                 self.change, self.change_ids[change.request_id] = change, change.id
@@ -113,6 +117,7 @@ class DispatcherState:
             change=self.change,
             change_ids=self.change_ids,
             limit_table=self.limit_table,
+            limit_timers=self.limit_timers,
             drains=self.drains,
             operations=self.operator_log.operations,
             previous_client_sequence=self._previous_client_sequence,
@@ -130,6 +135,7 @@ class DispatcherState:
         if self.change:  # releases up to 0.4.0 stored no other request id
             self.change_ids[self.change.request_id] = self.change.id
         self.limit_table, self.drains = header.limit_table, header.drains
+        self.limit_timers = header.limit_timers
         self.operator_log = OperatorLog(header.operations)
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
@@ -146,7 +152,9 @@ class DispatcherState:
             for report in self.archive.list_page(ListReports(1000, descending=True)).dispatches:
                 self._await_metered(report)
 
-    def _apply_command(self, entry: LoggedOperation | Drains | LimitTable | Schedule) -> None:
+    def _apply_command(
+        self, entry: LoggedOperation | Drains | LimitTable | LimitTimers | Schedule
+    ) -> None:
         match entry:
             case LoggedOperation(operation):
                 self.operator_log.store_operation(operation)
@@ -154,6 +162,8 @@ class DispatcherState:
                 self.drains = entry
             case LimitTable():
                 self.limit_table = entry
+            case LimitTimers():
+                self.limit_timers = entry
             case Schedule():
                 self.schedules[entry.resource] = entry
 
