@@ -125,19 +125,33 @@ def test_target_that_was_held_up_between_nodes_is_dropped():
     assert cluster.send_request(ListReports(), ReportPage).dispatches == []
 
 
-def test_share_that_arrives_after_the_cutoff_is_not_actuated():
+def deliver_late_shares(delay_s):
+    """Return the report, and the setpoints of shares that arrive `delay_s` after their post."""
     cluster = start_cluster()
-    held = hold_messages(cluster, Shares)
+    held, release_s = hold_messages(cluster, Shares), cluster.loop.now_s + delay_s
     report = cluster.post_target(-0.5)
     assert report.shortfall_by_cause_mw.no_quorum == -report.unconfirmed_mw > 0
     assert report.unavailable_cell_count > 0
+    cluster.loop.run_until(release_s)
     frames = record_messages(cluster, Setpoints)
-    release_packets(cluster, held)
+    release_packets(cluster, [packet for packet in held if not packet.message.terms.correction])
     hold_packets(
         cluster, lambda item: isinstance(item.message, Shares) and item.message.terms.correction
     )
     cluster.run_for(1)
-    assert held and not frames
+    assert held
+    return report, frames
+
+
+def test_share_that_arrives_after_its_interval_is_not_actuated():
+    assert not deliver_late_shares(4.05)[1]
+
+
+def test_share_that_misses_the_report_is_actuated_inside_its_range():
+    report, frames = deliver_late_shares(3.0)
+    late_w = sum({frame.shard: int(frame.change_w.sum()) for frame in frames}.values())
+    assert late_w / 1e6 == pytest.approx(report.unconfirmed_mw, abs=0.001)
+    assert report.expected_range_mw[0] <= report.confirmed_mw + late_w / 1e6
 
 
 def test_other_cells_make_up_for_cut_cells_without_overshoot():

@@ -324,7 +324,7 @@ MUTANTS = {
         "control.share_link",
         "token_s + message.start_within_s",
         "context.now_s + message.start_within_s",
-        "control/test_dispatch.py::test_share_that_arrives_after_the_cutoff_is_not_actuated",
+        "control/test_dispatch.py::test_share_that_arrives_after_its_interval_is_not_actuated",
     ),
     "range-has-no-independent-spans": Mutant(
         "market.shortfall",

@@ -12,14 +12,25 @@ from cellvpp.protocol.messages import Shares, Summary
 class Deadlines(NamedTuple):
     """A dispatch's deadlines on the local clock."""
 
-    start_s: float  # the report's cutoff: no share is passed on or actuated after it
+    cutoff_s: float  # the report counts a share without an outcome by then as unconfirmed
+    start_s: float  # no share is passed on or actuated after it
     expiry_s: float  # the end of the target's validity
+
+
+def create_deadlines(context: HeadContext, cutoff_s: float, expiry_s: float) -> Deadlines:
+    """Return the deadlines of shares that are sent now. They may start until the next are due."""
+    start_s = max(context.now_s + context.timing.dispatch_interval_s, cutoff_s)
+    return Deadlines(cutoff_s, min(start_s, expiry_s), expiry_s)
 
 
 def read_deadlines(context: HeadContext, message: Shares) -> Deadlines | None:
     """Return the deadlines of `message`, or None if it is late or was meant for another head."""
     token_s = message.token.time_s
-    deadlines = Deadlines(token_s + message.start_within_s, token_s + message.duration_s)
+    deadlines = Deadlines(
+        token_s + message.answer_within_s,
+        token_s + message.start_within_s,
+        token_s + message.duration_s,
+    )
     is_current = context.is_own_token(message.token) and context.now_s <= deadlines.start_s
     return deadlines if is_current else None
 
@@ -56,6 +67,7 @@ class ShareLink:
                     self._group,
                     sequence,
                     request.token,
+                    margins.compute_duration_s(request, deadlines.cutoff_s),
                     margins.compute_duration_s(request, deadlines.start_s),
                     margins.compute_duration_s(request, deadlines.expiry_s),
                     present,

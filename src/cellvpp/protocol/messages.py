@@ -93,11 +93,12 @@ class Grants(HeadMessage, frozen=True):
 
 
 class Shares(HeadMessage, frozen=True):
-    """Part of a dispatch. Both durations count from the token's time."""
+    """Part of a dispatch. Its durations count from the token's time."""
 
     sequence: int
     token: Token
-    start_within_s: float  # afterwards the share may have moved elsewhere
+    answer_within_s: float  # a later outcome misses the report
+    start_within_s: float  # afterwards newer shares are due
     duration_s: float
     present: BoolArray
     share_w: Int64Array

@@ -6,6 +6,7 @@ from cellvpp.audit.records import Lapses
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import Target
@@ -23,6 +24,7 @@ from tests.control.cluster.test_overload import (
 from tests.control.model_change.support import compile_change, list_faults, start_change
 from tests.control.support import start_cluster
 from tests.known_issues import mark_known_issue
+from tests.simulator.virtual.clusters import record_messages
 
 SLOW_RECOVERY = mark_known_issue("disks or nodes lack the spare time to recover")
 SHORT_LEASES = mark_known_issue("a shard's first leases end before its next round")
@@ -51,7 +53,7 @@ def start_loaded_cluster(scenario, load, **options):
     return cluster
 
 
-@pytest.mark.parametrize("fsync_s", [0.2, pytest.param(0.4, marks=SLOW_RECOVERY)])
+@pytest.mark.parametrize("fsync_s", [0.2, 0.4, 0.5])
 def test_loss_of_a_node_costs_at_most_one_interval_on_slow_disks(fsync_s):
     lost_counts = []
     for node_id in range(3):
@@ -62,6 +64,21 @@ def test_loss_of_a_node_costs_at_most_one_interval_on_slow_disks(fsync_s):
         cluster.loop.call_later(4.1, cluster.kill_node, node_id)
         lost_counts.append(count_lost_intervals(cluster))
     assert max(lost_counts) <= 1
+
+
+def test_shares_are_actuated_on_disks_that_are_too_slow_for_the_report():
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        node.fsync_s = 0.7
+    cluster.run_for(8)
+    desk, frames = VirtualDesk(cluster), record_messages(cluster, Setpoints)
+    for index, target_mw in enumerate([-0.2, -0.3] * 3):
+        frames.clear()
+        desk.post_target(index, Target(0, target_mw))
+        cluster.run_for(INTERVAL_S)
+        change_w = sum({frame.shard: int(frame.change_w.sum()) for frame in frames}.values())
+        assert change_w / 1e6 == pytest.approx(target_mw, abs=0.02)
+        assert desk.records[-1].report
 
 
 @pytest.mark.parametrize(

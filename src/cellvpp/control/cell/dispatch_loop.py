@@ -21,7 +21,7 @@ from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.log_clock import Instant
 from cellvpp.control.host.shedding import Priority
-from cellvpp.control.share_link import Deadlines, read_deadlines
+from cellvpp.control.share_link import Deadlines, create_deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
@@ -108,7 +108,7 @@ class DispatchLoop:
                 self._restart_dispatch(active, message, deadlines)
                 return
             if message.terms.correction <= active.correction:
-                active.deadlines = active.deadlines._replace(start_s=deadlines.start_s)
+                active.deadlines = active.deadlines._replace(cutoff_s=deadlines.cutoff_s)
                 active.is_outcome_due = True
                 self._send_outcome(active)
             self._apply_correction(message)
@@ -153,7 +153,8 @@ class DispatchLoop:
             left_s = (self._convert_logged_expiry().earliest_s - now_s) / timing.margins.rate_ratio
             if left_s > timing.retry_s and self._offering.is_offering.any():
                 started_s = self._context.convert_log_time(shares.command.logged_at).expected_s
-                deadlines = Deadlines(now_s + min(timing.report_cutoff_s, left_s), now_s + left_s)
+                cutoff_s = now_s + min(timing.report_cutoff_s, left_s)
+                deadlines = create_deadlines(self._context, cutoff_s, now_s + left_s)
                 self._resume_dispatch(shares, started_s, deadlines)
 
     def handle_feedback(self) -> None:
@@ -431,7 +432,7 @@ class DispatchLoop:
 
     def _request_outcome(self, active: ActiveDispatch) -> None:
         """Until the cutoff, the report may still be waiting for another shard."""
-        is_open = self._context.now_s < active.deadlines.start_s and not active.correction
+        is_open = self._context.now_s < active.deadlines.cutoff_s and not active.correction
         active.is_outcome_due |= is_open
 
     def _send_outcome(self, active: ActiveDispatch) -> None:
@@ -439,7 +440,8 @@ class DispatchLoop:
         context, offering, states = self._context, self._offering, active.is_final.values()
         due_s = active.started_s + _ANSWER_POINT * context.timing.retry_s
         if None in states:
-            due_s = active.deadlines.start_s - context.timing.retry_s / 2
+            due_s = active.deadlines.cutoff_s - context.timing.retry_s / 2
+            due_s = max(due_s, active.started_s + context.timing.retry_s / 4)  # after a late start
         if active is not self.active or not active.is_outcome_due:
             return
         if context.now_s < due_s and not all(states):

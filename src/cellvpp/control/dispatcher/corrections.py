@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
-from cellvpp.control.share_link import Deadlines
+from cellvpp.control.share_link import create_deadlines
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
 from cellvpp.numerics.arrays import Int64Array
@@ -71,7 +71,7 @@ class Corrector:
             if not is_material_change(int(share_w.sum()) - kept_w, kept_w, market.home_count):
                 return False
         self._correction, self._share_w = self._correction + 1, share_w
-        deadlines = Deadlines(min(now_s + CORRECTION_PERIOD_S, self._expiry_s), self._expiry_s)
+        deadlines = create_deadlines(self._context, now_s + CORRECTION_PERIOD_S, self._expiry_s)
         for shard in sorted(market.find_addressed_shards(share_w)):
             market.send_shares(shard, self._plan, share_w, deadlines, self._correction)
         return True

@@ -39,7 +39,7 @@ class Execution:
 
     def start(self) -> None:
         self._send_until_due()
-        self._context.call_later(self.deadlines.start_s - self._context.now_s, self._stop_waiting)
+        self._context.call_later(self.deadlines.cutoff_s - self._context.now_s, self._stop_waiting)
         if not self._unanswered_shards:
             self.finish()
 

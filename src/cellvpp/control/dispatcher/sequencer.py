@@ -12,6 +12,7 @@ target is refused too, at any node and by any later head.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
@@ -25,13 +26,14 @@ from cellvpp.control.dispatcher.reporting import build_report
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
-from cellvpp.control.share_link import Deadlines
+from cellvpp.control.share_link import create_deadlines
 from cellvpp.protocol.entries import Plan, PlanOrigin, Reported
 from cellvpp.protocol.messages import Call
 from cellvpp.protocol.requests import PostTarget, Refusal
 from cellvpp.protocol.views import Report
 
 MAX_QUEUED_TARGETS: Final = 16
+_COMMIT_SAMPLE_COUNT: Final = 4  # the longest of these predicts the commit of a report
 _TIMER_MARGIN_S: Final = 1e-3  # so that a timer for the start of a block runs inside that block
 
 
@@ -68,6 +70,7 @@ class Sequencer:
         self._on_report = on_report
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
+        self._commit_durations_s = deque([0.0], _COMMIT_SAMPLE_COUNT)
         # A new head waits for every shard's offers, then for those of shards that have heads,
         # whose first poll of slow homes takes over a second, and then for a retry.
         cutoff_s = context.timing.report_cutoff_s
@@ -183,14 +186,16 @@ class Sequencer:
             if self.corrector:
                 self.corrector.stop()
             plan = self._create_plan(target)
-            started_s = self._context.now_s
+            self._commit_entry(plan, lambda: self._execute_plan(plan, target))
 
-            def execute_plan() -> None:
-                # On a slow node, the report's commit and its return each take about as long again.
-                target.report_due_s -= 2 * (self._context.now_s - started_s)
-                self._execute_plan(plan, target)
+    def _commit_entry(self, entry: Plan | Reported, on_commit: Callable[[], None]) -> None:
+        started_s = self._context.now_s
 
-            self._context.commit(plan, execute_plan)
+        def record_duration() -> None:
+            self._commit_durations_s.append(self._context.now_s - started_s)
+            on_commit()
+
+        self._context.commit(entry, record_duration)
 
     def _create_plan(self, target: _Target) -> Plan:
         context = self._context
@@ -237,11 +242,13 @@ class Sequencer:
 
     def _create_execution(self, plan: Plan, target: _Target) -> Execution:
         context, timing = self._context, self._context.timing
-        # After a failover, a full cutoff would end after the caller's timeout.
-        remaining_s = max(target.report_due_s - context.now_s, timing.retry_s)
+        # After a failover or on slow disks, a full cutoff would end after the caller's timeout.
+        # `report_due_s` has a margin of `retry_s`, half of which is for the report's commit.
+        commit_s = max(max(self._commit_durations_s) - timing.retry_s / 2, 0)
+        remaining_s = max(target.report_due_s - commit_s - context.now_s, timing.retry_s)
         cutoff_s = min(remaining_s, timing.report_cutoff_s)
         expiry_s = min(target.posted_s + timing.target_validity_s, target.expiry_s)
-        deadlines = Deadlines(context.now_s + cutoff_s, expiry_s)
+        deadlines = create_deadlines(context, context.now_s + cutoff_s, expiry_s)
         return Execution(
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
@@ -267,7 +274,7 @@ class Sequencer:
             times_s = execution.end_s, execution.deadlines.expiry_s
             self.corrector = Corrector(self._context, self._market, plan, share_w, *times_s)
         self._market.memory.commit_table()
-        self._context.commit(Reported(report), answer)
+        self._commit_entry(Reported(report), answer)
 
 
 def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:

@@ -64,7 +64,7 @@ class FeederHead:
         match message:
             case Shares():
                 self.dispatch.handle_shares(message)
-                cutoff_s = message.token.time_s + message.start_within_s
+                cutoff_s = message.token.time_s + message.answer_within_s
                 self._outcome_due_s = cutoff_s - self.context.timing.retry_s / 2
             case Outcome():
                 self.dispatch.handle_outcome(message)
