@@ -151,6 +151,13 @@ class Primaries(NamedTuple):
         return np.resize(self.has_grounded_primary, cell_count).astype(np.bool_)
 
 
+class SiteRatings(NamedTuple):
+    """By home: limits on several of its powers together. 0 stands for none."""
+
+    inverter_kw: Float32Array = _EMPTY  # of one inverter for both its solar system and its battery
+    site_import_limit_kw: Float32Array = _EMPTY  # on its devices and its load
+
+
 # By field of `Grid`: the record's type, and the kind of element that it describes.
 EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "supplies": (Supplies, "cells"),
@@ -161,4 +168,5 @@ EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "voltage_margins": (VoltageMargins, "mv_buses"),
     "grounding": (Grounding, "mv_buses"),
     "primaries": (Primaries, "cells"),
+    "site_ratings": (SiteRatings, "homes"),
 }

@@ -15,6 +15,7 @@ from cellvpp.grid.equipment import (
     Grounding,
     Primaries,
     Regulators,
+    SiteRatings,
     Substations,
     Supplies,
     VoltageMargins,
@@ -28,7 +29,7 @@ from cellvpp.grid.names import (
     get_default_prefix,
     get_stored_name,
 )
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
+from cellvpp.numerics.arrays import IMPORT, BoolArray, Float32Array, Int32Array, UInt8Array
 
 # Rows of `Forest.fixed_power`.
 FIXED_LOAD_W: Final = 0
@@ -147,6 +148,7 @@ class Grid(NamedTuple):
     voltage_margins: VoltageMargins = VoltageMargins()
     grounding: Grounding = Grounding()
     primaries: Primaries = Primaries()
+    site_ratings: SiteRatings = SiteRatings()
 
     @property
     def first_feeder(self) -> int:
@@ -174,6 +176,17 @@ class Grid(NamedTuple):
 
     def get_contracts(self) -> Contracts:
         return self.contracts or create_default_contracts(self.home_count)
+
+    def compute_caps_w(self, load_w: ArrayLike) -> Int32Array:
+        """Return the largest limits, of shape (2, homes), that the contracts allow at `load_w`."""
+        cap_w, site_w = self.get_contracts().cap_w, 1000 * self.site_ratings.site_import_limit_kw
+        if site_w.any():
+            cap_w, spare_w = (
+                cap_w.copy(),
+                np.subtract(site_w.round(), load_w).clip(0).astype(np.int32),
+            )
+            np.minimum(cap_w[IMPORT], spare_w, out=cap_w[IMPORT], where=site_w > 0)
+        return cap_w
 
     def get_feeder_name(self, feeder: int) -> str:
         return self._get_name("feeders", feeder)

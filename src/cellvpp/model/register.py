@@ -49,4 +49,5 @@ class Register(NamedTuple):
 
 
 def get_register(grid: Grid) -> Register:
-    return Register(*grid.homes, *grid.get_contracts(), grid.lv.connection_phases)
+    contracts = grid.get_contracts()._replace(cap_w=grid.compute_caps_w(0))
+    return Register(*grid.homes, *contracts, grid.lv.connection_phases)

@@ -15,7 +15,7 @@ from cellvpp.envelopes.plans.binding import describe_binding_constraints, descri
 from cellvpp.envelopes.plans.offline import Allocation
 from cellvpp.envelopes.safety.planned_state import cover_tap_changes
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.study.forecast import LoadForecast
+from cellvpp.envelopes.study.forecast import LoadForecast, compute_caps_w
 from cellvpp.envelopes.study.refinement import allocate_study
 from cellvpp.envelopes.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
@@ -84,10 +84,6 @@ class _Requests(NamedTuple):
     models: tuple[FeederModel, CellModel]
     request_w: Int32Array  # (2, homes)
 
-    @property
-    def capped_w(self) -> Int32Array:
-        return np.minimum(self.request_w, self.tiers.grid.get_contracts().cap_w)
-
 
 def study_network(
     path: Path | str,
@@ -105,11 +101,14 @@ def study_network(
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
     requests = _import_requests(path, export_kw, import_kw, planning, options)
     source, notes, planning = requests.imported.source, requests.imported.notes, requests.planning
-    allocation = allocate_study(requests.tiers, requests.models, requests.capped_w)
+    cap_w = compute_caps_w(requests.tiers)
+    allocation = allocate_study(
+        requests.tiers, requests.models, np.minimum(requests.request_w, cap_w)
+    )
     withholding = requests.models[1].withholding
     notes += list_withholding_notes(withholding, source, planning)
     named = withholding._replace(violations=name_violations(withholding.violations, source))
-    envelopes = _list_envelopes(requests, allocation, named)
+    envelopes = _list_envelopes(requests, allocation, cap_w, named)
     is_zero = (allocation.limits_w == 0) & (requests.request_w > 0) & withholding.is_allowed
     notes += _list_zero_limit_notes(compress(envelopes, is_zero.any(axis=0)))
     return Study(envelopes, notes, source, planning)
@@ -143,7 +142,7 @@ def forecast_network(
         )
     forecast = LoadForecast(profiles, grid)
     defaults_w = requests.models[1].signed_defaults_w
-    allocations = forecast.iterate_allocations(requests.tiers, defaults_w, requests.capped_w)
+    allocations = forecast.iterate_allocations(requests.tiers, defaults_w, requests.request_w)
     rows = (
         (time_s, _list_forecast_envelopes(requests, allocation, load_w))
         for time_s, allocation, load_w in allocations
@@ -155,7 +154,8 @@ def _list_forecast_envelopes(
     requests: _Requests, allocation: Allocation, load_w: Int32Array
 ) -> list[Envelope]:
     """An export limit that forbids generation becomes the net export of the home's load alone."""
-    envelopes, lowest_w = _list_envelopes(requests, allocation), -load_w.clip(0)
+    envelopes = _list_envelopes(requests, allocation, compute_caps_w(requests.tiers, load_w))
+    lowest_w = -load_w.clip(0)
     for home in np.flatnonzero(allocation.limits_w[EXPORT] <= NO_GENERATION_W).tolist():
         warning = "; ".join(filter(None, [envelopes[home].warning, "no generation"]))
         envelopes[home] = envelopes[home]._replace(
@@ -220,7 +220,7 @@ def _compute_requests(
 
 
 def _iterate_constraints(
-    requests: _Requests, allocation: Allocation, withholding: Withholding
+    requests: _Requests, allocation: Allocation, cap_w: Int32Array, withholding: Withholding
 ) -> Iterator[list[str]]:
     """Yield the binding constraints of each cell's homes."""
     limits_w, grant, rows, feeder_rows, planner = allocation
@@ -228,7 +228,7 @@ def _iterate_constraints(
     prices = planner.compute_binding_prices()
     for feeder in range(grid.feeder_count):
         for cell, budget_causes in describe_full_branches(feeder_rows, grants, feeder).items():
-            ceilings_w = {"the connection's contractual cap": grid.get_contracts().cap_w}
+            ceilings_w = {"the connection's contractual cap": cap_w}
             homes = slice(*grid.lv.connection_start[cell : cell + 2])
             causes = withholding.select_homes(homes).cause
             for cause in np.unique(causes[causes >= 0]):
@@ -242,14 +242,19 @@ def _iterate_constraints(
 
 
 def _list_envelopes(
-    requests: _Requests, allocation: Allocation, withholding: Withholding = NO_WITHHOLDING
+    requests: _Requests,
+    allocation: Allocation,
+    cap_w: Int32Array,
+    withholding: Withholding = NO_WITHHOLDING,
 ) -> list[Envelope]:
     source, is_too_large = requests.imported.source, requests.imported.is_too_large
     defaults_w = np.minimum(requests.models[1].signed_defaults_w, allocation.limits_w)
     limits_kw = (np.vstack([allocation.limits_w, defaults_w]).T / 1000).tolist()
     lv, envelopes = source.grid.lv, []
     is_balanced = lv.resistance_pu.shape[1] == 1
-    for cell, constraints in enumerate(_iterate_constraints(requests, allocation, withholding)):
+    for cell, constraints in enumerate(
+        _iterate_constraints(requests, allocation, cap_w, withholding)
+    ):
         for home, constraint in enumerate(constraints, start=lv.connection_start[cell]):
             phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])
             export_limit_kw, import_limit_kw, default_export_kw, default_import_kw = limits_kw[home]

@@ -16,6 +16,12 @@ from cellvpp.grid.profiles import Profiles
 from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array
 
 
+def compute_caps_w(tiers: Tiers, load_w: Int32Array | int = UNKNOWN) -> Int32Array:
+    """Return the contracts' caps at `load_w`. An unknown load counts at its bound."""
+    bound_w = tiers.planning.compute_load_bound_w(1)
+    return tiers.grid.compute_caps_w(np.where(load_w == UNKNOWN, bound_w, load_w))
+
+
 class LoadForecast:
     """A home has the column with its name. Homes take shared profiles in turn."""
 
@@ -71,8 +77,10 @@ class LoadForecast:
     ) -> Iterator[tuple[float, Allocation, Int32Array]]:
         """Yield each row's time, limits and load, which depend on no other row."""
         for row, time_s in enumerate(self._profiles.times_s.tolist()):
-            load_w, capacity_w = self.estimate_load_w(row, tiers), request_w.copy()
+            load_w = self.estimate_load_w(row, tiers)
+            capped_w = np.minimum(request_w, compute_caps_w(tiers, load_w))
+            capacity_w = capped_w.copy()
             capacity_w[EXPORT] += load_w.clip(0)
             state = estimate_state(tiers, Readings.from_load(tiers, load_w))
-            demand = Demand(np.zeros_like(request_w), request_w)
+            demand = Demand(np.zeros_like(capped_w), capped_w)
             yield time_s, converge_limits(tiers, state, demand, defaults_w, capacity_w), load_w

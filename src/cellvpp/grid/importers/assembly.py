@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.grid.equipment import Grounding, Primaries
+from cellvpp.grid.equipment import Grounding, Primaries, SiteRatings
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
@@ -154,6 +154,7 @@ def assemble_grid(
         voltage_margins=tabulate_margins(bus_limits_pu[mv_buses], edges_pu),
         grounding=grounding,
         primaries=primaries,
+        site_ratings=_tabulate_site_ratings(network, connections),
     )
     return StoredGrid(grid)
 
@@ -199,6 +200,14 @@ def _tabulate_contracts(network: Network, connections: Connections) -> Contracts
             for column, value in zip(contracts, contract, strict=True):
                 np.asarray(column)[..., home] = np.asarray(value)
     return contracts
+
+
+def _tabulate_site_ratings(network: Network, connections: Connections) -> SiteRatings:
+    if not network.site_ratings_kw:
+        return SiteRatings()
+    blank_kw = [0.0] * len(SiteRatings._fields)
+    rows_kw = [network.site_ratings_kw.get(load.name, blank_kw) for load in connections.loads]
+    return SiteRatings(*np.array(rows_kw, np.float32).T.copy())
 
 
 def _list_table_buses(radial: RadialNetwork) -> list[TracedBus]:

@@ -10,6 +10,7 @@ from typing import Final, TypeVar
 import msgspec
 import numpy as np
 
+from cellvpp.grid.equipment import SiteRatings
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
@@ -38,6 +39,8 @@ _MISSPELLING_SIMILARITY: Final = 0.7
 _RARE_COLUMNS: Final = {
     "export_limit_kw",
     "import_limit_kw",
+    "site_import_limit_kw",
+    "inverter_kw",
     "opt_out",
     "lease_class",
     "gateway",
@@ -111,6 +114,8 @@ class _HomeRow(_NamedRow):
     ev_charger_kw: float = 0.0
     export_limit_kw: float | None = None
     import_limit_kw: float | None = None
+    site_import_limit_kw: float | None = None
+    inverter_kw: float | None = None
     opt_out: str = "no"
     lease_class: str = LEASE_CLASS_NAMES[DIRECT_CLASS]
     gateway: float | None = None
@@ -253,7 +258,10 @@ def _add_contract(network: Network, home: _HomeRow) -> None:
     caps_kw, gateway = (home.export_limit_kw, home.import_limit_kw), home.gateway or 0
     max_kw = compute_max_cap_kw(home.solar_kw + home.battery_kw + home.ev_charger_kw)
     limits = f"from 0 to {max_kw:g} for this home, in kW, not W; leave it blank for no cap"
+    ratings_kw = {name: getattr(home, name) for name in SiteRatings._fields}
+    positive = f"above 0 and at most {max_kw:g} for this home, in kW, not W; or blank for none"
     for column, is_valid, expected in (
+        *((name, kw is None or 0 < kw <= max_kw, positive) for name, kw in ratings_kw.items()),
         ("export_limit_kw", 0 <= (home.export_limit_kw or 0) <= max_kw, limits),
         ("import_limit_kw", 0 <= (home.import_limit_kw or 0) <= max_kw, limits),
         ("opt_out", opt_out in _FLAG_BY_LABEL, "yes or no"),
@@ -272,6 +280,8 @@ def _add_contract(network: Network, home: _HomeRow) -> None:
     )
     if contract != Contract():
         network.contracts[home.name] = contract
+    if any(ratings_kw.values()):
+        network.site_ratings_kw[home.name] = [kw or 0.0 for kw in ratings_kw.values()]
 
 
 def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:

@@ -227,6 +227,7 @@ class Network:
     # The rated primary voltage of each distribution transformer, if a format has no nominal ones.
     distribution_voltages_v: list[float] = field(default_factory=list)
     contracts: dict[str, Contract] = field(default_factory=dict)  # by the name of a load
+    site_ratings_kw: dict[str, list[float]] = field(default_factory=dict)  # rows of `SiteRatings`
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope

@@ -53,7 +53,7 @@ def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel
     """Build both models, with no defaults for homes that would worsen an unavoidable violation."""
     arrays, withholding = assemble_arrays(grid, planning, may_withhold=True)
     withholding = withhold_defaults(withholding, arrays[0].network, arrays[1].network)
-    usable_w = _compute_usable_w(grid, withholding) * withholding.is_default_allowed
+    usable_w = _compute_usable_w(grid, planning, withholding) * withholding.is_default_allowed
     defaults_w = compute_defaults(planning, *arrays, usable_w)
     (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, arrays, defaults_w)
     if checks:
@@ -62,9 +62,9 @@ def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel
     return FeederModel(feeder_arrays), CellModel(cell_arrays, withholding, signed_w)
 
 
-def _compute_usable_w(grid: Grid, withholding: Withholding) -> Int32Array:
-    register = get_register(grid)
-    return np.minimum(register.installed_w, register.cap_w) * withholding.is_allowed
+def _compute_usable_w(grid: Grid, planning: Planning, withholding: Withholding) -> Int32Array:
+    cap_w = grid.compute_caps_w(planning.compute_load_bound_w(1))
+    return np.minimum(get_register(grid).installed_w, cap_w) * withholding.is_allowed
 
 
 def _reserve_defaults(
@@ -127,7 +127,10 @@ def _build_arrays(
     limits_w = np.zeros((2, grid.home_count), np.int32)
     if grid.lv.resistance_pu.shape[1] > 1 and has_margins:
         ceiling_w = int(2000 * max(planning.default_export_kw, planning.default_import_kw))
-        largest_w, scratch_w = _compute_usable_w(grid, withholding).clip(0, ceiling_w), 0 * limits_w
+        largest_w, scratch_w = (
+            _compute_usable_w(grid, planning, withholding).clip(0, ceiling_w),
+            0 * limits_w,
+        )
         for cell, band_pu in enumerate(no_load_pu.T):
             Calibration(grid.lv, lv, planning, cell, band_pu).fit_margins(largest_w, scratch_w)
     mv = _build_mv_network(grid, planning, lv, source_pu, no_load_pu, has_margins)

@@ -15,6 +15,7 @@ from cellvpp.grid.equipment import (
     Grounding,
     Primaries,
     Regulators,
+    SiteRatings,
     Substations,
     Supplies,
     VoltageMargins,
@@ -117,6 +118,7 @@ def assemble_grid(tables: ModelTables) -> Grid:
         voltage_margins=VoltageMargins(**_read_equipment(mv_buses, "voltage_margins")),
         grounding=grounding,
         primaries=primaries,
+        site_ratings=SiteRatings(**_read_equipment(homes, "site_ratings")),
     )
 
 

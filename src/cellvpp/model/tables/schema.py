@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import polars as pl
 
-from cellvpp.grid.equipment import Charging, Compensation, VoltageMargins
+from cellvpp.grid.equipment import Charging, Compensation, SiteRatings, VoltageMargins
 from cellvpp.numerics.arrays import MAX_HOME_POWER_W
 
 PHASE_NAMES: Final = ("A", "B", "AB", "C", "AC", "BC", "ABC")  # by bit mask, from 1
@@ -85,6 +85,7 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
             **{f"bus_shift_{phase}_deg": (-360, 360) for phase in "abc"},
         },
     ),
+    "site_ratings": ("homes", dict.fromkeys(SiteRatings._fields, (0, MAX_HOME_POWER_W / 1000))),
     "primaries": ("cells", {"has_grounded_primary": (0, 1)}),
 }
 

@@ -138,6 +138,7 @@ class Equipment:
         self._solar.compute_power(solar_time_s, irradiance, powers.maximum_w[SOLAR])
         powers.preferred_w[SOLAR] = powers.maximum_w[SOLAR]
         step_batteries(self.batteries, powers, solar_time_s, elapsed_s)
+        _limit_shared_inverters(powers, self.grid.site_ratings.inverter_kw)
 
     def _simulate_batteries(self, start_s: float) -> None:
         """Run self-consumption from `start_s` to the present, with no event or dispatch."""
@@ -152,6 +153,17 @@ def _compute_power_bound_w(homes: Homes, model: FieldModel) -> float:
     """Return a bound on the true and the measured power of any device."""
     rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
     return rating_w * (1 + model.meter_gain_error) * (1 + model.availability_error) + 1
+
+
+@kernel
+def _limit_shared_inverters(powers: HomePowers, inverter_kw: Float32Array) -> None:
+    """Make any solar and battery powers in their ranges fit the inverter. Solar comes first."""
+    for home in np.flatnonzero(inverter_kw):
+        rating_w = round(1000 * inverter_kw[home])
+        solar_w = min(powers.maximum_w[SOLAR, home], rating_w)
+        powers.preferred_w[SOLAR, home] = powers.maximum_w[SOLAR, home] = solar_w
+        for power_w in powers.minimum_w, powers.preferred_w, powers.maximum_w:
+            power_w[BATTERY, home] = min(max(power_w[BATTERY, home], -rating_w), rating_w - solar_w)
 
 
 @kernel

@@ -27,7 +27,7 @@ def describe_sent_limits(
     cell_causes = np.where(leased_w >= 0.99 * budget_w, Cause.FEEDER_BUDGET, Cause.CELL_NETWORK)
     causes = cell_causes.astype(np.int32).repeat(np.diff(home_start), axis=1)
     causes[limits_w < model.cells.signed_defaults_w[homes]] = Cause.MEASURED_VOLTAGE
-    causes[limits_w >= model.register.cap_w[homes]] = Cause.CONTRACT
+    causes[limits_w >= envelopes.demand.cap_w[homes]] = Cause.CONTRACT
     is_capped = envelopes.limits.caps_w[homes] < network_limits_w
     np.negative(envelopes.limits.cap_numbers[homes], out=causes, where=is_capped)
     return HomeLimits(limits_w, network_limits_w, causes, np.full_like(limits_w, UNKNOWN))

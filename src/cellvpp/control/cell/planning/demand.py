@@ -60,9 +60,7 @@ class DemandTracker:
         self.peak_sunlight = peak_sunlight
         register = self._register = model.register
         self._updated_s = now_s
-        self._largest_w = np.minimum(register.cap_w, MAX_HOME_POWER_W)
-        if model.bounded_state:
-            self._largest_w *= model.cells.withholding.is_allowed
+        self._model, self.cap_w = model, register.cap_w  # the contracts' caps at the last loads
         self._peak_w = np.zeros(len(register.solar_w), np.float32)
         self._absorbing_w = (
             register.installed_w[EXPORT] / math.hypot(1, ABSORBED_VAR_PER_W)
@@ -90,6 +88,8 @@ class DemandTracker:
         available_w = _sum_devices(
             telemetry.table, telemetry.powers, homes, np.float32(1 + self.solar_margin), self.demand
         )
+        if self._model.grid.site_ratings.site_import_limit_kw.size:
+            self.cap_w = self._compute_caps_w(telemetry)
         if register.is_polled.any():
             self._request_charger_ratings(telemetry)
 
@@ -106,9 +106,17 @@ class DemandTracker:
 
     def limit_requests(self, is_absorbing: BoolArray) -> Demand:
         """Return `demand`, inside the contracts and what inverters can carry while they absorb."""
-        request_w = np.minimum(self.demand.request_w, self._largest_w)
+        request_w = np.minimum(self.demand.request_w, self.cap_w).clip(max=MAX_HOME_POWER_W)
+        if self._model.bounded_state:
+            request_w *= self._model.cells.withholding.is_allowed
         np.minimum(request_w[EXPORT], self._absorbing_w, out=request_w[EXPORT], where=is_absorbing)
         return self.demand._replace(request_w=request_w)
+
+    def _compute_caps_w(self, telemetry: TelemetryStore) -> Int32Array:
+        """An unread load counts at its bound, unless the home counts it against its own limit."""
+        bound_w = self._model.tiers.planning.compute_load_bound_w(1)
+        load_w = np.where(telemetry.has_load_reading, telemetry.load_w, bound_w)
+        return self._model.grid.compute_caps_w(load_w * ~telemetry.import_limit_includes_load)
 
     def _request_charger_ratings(self, telemetry: TelemetryStore) -> None:
         """Request the charger's rating where the import limit includes the load.
