@@ -84,6 +84,13 @@ class ChildEvidence(Entry, frozen=True, tag=71):
     columns: bytes
 
 
+class Pulse(NamedTuple):
+    """The commands that homes follow first. Each home ends them by itself."""
+
+    band_w: Int32Array  # (cells, kinds)
+    duration_s: float
+
+
 class CommandTerms(NamedTuple):
     """What a new cell head needs to resume a command."""
 
@@ -93,6 +100,7 @@ class CommandTerms(NamedTuple):
     share_w: int  # of the shard, as of the dispatcher's `correction`
     stranded_w: int  # the setpoints of unreachable homes that the correction has counted
     correction: int
+    pulse: Pulse | None = None
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):

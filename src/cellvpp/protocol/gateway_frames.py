@@ -41,6 +41,7 @@ VOLT_VAR_DISABLED: Final = 4  # with or without a lease; also valid for an offli
 ENERGISATION_CONTROL: Final = 8  # follows `Envelopes.is_energised`; also valid for an offline home
 BLOCK_CONTROL: Final = 16  # a polled home that follows `Envelopes.block_*`
 AVAILABILITY_READING: Final = 32  # its `preferred_w` is measured, even while a limit binds
+PULSE_CONTROL: Final = 64  # a direct home that follows `Setpoints.pulse_w`
 
 # The names of a polled home's terms for two blocks, of which the second starts no earlier than the
 # first ends. The times count from the frame's token, and can be negative. Terms also end with the
@@ -238,6 +239,9 @@ class Setpoints(GatewayFrame, frozen=True):
     change_w: PerDevice
     revision: int = 0  # orders frames of one `lease_id`; below `REVISION_COUNT`
     checksum: int = 0  # of `lease_id`; the gateway stores it and echoes it in `Telemetry`
+    # A home follows `pulse_w` for `pulse_s` from its first receipt, and only then `change_w`.
+    pulse_w: OptionalPerDevice = None
+    pulse_s: float = 0.0
 
 
 class Acknowledgement(GatewayFrame, frozen=True):

@@ -28,6 +28,7 @@ from cellvpp.leases.image import (
 )
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedBlocks,
@@ -36,6 +37,7 @@ from cellvpp.protocol.entries import (
     ActivateModel,
     CellEntry,
     CellSnapshot,
+    CommandTerms,
     CurtailmentDigest,
     EnergyDigest,
     FrozenReadings,
@@ -200,10 +202,7 @@ class CellState:
         if self.shares:
             self.shares = remap_shares(self.shares, cells, homes)
         self.commands = [
-            (
-                terms._replace(addressed=remap_array(terms.addressed, cells)),
-                remap_array(band_w, cells),
-            )
+            (_remap_terms(terms, cells), remap_array(band_w, cells))
             for terms, band_w in self.commands
         ]
         if self.blocks and (held := self.blocks.held):
@@ -213,3 +212,8 @@ class CellState:
             )
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
+
+
+def _remap_terms(terms: CommandTerms, old_cells: Int32Array) -> CommandTerms:
+    pulse = terms.pulse and terms.pulse._replace(band_w=remap_array(terms.pulse.band_w, old_cells))
+    return terms._replace(addressed=remap_array(terms.addressed, old_cells), pulse=pulse)

@@ -60,6 +60,7 @@ from cellvpp.protocol.gateway_frames import (
     LEASED,
     MAX_CHANGE_POINT_COUNT,
     OFFLINE,
+    PULSE_CONTROL,
     REACTIVE_CONTROL,
     VOLT_VAR_DISABLED,
     Acknowledgement,
@@ -94,6 +95,7 @@ _CAPABILITIES: Final = (
     | VOLT_VAR_DISABLED
     | BLOCK_CONTROL
     | AVAILABILITY_READING
+    | PULSE_CONTROL
 )
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch

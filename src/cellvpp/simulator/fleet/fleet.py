@@ -167,8 +167,8 @@ class Fleet:
 def _check_setpoints(frame: Setpoints) -> None:
     if not 0 <= frame.revision < REVISION_COUNT:
         raise ProtocolError(f"revision = {frame.revision} must be 0 to {REVISION_COUNT - 1}")
-    if not math.isfinite(frame.duration_s + frame.meter_after_s):
+    if not math.isfinite(frame.duration_s + frame.meter_after_s + frame.pulse_s):
         raise ProtocolError(
-            f"duration_s = {frame.duration_s} and meter_after_s = {frame.meter_after_s} "
-            "must be finite"
+            f"duration_s = {frame.duration_s}, meter_after_s = {frame.meter_after_s} and "
+            f"pulse_s = {frame.pulse_s} must be finite"
         )
