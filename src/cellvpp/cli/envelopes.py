@@ -12,6 +12,7 @@ import numpy as np
 import typer
 from rich.console import Console
 
+from cellvpp.cli.network_options import OpenBranches
 from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.study import (
@@ -116,6 +117,7 @@ def run_command(
         Path | None,
         typer.Option(help="A TOML file with a planning table. Options override it."),
     ] = None,
+    open_branch: OpenBranches = None,
     skip_invalid_cells: Annotated[
         bool,
         typer.Option("--skip-invalid-cells", help="Keep invalid cells as uncontrolled load."),
@@ -159,6 +161,7 @@ def run_command(
     arguments: dict[str, Any] = {
         **{name: value for name, value in requests_kw.items() if value is not None},
         "planning": _resolve_planning(planning, options),
+        "open_branches": open_branch or (),
         "skip_invalid_cells": skip_invalid_cells,
         "reduce_load_bound": not keep_load_bound,
     }
@@ -170,7 +173,9 @@ def run_command(
             lines = _write_study(study_network(network, **arguments), output, sensitivities)
     typer.echo("\n".join(lines))
     has_planning = planning is not None or any(value is not None for value in options.values())
-    _print_next_step(network, outputs, skip_invalid_cells, has_planning)
+    flags = [f"--open-branch={name}" for name in open_branch or ()]
+    flags += ["--skip-invalid-cells"] * skip_invalid_cells
+    _print_next_step(network, outputs, flags, has_planning)
 
 
 def _split_pairs(option: str, texts: list[str] | None) -> dict[str, str]:
@@ -219,9 +224,8 @@ def _write_forecast(forecast: Forecast, output: Path) -> list[str]:
 
 
 def _print_next_step(
-    network: Path, outputs: list[Path], skip_invalid_cells: bool, has_planning: bool
+    network: Path, outputs: list[Path], flags: list[str], has_planning: bool
 ) -> None:
-    flags = ["--skip-invalid-cells"] if skip_invalid_cells else []
     arguments = ["--network", str(network), *flags, "--data-dir", "runs/network"]
     if has_planning:
         typer.echo("A cluster takes these options from the [planning] table of a scenario.")

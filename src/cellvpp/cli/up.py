@@ -11,6 +11,7 @@ import typer
 from msgspec.structs import replace
 
 from cellvpp.cli.event_loop import run_until_signal
+from cellvpp.cli.network_options import OpenBranches
 from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_options import PortOption, check_port
 from cellvpp.deployment.cluster_directory import ClusterDirectory
@@ -38,6 +39,7 @@ def run_command(
     network: Annotated[
         Path | None, typer.Option(help="A network file, instead of a preset.")
     ] = None,
+    open_branch: OpenBranches = None,
     skip_invalid_cells: Annotated[
         bool,
         typer.Option("--skip-invalid-cells", help="Keep invalid cells as uncontrolled load."),
@@ -70,6 +72,8 @@ def run_command(
         base = replace(base, grid=grid)
     if skip_invalid_cells:
         base = replace(base, grid=replace(base.grid, skip_invalid_cells=True))
+    if open_branch:
+        base = replace(base, grid=replace(base.grid, open_branches=tuple(open_branch)))
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
     if external_homes:

@@ -1,6 +1,6 @@
 """Envelopes for one network file, with no cluster: `cellvpp envelopes` as a function."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
@@ -93,13 +93,14 @@ def study_network(
     planning: Planning = DEFAULT_PLANNING,
     skip_invalid_cells: bool = False,
     reduce_load_bound: bool = True,
+    open_branches: Collection[str] = (),
 ) -> Study:
     """Compute limits when every connection point requests `export_kw` and `import_kw`.
 
     Raises `InputError`, naming the elements, if the network is invalid or unsafe.
     """
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    requests = _import_requests(path, export_kw, import_kw, planning, options)
+    requests = _import_requests(path, open_branches, export_kw, import_kw, planning, options)
     source, notes, planning = requests.imported.source, requests.imported.notes, requests.planning
     cap_w = compute_caps_w(requests.tiers)
     allocation = allocate_study(
@@ -123,6 +124,7 @@ def forecast_network(
     planning: Planning = DEFAULT_PLANNING,
     skip_invalid_cells: bool = False,
     reduce_load_bound: bool = True,
+    open_branches: Collection[str] = (),
     table_options: TableOptions = NO_OPTIONS,
 ) -> Forecast:
     """Like `study_network`, for each time in the meter data at `loads_path`.
@@ -130,7 +132,7 @@ def forecast_network(
     By default each home requests what its devices can use, unless the network has no device.
     """
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    requests = _import_requests(path, export_kw, import_kw, planning, options)
+    requests = _import_requests(path, open_branches, export_kw, import_kw, planning, options)
     imported, grid = requests.imported, requests.tiers.grid
     homes = HomeKeys(grid.list_names("homes"))
     profiles = read_csv_profiles(Path(loads_path), homes, table_options)
@@ -174,6 +176,7 @@ def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
 
 def _import_requests(
     path: Path | str,
+    open_branches: Collection[str],
     export_kw: float | None,
     import_kw: float | None,
     planning: Planning,
@@ -182,7 +185,7 @@ def _import_requests(
     for name, value in (("export_kw", export_kw), ("import_kw", import_kw)):
         if value is not None and not 0 <= value <= MAX_REQUEST_KW:
             raise InputError(f"{name} must be from 0 to {MAX_REQUEST_KW:g}, not {value}")
-    network = read_network(Path(path))
+    network = read_network(Path(path), open_branches)
     imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from difflib import get_close_matches
 from pathlib import Path
 from typing import Final, TypeVar
@@ -124,7 +124,7 @@ class _HomeRow(_NamedRow):
 _Row = TypeVar("_Row", bound=_NamedRow)
 
 
-def read_network(path: Path) -> Network:
+def read_network(path: Path, open_branches: Collection[str] = ()) -> Network:
     """Read the tables in directory `path`, or beside file `path`."""
     directory = path if path.is_dir() else path.parent
     network = Network()
@@ -144,6 +144,8 @@ def read_network(path: Path) -> Network:
             network.defects += [
                 Defect("not in buses.csv", name, ends, is_skippable=False) for name in unknown
             ]
+        elif branch.name in open_branches:
+            network.opened_branches.append(branch.name)
         else:
             _add_branch(network, branch, [buses[bus] for bus in ends])
     _report_isolated_buses(network, buses.values())

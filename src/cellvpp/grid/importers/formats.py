@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from collections.abc import Collection
 from importlib import import_module
 from pathlib import Path
 from types import ModuleType
@@ -28,7 +29,8 @@ def list_network_files(path: Path) -> list[Path]:
     return [path, *filter(Path.exists, tables)]
 
 
-def read_network(path: Path) -> Network:
+def read_network(path: Path, open_branches: Collection[str] = ()) -> Network:
+    """Read the network without the lines, switches and transformers named `open_branches`."""
     if not path.exists():
         raise InputError(f"network {path} does not exist")
     if path.stat().st_size > MAX_FILE_BYTES:
@@ -39,7 +41,11 @@ def read_network(path: Path) -> Network:
             f"{path} is not an OpenDSS master file (.dss, .txt), a pandapower file (.json) "
             "or a directory with buses.csv, branches.csv and homes.csv"
         )
-    network: Network = import_reader(reader_name, path).read_network(path)
+    network: Network = import_reader(reader_name, path).read_network(path, open_branches)
+    if unknown_names := sorted(set(open_branches) - set(network.opened_branches)):
+        raise InputError(f"{path} has no branch to open with the name {', '.join(unknown_names)}")
+    if open_branches:
+        network.assumptions.add("opened on request, so it must be open", *network.opened_branches)
     return network
 
 

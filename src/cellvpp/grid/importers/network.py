@@ -228,6 +228,7 @@ class Network:
     distribution_voltages_v: list[float] = field(default_factory=list)
     contracts: dict[str, Contract] = field(default_factory=dict)  # by the name of a load
     site_ratings_kw: dict[str, list[float]] = field(default_factory=dict)  # rows of `SiteRatings`
+    opened_branches: list[str] = field(default_factory=list)  # left out on the user's request
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope

@@ -16,14 +16,12 @@ from cellvpp.grid.importers.network import (
     Source,
     TapControl,
     build_phase_mask,
-    join_names,
     list_phases,
 )
 from cellvpp.grid.importers.switches import is_switch, transfer_switch_ratings
 from cellvpp.numerics.arrays import PHASORS, ComplexArray, Float64Array
 
 MAX_LOW_VOLTAGE_V: Final = 1100.0  # line to neutral
-_MAX_LOOP_NAME_COUNT: Final = 12
 _IDENTITY: Final = np.eye(3, dtype=np.complex128)
 
 
@@ -143,8 +141,8 @@ class RadialNetwork:
             names.append(self.buses[second].branch.name)
             buses.append(self.buses[second])
             second = self.buses[second].parent
-        loop = f"({join_names(names, _MAX_LOOP_NAME_COUNT)})"
-        cause = "the network is meshed; open one branch of each loop"
+        loop = f"({', '.join(names)})"
+        cause = "the network is meshed; open one branch of each loop, as with --open-branch NAME"
         # Skipping the cells on a loop opens it, even if it also runs through the feeder.
         affected = [bus for bus in buses if bus.cell_root >= 0] or buses
         self.defects.append(Defect(cause, loop, tuple(bus.name for bus in affected)))

@@ -56,7 +56,7 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
             "grid.reserve_large_loads = false gave unsafe limits; remove it, "
             f"and correct in {path} any load or device whose size is wrong"
         )
-    network = read_network(path)
+    network = read_network(path, spec.open_branches)
     for source in network.sources:
         if (
             planning.source_voltage_pu is None

@@ -6,17 +6,20 @@ support another class, list its properties in `allowlist` and register a reader 
 All of that runs in a `worker` process, because some scripts crash the engine.
 """
 
+from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 
 from cellvpp.grid.importers.network import Network
-from cellvpp.grid.importers.opendss.circuit import read_circuit
+from cellvpp.grid.importers.opendss.circuit import disable_branches, read_circuit
 from cellvpp.grid.importers.opendss.power_flow import solve_power_flows
 from cellvpp.grid.importers.opendss.worker import Worker
 
 
-def read_network(path: Path) -> Network:
+def read_network(path: Path, open_branches: Collection[str] = ()) -> Network:
     worker = Worker(path)
+    opened_names = worker.call(disable_branches, list(open_branches))
     network, paths = worker.call(read_circuit)
+    network.opened_branches = opened_names
     network.engine = partial(worker.call, solve_power_flows, paths)
     return network

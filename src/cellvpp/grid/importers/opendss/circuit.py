@@ -22,11 +22,28 @@ from cellvpp.grid.importers.opendss.sources import SourceReader
 from cellvpp.grid.importers.opendss.transformers import read_transformer
 
 _MAX_BASE_DEVIATION: Final = 0.1  # of a bus's base from the rated voltage of its winding
+_BRANCH_CLASSES: Final = ("line", "reactor", "transformer")
 _DEFAULT_PROPERTIES: Final[dict[str, dict[str, float]]] = {
     "transformer": {"XHL": 7, "%loadloss": 0.4, "kVA": 1000},
     "vsource": {"MVAsc3": 2000},
     "storage": {"kWRated": 25, "kWhRated": 50},
 }
+
+
+def disable_branches(script: ScriptRunner, names: list[str]) -> list[str]:
+    """Disable the branches with `names`, such as `Line.tie`, and return the names that exist."""
+    if not names:
+        return []
+    script.check_objects()
+    element_names = set(map(str.lower, script.engine.Circuit.AllElementNames()))
+    names = [
+        name
+        for name in names
+        if name.lower() in element_names and _get_class(name) in _BRANCH_CLASSES
+    ]
+    for name in names:
+        script.engine.Circuit.Disable(name)
+    return names
 
 
 def read_circuit(script: ScriptRunner) -> tuple[Network, ReturnPaths]:

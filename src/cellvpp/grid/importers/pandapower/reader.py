@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any, Final
@@ -34,14 +34,30 @@ from cellvpp.grid.importers.validation import has_valid_values
 _IDEAL_SOURCE_MVA: Final = 1e7
 # The elements of each group become one kind of model element, so they need distinct names.
 _NAME_GROUPS: Final = (("load", "asymmetric_load"), ("ext_grid", "gen"))
+_SWITCHING_COLUMNS: Final = {"line": "in_service", "trafo": "in_service", "switch": "closed"}
 _REFERENCE_CELSIUS: Final = 20
 _DEFAULT_ALPHA: Final = 4.03e-3  # the temperature coefficient of aluminium, per kelvin
 
 
-def read_network(path: Path) -> Network:
+def read_network(path: Path, open_branches: Collection[str] = ()) -> Network:
     """Missing values become NaN, which validation reports."""
     with translate_errors(path), np.errstate(all="ignore"):
-        return _NetReader(load_net(path)).read_tables()
+        net = load_net(path)
+        opened_names = _open_branches(net, open_branches)
+        network = _NetReader(net).read_tables()
+    network.opened_branches = opened_names
+    return network
+
+
+def _open_branches(net: Any, names: Collection[str]) -> list[str]:
+    """Open the elements of `net` that have one of `names`, and return the names that it has."""
+    opened_names = []
+    for table, column in _SWITCHING_COLUMNS.items() if names else ():
+        for index, name in _name_elements(net, table).items():
+            if name in names:
+                net[table].loc[index, column] = False
+                opened_names.append(name)
+    return opened_names
 
 
 def _name_elements(net: Any, table: str) -> dict[int, str]:
