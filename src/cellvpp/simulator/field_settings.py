@@ -89,6 +89,7 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     fixed_volt_var_fraction: Fraction = 1.0  # of homes, whose gateway cannot disable `volt_var`
     load_profiles: ProfileFile | str | None = None  # a string is a path
     solar_profiles: ProfileFile | str | None = None
+    pulse_fraction: Fraction = 1.0  # of direct homes, whose controller can end a pulse by itself
 
     @property
     def has_wrong_records(self) -> bool:

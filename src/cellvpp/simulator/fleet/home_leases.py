@@ -36,6 +36,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.absorption import Absorption
+from cellvpp.simulator.fleet.pulses import HomePulses
 from cellvpp.simulator.fleet.settling import Settling, settle_homes
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
@@ -81,6 +82,7 @@ class HomeLeases:
             np.full(count, -np.inf),
         )
         self._envelopes, self._setpoints = create_holders(count), create_holders(count)
+        self.pulses = HomePulses(count)
         # A packed id has 28 bits for a dispatch's sequence, which it counts from `_base_sequence`.
         self._base_sequence, self._newest_setpoint_id = 0, LeaseId(0, 0)
         if settle_delay_s is None:
@@ -125,7 +127,7 @@ class HomeLeases:
         self._settling.settled_at_s[homes] = np.inf
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         self._settled.applied_w[:, homes] = state.default_w[:, homes]
-        state.setpoint_w[:, homes], self.has_new_commands = 0, True
+        self._drop_setpoints(homes)
         self._next_forget_s = min(self._next_forget_s, now_s + BASELINE_MEMORY_S)
 
     def accept_envelopes(
@@ -165,6 +167,12 @@ class HomeLeases:
         self._update_base_sequence(frame.lease_id)
         is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
+        self.pulses.is_running &= ~is_accepted
+        if frame.pulse_w is not None:
+            is_pulsed = is_accepted & self.pulses.is_capable
+            _copy_setpoints(table, frame.change_w, is_pulsed, self.pulses.held_w)
+            _copy_setpoints(table, frame.pulse_w, is_pulsed, self.state.setpoint_w)
+            self.pulses.start_pulses(is_pulsed, frame.pulse_s, self.true_s_per_local_s, now_s)
         self.has_new_commands = True
         _, expiry_s = _find_due(self._setpoints.expiry_s, now_s, now_s)
         self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
@@ -173,8 +181,9 @@ class HomeLeases:
 
     def find_setpoint_holders(self, lease_id: LeaseId) -> BoolArray:
         """Mark the homes that accepted `lease_id` and have not dropped its setpoints."""
+        packed_id = self._pack_setpoint_id(lease_id)
         return _find_holders(
-            self._setpoints, self._pack_setpoint_id(lease_id), self.state.setpoint_w
+            self._setpoints, packed_id, self.state.setpoint_w, self.pulses.is_running
         )
 
     def expire_leases(self, now_s: float) -> BoolArray | None:
@@ -185,7 +194,8 @@ class HomeLeases:
             has_lapsed, self.next_lapse_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s)
             has_lapsed &= state.is_leased
             homes = np.flatnonzero(has_lapsed)
-            state.is_leased[homes] = state.setpoint_w[:, homes] = 0
+            state.is_leased[homes] = False
+            self._drop_setpoints(homes)
             state.held_w[:, homes] = state.default_w[:, homes]
             self._settle_devices(homes, now_s)
         self._expire_setpoints(now_s)
@@ -237,7 +247,12 @@ class HomeLeases:
             has_expired, self._next_setpoint_expiry_s = _find_due(
                 self._setpoints.expiry_s, self._next_setpoint_expiry_s, now_s
             )
-            self.state.setpoint_w[:, np.flatnonzero(has_expired)], self.has_new_commands = 0, True
+            self._drop_setpoints(np.flatnonzero(has_expired))
+        self.has_new_commands |= self.pulses.end_due_pulses(self.state.setpoint_w, now_s)
+
+    def _drop_setpoints(self, homes: Int32Array | Int64Array) -> None:
+        self.state.setpoint_w[:, homes] = self.pulses.is_running[homes] = 0
+        self.has_new_commands |= len(homes) > 0
 
     def _forget_envelopes(self, now_s: float) -> None:
         is_old, expiry_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s - BASELINE_MEMORY_S)
@@ -303,10 +318,13 @@ def _copy_setpoints(
 
 
 @kernel
-def _find_holders(holders: Holders, lease_id: int, setpoint_w: Int32Array) -> BoolArray:
+def _find_holders(
+    holders: Holders, lease_id: int, setpoint_w: Int32Array, has_pulse: BoolArray
+) -> BoolArray:
     is_holder = np.empty(len(holders.lease_id), np.bool_)
     for home in range(len(is_holder)):
         has_setpoints = (setpoint_w[0, home] | setpoint_w[1, home] | setpoint_w[2, home]) != 0
+        has_setpoints |= has_pulse[home]
         is_holder[home] = has_setpoints & (holders.lease_id[home] // REVISION_COUNT == lease_id)
     return is_holder
 

@@ -17,6 +17,7 @@ from cellvpp.protocol.gateway_frames import (
     COUNTER_FIELDS,
     LAPSED,
     OFFLINE,
+    PULSE_CONTROL,
     REACTIVE_CONTROL,
     VOLT_VAR_DISABLED,
     Envelopes,
@@ -217,6 +218,8 @@ class TelemetryCollector:
             arrays["capabilities"] = capabilities * ~homes.inverters.has_volt_var.take(indices)
             block_control = np.uint8(BLOCK_CONTROL | AVAILABILITY_READING)
             arrays["capabilities"] |= homes.polled.is_polled.take(indices) * block_control
+            has_pulses = homes.polled.is_direct & homes.leases.pulses.is_capable
+            arrays["capabilities"] |= has_pulses.take(indices) * np.uint8(PULSE_CONTROL)
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)
