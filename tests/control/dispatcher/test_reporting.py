@@ -15,9 +15,9 @@ from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages, restart_every_node, start_cluster
 
 
-def start_small_cluster(events, start_time="12:00", phases=1):
+def start_small_cluster(events, start_time="12:00", phases=1, **options):
     grid = GridSpec(homes=60, cells=2, feeders=1, ev_chargers=60, phases=phases)
-    cluster = VirtualCluster(Scenario(grid=grid, events=events, start_time=start_time))
+    cluster = VirtualCluster(Scenario(grid=grid, events=events, start_time=start_time, **options))
     cluster.wait_until_ready()
     cluster.run_for(30)
     cluster.start_scenario()

@@ -7,7 +7,6 @@ from cellvpp.leases.terms import LeaseId
 from cellvpp.numerics.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol.gateway_frames import LAPSED, NO_LEASE, MeterReading
 from cellvpp.simulator.field_events import CutCells, RebootDevices
-from tests.known_issues import mark_known_issue
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 
@@ -34,10 +33,7 @@ def test_home_that_missed_a_poll_times_the_lease_from_its_older_token():
     assert not head.state.is_leased.any()
 
 
-@pytest.mark.parametrize(
-    "has_later_poll",
-    [False, pytest.param(True, marks=mark_known_issue("a home keeps only its newest token"))],
-)
+@pytest.mark.parametrize("has_later_poll", [False, True])
 def test_setpoints_are_timed_from_a_request_that_preceded_their_token(has_later_poll):
     """The homes miss the poll at 5 s, whose token the setpoints carry, so they count from 0 s."""
     head = ScriptedHead(CutCells(at_s=1, duration_s=5, cells=6))

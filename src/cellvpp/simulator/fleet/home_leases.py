@@ -97,6 +97,8 @@ class HomeLeases:
         self._settling = Settling.from_delays(settle_delay_s)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
+        # By the time of a gateway's token: the homes' tokens that it stands for. Oldest first.
+        self._past_tokens_s: dict[float, Float64Array] = {}
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
         self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
         self._is_settling = False
@@ -113,8 +115,11 @@ class HomeLeases:
         """Each home that has answered took its token at `polled_s` plus its `delay_s`."""
         _record_tokens(self._clocks.token_s, has_answered, polled_s, delay_s)
 
-    def update_oldest_token(self) -> None:
-        """Call this after a series of `record_tokens`."""
+    def publish_tokens(self, time_s: float) -> None:
+        """Call this after a series of `record_tokens`, with the time of the gateway's token."""
+        first_s = time_s - self._timing.target_validity_s - self._timing.renewal_s
+        past = {key: tokens_s for key, tokens_s in self._past_tokens_s.items() if key >= first_s}
+        self._past_tokens_s = past | {time_s: self._clocks.token_s.copy()}
         self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
@@ -154,7 +159,10 @@ class HomeLeases:
 
     def will_accept_setpoints(self, frame: Setpoints, now_s: float) -> bool:
         """Return True only if the token of `frame` is valid and unexpired at every leased home."""
-        token_s = min(frame.token.time_s, self._oldest_token_s)
+        oldest_s, tokens_s = self._oldest_token_s, self._get_tokens_s(frame)
+        if tokens_s is not self._clocks.token_s:
+            oldest_s = _find_oldest_token_s(tokens_s, self.state.is_leased)
+        token_s = min(frame.token.time_s, oldest_s)
         shortest_s = frame.duration_s / (1 + self._timing.margins.clock_drift)
         return token_s >= self._last_boot_s and now_s < token_s + shortest_s
 
@@ -239,8 +247,14 @@ class HomeLeases:
         else:
             packed_id = frame.lease_id.pack()
         lease = (packed_id, float(frame.token.time_s))
-        _offer_lease(self._clocks, holders, lease, duration_s.copy(), is_offered, now_s)
+        clocks = self._clocks._replace(token_s=self._get_tokens_s(frame))
+        _offer_lease(clocks, holders, lease, duration_s.copy(), is_offered, now_s)
         return is_offered
+
+    def _get_tokens_s(self, frame: Envelopes | Setpoints) -> Float64Array:
+        """Return each home's newest token that the gateway had at the token of `frame`."""
+        later_s = [time_s for time_s in self._past_tokens_s if time_s >= frame.token.time_s]
+        return self._past_tokens_s[later_s[0]] if len(later_s) > 1 else self._clocks.token_s
 
     def _expire_setpoints(self, now_s: float) -> None:
         if now_s >= self._next_setpoint_expiry_s:

@@ -127,7 +127,7 @@ class TelemetryCollector:
             is_online = self.has_report | (is_online & polled.is_direct)
             # The gateway turns its own token into the end time that such a home is given.
             self._homes.leases.record_tokens(polled.is_polled & self.is_own, token.time_s, None)
-        self._homes.leases.update_oldest_token()
+        self._homes.leases.publish_tokens(token.time_s)
         offline = np.full_like(arrays["status"], OFFLINE)
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:

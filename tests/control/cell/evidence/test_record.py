@@ -5,7 +5,7 @@ from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
 from cellvpp.numerics.arrays import EXPORT
-from cellvpp.protocol.gateway_frames import LAPSED, Telemetry
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE, Telemetry
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
@@ -77,13 +77,24 @@ def test_homes_that_leave_beyond_the_usual_churn_are_common_doubt(offline, is_co
     assert set(flags) == {is_common}
 
 
-def test_renewed_home_keeps_offering_until_newer_telemetry_arrives():
+def test_restarted_home_keeps_offering_until_newer_telemetry_arrives():
     cluster = start_cluster()
     head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
     list(head.envelopes._publish_offers())
     head.telemetry.status[0], record = LAPSED, head.envelopes.offering.record
+    head.telemetry.settled_id[0] = 0
     hold_messages(cluster, Telemetry)
     for _ in range(2):
         list(head.envelopes._publish_offers())
         assert record.is_offering[0]
         cluster.run_for(2.1)
+
+
+def test_home_that_lapses_despite_its_leases_offers_nothing_until_it_reports_one():
+    cluster = start_cluster()
+    cluster.run_for(12)
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    for status in (LAPSED, OFFLINE, LAPSED, LEASED):
+        head.telemetry.status[0] = status
+        list(head.envelopes._publish_offers())
+        assert head.envelopes.offering.is_offering[0] == (status == LEASED)

@@ -9,8 +9,8 @@ from cellvpp.control.cell.tracking.late_homes import (
 )
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
-from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.dispatcher.test_reporting import start_small_cluster
@@ -54,11 +54,18 @@ def test_young_readings_prove_that_homes_are_prompt(ages_s, home_count, expected
     assert compute_prompt_fraction(reading, counts, 4.0) == expected_fraction
 
 
-def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints():
-    cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)])
+def post_targets_over_slow_links():
+    """With the default validity, a late home's earlier setpoints expire within the interval."""
+    timing = Timing(target_validity_s=20)
+    cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)], timing=timing)
     for _ in range(2):
         cluster.post_target(-0.1)
         cluster.run_for(3.6)
+    return cluster
+
+
+def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints():
+    cluster = post_targets_over_slow_links()
     report = cluster.post_target(0.02)
     cluster.run_for(3.5)
     true_mw = measure_change_mw(cluster)
@@ -67,10 +74,7 @@ def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints()
 
 
 def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
-    cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)])
-    for _ in range(2):
-        cluster.post_target(-0.1)
-        cluster.run_for(3.6)
+    cluster = post_targets_over_slow_links()
     tracker = cluster.list_heads(CELL_GROUP)[-1].dispatch._tracker
     tracker._answer_samples.clear()  # as after a failover, which keeps only the mean delay
     report = cluster.post_target(0.04)
@@ -79,28 +83,14 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.005)
 
 
-def test_steady_target_is_short_while_setpoints_expire_on_slow_links(monkeypatch):
+def test_steady_target_is_short_while_setpoints_expire_on_slow_links():
     """A home with its own controller counts their validity from a request that it sent earlier."""
-    accept_setpoints = HomeLeases.accept_setpoints
-
-    def accept_from_own_request(leases, frame, *arguments):
-        tokens_s = leases._clocks.token_s
-        newest_s = tokens_s.copy()
-        tokens_s[:] = np.minimum(newest_s, frame.token.time_s - delays_s)
-        is_accepted = accept_setpoints(leases, frame, *arguments)
-        tokens_s[:] = newest_s
-        return is_accepted
-
     grid = GridSpec(homes=1200, cells=6, feeders=1, ev_chargers=1200)
     cluster = VirtualCluster(Scenario(grid=grid, events=[FieldLink(at_s=0, delay_s=4.5)]))
     cluster.wait_until_ready()
     cluster.run_for(30)
     cluster.start_scenario()
     cluster.run_for(1)
-    (shard,) = cluster.fleet.machine.simulations.values()
-    (gateway,) = shard.gateways.members.values()
-    delays_s = gateway.link.impairments.delay_s
-    monkeypatch.setattr(HomeLeases, "accept_setpoints", accept_from_own_request)
     for _ in range(8):
         cluster.run_for(0.05)
         end_s = cluster.loop.now_s + 3.95

@@ -59,6 +59,9 @@ class HomeEstimator:
         earliest_s = holders.earliest_expiry_s + self._record.compute_status_delay_s()
         np.minimum(earliest_s, holders.expected_expiry_s, out=holders.earliest_expiry_s)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
+        unreported_w = self._estimate_unreported_w(now_s)
+        for steps_w in (forecast.fallback_w, forecast.low_w, forecast.high_w):
+            steps_w += unreported_w[:, None]
         unreachable_counts, mean = (
             telemetry.home_counts - leased_counts,
             self._record.default_export_w,
@@ -150,7 +153,18 @@ class HomeEstimator:
         holders.is_common[is_independent & holders.may_have_rebooted] = False
         estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
         self._pool_weather(estimate, holders, end_s)
+        estimate.expected_w[:] += (unreported_w := self._estimate_unreported_w(now_s))
+        estimate.fallback_w[:] += unreported_w
         return estimate
+
+    def estimate_failing_w(self, now_s: float) -> Float64Array:
+        """Return the change from the lapses that each cell's failing homes have reported."""
+        if (is_failing := self._record.series.is_failing).any():
+            return self.estimate_homes(is_failing, now_s).fallback_w
+        return np.zeros(len(self._telemetry.home_counts))
+
+    def _estimate_unreported_w(self, now_s: float) -> Float64Array:
+        return self._record.series.unreported_ratio * self.estimate_failing_w(now_s)
 
     def _find_expiring_before_poll(
         self, is_reachable: BoolArray, now_s: float, end_s: float

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.evidence import arrays
+from cellvpp.control.cell.evidence.lease_series import LeaseSeries
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.restarts import RestartEvents
 from cellvpp.control.cell.evidence.weather import Weather
@@ -19,7 +20,6 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
-    UInt8Array,
 )
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
 
@@ -51,12 +51,11 @@ class EvidenceRecord:
         self.default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
         self.means = (*self.weather.means, self.default_export_w)
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
+        self.series = LeaseSeries(telemetry, model.register.is_polled, context.timing.renewal_s)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )
         self.link_delay_s = 0.0  # the mean, one way
-        # When a home that reports a lapse was first sent a new lease.
-        self._renewed_s = np.full(len(telemetry.status), np.inf)
         self._usual_churn = _USUAL_CHURN * len(telemetry.status)
         self.round_s = -np.inf
         self._sent_ids = np.full(len(telemetry.home_counts), -1)  # of each cell's setpoints, packed
@@ -75,9 +74,8 @@ class EvidenceRecord:
             if not gateway.is_responsive:
                 status[gateway.homes] = OFFLINE
         delay_s = self.compute_status_delay_s()
-        is_offering = self._find_offering(
-            leases, status, received_s, timing.renewal_s / 2 + delay_s
-        )
+        shown_s = received_s - (timing.renewal_s / 2 + delay_s)
+        is_offering = self.series.record_round(leases.is_leased, status, shown_s, now_s)
         load_w = telemetry.compute_expected_load_w()
         limits = HomeLimits(is_offering, load_w, leases.limits_w, leases.default_limits_w)
         known_s = self.evidence.leases.latest_expiry_s
@@ -148,18 +146,6 @@ class EvidenceRecord:
         homes = homes[has_arrived & (telemetry.status[homes] == LEASED) & self.is_offering[homes]]
         commands.held_w[homes] = commands.sent_w[homes]
         commands.held_expiry_s[homes] = commands.sent_expiry_s[homes]
-
-    def _find_offering(
-        self, leases: SentLeases, status: UInt8Array, received_s: Float64Array, timeout_s: float
-    ) -> BoolArray:
-        """A lapsed home offers until telemetry from `timeout_s` after its new lease denies it."""
-        is_offering, now_s = leases.is_leased & (status != OFFLINE), self._context.now_s
-        homes = np.flatnonzero(is_offering & (status == LAPSED))
-        renewed_s = np.minimum(self._renewed_s[homes], now_s)
-        self._renewed_s.fill(np.inf)
-        self._renewed_s[homes] = renewed_s
-        is_offering[homes] = received_s[homes] < renewed_s + timeout_s
-        return np.asarray(is_offering)
 
     def _apply_fetches(self, state: arrays.Round) -> arrays.Round:
         """A polled home keeps the lease that it has fetched through many newer rounds."""

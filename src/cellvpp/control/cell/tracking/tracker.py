@@ -364,6 +364,8 @@ class Tracker:
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
         error_w = reading.direct_change_w - predicted_w.sum(axis=1)
+        failing_w = self._offering.estimator.estimate_failing_w(now_s)
+        self._offering.record.series.record_reading(error_w, reading.home_count, failing_w)
         self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )

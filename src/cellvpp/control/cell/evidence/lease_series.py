@@ -1,0 +1,66 @@
+"""Finds the *failing* homes: those that are sent leases, but refuse them or get them too late.
+
+Invariant: a home is presumed to take a lease only at the start of a *series* of them. After that,
+one that reports a lapse counts as lapsed until it reports a lease. On slow links, homes also lapse
+between two polls, so the meters give the ratio of the true lapses to the reported ones.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.numerics.arrays import BoolArray, Float64Array, UInt8Array
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+
+_MAX_GAP_ROUNDS: Final = 2.5  # within a series; a slow home often seems offline for two
+_READING_WEIGHT: Final = 1 / 12  # of one meter period, so the ratio covers three rounds
+
+
+class LeaseSeries:
+    def __init__(self, telemetry: TelemetryStore, is_polled: BoolArray, renewal_s: float) -> None:
+        self._telemetry, self._is_direct, self._renewal_s = telemetry, ~is_polled, renewal_s
+        self._first_s, self._last_s = np.full((2, len(is_polled)), -np.inf)  # of the newest series
+        # `_has_settled` is for any lease since the home's boot.
+        self._has_settled, self.is_failing = np.zeros((2, len(is_polled)), np.bool_)
+        self._member_counts = np.zeros_like(telemetry.home_counts)  # of the homes in a series
+        self._sums_w = np.zeros(2)  # of the unreported and the reported lapses
+
+    @property
+    def unreported_ratio(self) -> float:
+        """The lapses that no status shows, over those shown. The bounds limit a false meter."""
+        unreported_w, reported_w = self._sums_w
+        return float(np.clip(unreported_w / max(reported_w, 1), -1, 1))
+
+    def record_round(
+        self, is_sent: BoolArray, status: UInt8Array, shown_s: Float64Array, now_s: float
+    ) -> BoolArray:
+        """Return the homes that are expected to hold the lease that `is_sent` to them.
+
+        A home's `status` shows the leases that were sent before its `shown_s`.
+        """
+        is_online, has_settled = status != OFFLINE, self._telemetry.settled_id != 0
+        is_recent = self._last_s > now_s - _MAX_GAP_ROUNDS * self._renewal_s
+        has_restarted = is_online & (self._has_settled > has_settled)
+        np.copyto(self._first_s, now_s, where=has_restarted | ~is_recent)
+        np.copyto(self._has_settled, has_settled, where=is_online)
+        np.copyto(self._last_s, np.where(is_sent, now_s, -np.inf), where=is_online)
+        is_member = np.where(is_online, is_sent, is_recent)
+        is_holding = is_sent & is_online & ((status == LEASED) | (shown_s < self._first_s))
+        self.is_failing = (is_member > is_holding) & self._is_direct
+        self._member_counts = self._telemetry.home_counts - self._telemetry.count_homes(~is_member)
+        return np.asarray(is_holding)
+
+    def record_reading(
+        self, error_w: Float64Array, home_counts: Float64Array, reported_w: Float64Array
+    ) -> None:
+        """Compare the failing homes' `reported_w` with what setpoints leave of a meter reading.
+
+        All have shape (cells,). Only a reading that covers those homes counts.
+        """
+        missing_counts = np.abs(home_counts - self._member_counts)
+        is_used = 2 * missing_counts < self._telemetry.count_homes(self.is_failing)
+        is_used &= np.isfinite(error_w)
+        total_w = reported_w[is_used].sum()
+        sums_w = np.sign(total_w) * np.array([error_w[is_used].sum() - total_w, total_w])
+        self._sums_w += _READING_WEIGHT * (sums_w - self._sums_w)
