@@ -24,7 +24,6 @@ FAMILIES = {
 }
 WIDE_RANGE = mark_known_issue("the range allows for full sun and no load at unreachable homes")
 OWN_WEATHER = mark_known_issue("the range allows for a cloud over the offline homes alone")
-ESTIMATED_LOAD = mark_known_issue("an estimated load counts as exact")
 
 
 def parametrize_families(names=FAMILIES, **marks):
@@ -61,7 +60,6 @@ def test_range_holds_every_true_change(family):
 
 
 @parametrize_families(
-    missing_site_meters=ESTIMATED_LOAD,
     offline_loads=mark_known_issue("the shortfall does not follow from the range"),
 )
 def test_shortfall_is_not_understated_in_any_history(family):
@@ -105,15 +103,8 @@ def test_plant_does_not_pass_its_target_whether_a_shard_is_dead_or_partitioned()
 @pytest.mark.parametrize(
     ("family", "range_name", "name"),
     [
-        pytest.param(
-            "cut-cells",
-            "baseline_range_mw",
-            "true_baseline_mw",
-            marks=mark_known_issue("reports have no range of the baseline"),
-        ),
-        pytest.param(
-            "missing-site-meters", "net_export_range_mw", "true_net_export_mw", marks=ESTIMATED_LOAD
-        ),
+        ("cut-cells", "baseline_range_mw", "true_baseline_mw"),
+        ("missing-site-meters", "net_export_range_mw", "true_net_export_mw"),
     ],
 )
 def test_range_of_an_absolute_power_holds_every_truth_and_little_more(family, range_name, name):

@@ -31,6 +31,8 @@ class Offers(NamedTuple):
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
     sun_range_w: Int64Array  # (rows, 2) the most that the sun can move their export on defaults
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
+    unobserved_baseline_w: Int64Array  # (rows, 2) the most that weather moves those cells' baseline
+    unread_range_w: Int64Array  # (rows, 2) the most that loads without a reading move `baseline_w`
     overload_w: Int64Array  # (rows, 2) what limits withhold while their head sheds replanning
     baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
     fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed
@@ -53,7 +55,7 @@ def create_offers(row_count: int) -> Offers:
         (2, len(HORIZONS_S)),
         (2, 2),
         (EXPIRY_BIN_COUNT,),
-        *[(2,)] * 6,
+        *[(2,)] * 8,
     ]
     shapes += [()] * (len(Offers._fields) - len(shapes))
     return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)
@@ -62,6 +64,13 @@ def create_offers(row_count: int) -> Offers:
 def compute_default_export_w(offers: Offers) -> Int64Array:
     """Return the net export of each row's known homes on their default limits."""
     return offers.baseline_w + offers.fallback_w + offers.lapse_change_w
+
+
+def compute_baseline_range_w(offers: Offers) -> Int64Array:
+    """Return the most that weather moves each row's baseline: its default export less its lapse."""
+    lapse_w = offers.fallback_w + offers.lapse_change_w
+    lapse_range_w = offers.lapse_range_w[:, ::-1] + np.outer(lapse_w, (1, -1))
+    return np.asarray(offers.sun_range_w + lapse_range_w.clip(0))
 
 
 def split_by_side(change_w: ArrayLike) -> Float64Array:

@@ -14,7 +14,7 @@ from cellvpp.numerics.arrays import Float64Array
 # their squared spans from its mean with a probability of at most 0.1%.
 _SPAN_FACTOR: Final = 1.95
 # The stated precision of `delivered_mw` and `shortfall_mw`: 40 MW for 3,000,000 homes.
-_HOME_PRECISION_W: Final = 40 / 3
+HOME_PRECISION_W: Final = 40 / 3
 
 
 class Deviation(NamedTuple):
@@ -57,7 +57,7 @@ def combine_spans_w(squared_spans_w2: ArrayLike, ends_w: ArrayLike = np.inf) -> 
 
 def compute_excess_doubt_w(doubt_w: Float64Array, power_w: int, home_count: int) -> Float64Array:
     """Return the part of `doubt_w` that exceeds the precision of a report of `power_w`."""
-    return (doubt_w - _HOME_PRECISION_W * home_count - RELATIVE_TOLERANCE * abs(power_w)).clip(0)
+    return (doubt_w - HOME_PRECISION_W * home_count - RELATIVE_TOLERANCE * abs(power_w)).clip(0)
 
 
 def compute_deviation(

@@ -36,6 +36,7 @@ class Estimate(NamedTuple):
     independent_w: Float64Array  # (rows, 2) to the ends of the spans of independent homes
     common_w: Float64Array  # (rows, 2) the same for unreachable homes that may move together
     bias_w: Float64Array  # (rows, 2) the error of the model of the reachable homes
+    trend_w: Float64Array  # (rows, 2) the error of the extrapolation of a metered baseline
     error_w: Float64Array  # (rows, 2) the part of that by which `delivered_w` is often wrong
     late_w: Float64Array  # (rows, 2) the most that earlier setpoints make on slow links
     hidden_w: Float64Array  # (rows, 2) doubt about the change that the baseline offsets exactly
@@ -52,7 +53,7 @@ class Forecast(NamedTuple):
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((6, row_count)), *np.zeros((6, row_count, 2)))
+    return Estimate(*np.zeros((6, row_count)), *np.zeros((7, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

@@ -89,14 +89,6 @@ def test_doubt_of_the_last_outcome_remains_when_a_cell_stops_answering():
     assert estimate.common_w.tolist() == [[0, 200 + 500]]
 
 
-def test_fall_of_offers_is_remembered_longer_than_a_rise():
-    table, offers = create_table(), create_offers(1)
-    for time_s, available_w in ((100, (500, 900)), (104, (600, 600)), (108, (600, 600))):
-        offers.available_w[0, :, 0] = available_w
-        table.update_offers(slice(None), create_summary(offers), time_s)
-    assert (table.rise_w.round().tolist(), table.fall_w.round().tolist()) == ([[37, 0]], [[0, 281]])
-
-
 def restore_table(table, logged_s, now_s, logged=None):
     restored, columns = create_empty_table(), table.describe_columns(logged_s).astype(np.float64)
     restored.restore_columns(columns, logged or Instant(*[logged_s] * 3), now_s)

@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.estimation.memory import TableMemory
+from cellvpp.control.estimation.trend import OfferTrend
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, ShareLink
@@ -20,7 +21,7 @@ from cellvpp.market.offers import (
 from cellvpp.market.ramp import Ramp
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Int64Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int64Array
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import MeteredBaseline, Summary
@@ -49,6 +50,7 @@ class Market:
         self.home_count = int(topology.layout.home_start[-1])
         self.offers = OfferTable(topology.index, slice(None), topology.layout.cell_start)
         self.memory = TableMemory(context, self.offers, topology.index.ids.feeders)
+        self.trend = OfferTrend(len(self.offers.cell_counts), timing.renewal_s)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
         self._health = HealthTable(len(self.offers.cell_counts), timing)
         # By shard, with the arrival time.
@@ -60,12 +62,20 @@ class Market:
         if self.links[summary.shard].accept_summary(summary):
             feeders = self.feeders[summary.shard]
             self.offers.update_offers(feeders, summary, self._context.now_s)
+            self.trend.record_summary(feeders, summary, self._context.now_s)
             self._health.update_rows(
                 feeders.start, summary.health, summary.present, self._context.now_s
             )
 
     def store_baseline(self, baseline: MeteredBaseline) -> None:
         self._metered_baselines[baseline.shard] = baseline, self._context.now_s
+
+    def find_metered_feeders(self) -> BoolArray:
+        """Mark the feeders whose shards send a baseline from their meters every second."""
+        is_metered = np.zeros(len(self.offers.cell_counts), np.bool_)
+        for baseline, _ in self._list_metered_baselines():
+            is_metered[self.feeders[baseline.shard]] = True
+        return is_metered
 
     def has_heard_from_all(self) -> bool:
         return all(link.request for link in self.links)

@@ -1,11 +1,10 @@
 """Builds the report of a dispatch: its range, and its shortfall by cause."""
 
-from typing import Final
-
 import numpy as np
 
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.ranges import Prediction, compute_doubts, estimate_clipping_w
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import is_material_change
@@ -18,12 +17,10 @@ from cellvpp.market.shortfall import (
     compute_deviation,
     compute_excess_doubt_w,
 )
-from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float64Array
+from cellvpp.numerics.arrays import Float64Array
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
-
-_DEVICE_W: Final = 5000  # one inverter, whose offer can end without any earlier fall
 
 
 def build_report(
@@ -49,7 +46,10 @@ def build_report(
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
     direct_w = _add_change_w(round(float(estimate.delivered_w)), pending_w, target_w, estimate)
     saturation_w = combine_spans_w(estimate.saturation_w2)
-    error_w = estimate.error_w + _estimate_clipping_w(market, offers, direct_w, saturation_w)
+    fall_w = market.trend.compute_swings_w(context.now_s)[:2] + 5000
+    error_w = estimate.error_w + estimate_clipping_w(
+        sum_rows(offers), direct_w, fall_w.clip(max=saturation_w)
+    )
     other_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
     other_w += split_by_side(-pending_w)[0]
     discount_w, excess_w = compute_excess_doubt_w(
@@ -64,12 +64,8 @@ def build_report(
     deviation = compute_deviation(
         target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
     )
-    common_w = estimate.common_w
     if request.net_export_mw is not None:
-        # Weather that no home observes moves the net export either way, even without a lapse.
-        unobserved_w = offers.unobserved_range_w.sum(axis=0)
-        unlapsed_w = split_by_side(offers.unreachable_lapse_change_w.sum())[0]
-        common_w = np.maximum(common_w, unobserved_w + unlapsed_w * unobserved_w.any())
+        unobserved_w = (offers.unobserved_range_w + offers.unread_range_w).sum(axis=0)
         shortfall_w = max(deviation.shortfall_w, int(unobserved_w.max()))
         deviation = deviation._replace(shortfall_w=shortfall_w)
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
@@ -80,11 +76,10 @@ def build_report(
         execution.has_answered, missing_count.clip(0, cell_counts), cell_counts
     )
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
-    # Corrections use the offers that appear within the interval, as far as the target needs them.
-    added_w = _estimate_new_offers_w(market, offers, unavailable_count > 0)
-    added_w = np.minimum(split_by_side(target_w - expected_w)[0], added_w)
-    doubt_w = np.maximum(common_w, added_w) + other_w + estimate.bias_w + saturation_w
-    doubt_w += estimate.hidden_w
+    is_absolute = request.net_export_mw is not None
+    prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
+    doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
+    net_export_range_mw = _create_range_mw(baseline_w + expected_w, doubts.net_export_w)
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     assumed_w = plan.offset_w + int(execution.share_w @ ~execution.has_answered)
     return Report(
@@ -112,10 +107,9 @@ def build_report(
         latency_ms=round(1000 * (context.now_s - posted_s), 2),
         confirmed_mw=convert_to_mega(delivery.confirmed_w),
         expected_mw=convert_to_mega(expected_w),
-        expected_range_mw=(
-            convert_to_mega(expected_w - round(doubt_w[DOWN])),
-            convert_to_mega(expected_w + round(doubt_w[UP])),
-        ),
+        expected_range_mw=_create_range_mw(expected_w, doubts.change_w),
+        baseline_range_mw=_create_range_mw(baseline_w, doubts.baseline_w),
+        net_export_range_mw=net_export_range_mw if is_absolute else None,
         planned_by_kind_mw=PowerByKind(
             **dict(zip(BAND_NAMES, map(convert_to_mega, kind_w), strict=True))
         ),
@@ -133,26 +127,9 @@ def _add_change_w(direct_w: int, change_w: int, target_w: int, estimate: Estimat
     return sorted([0, direct_w + change_w, direct_w])[1]
 
 
-def _estimate_clipping_w(
-    market: Market, offers: Offers, direct_w: int, saturation_w: Float64Array
-) -> Float64Array:
-    """Return what `direct_w` loses, up and down, if offers fall again and no spare ones remain."""
-    side = UP if direct_w > 0 else DOWN
-    fall_w = min(market.offers.fall_w[:, side].sum() + _DEVICE_W, saturation_w)
-    spare_w = max(offers.available_w[:, side].sum() - abs(direct_w), 0)
-    return split_by_side(-np.sign(direct_w) * np.clip(fall_w - spare_w, 0, abs(direct_w))).ravel()
-
-
-def _estimate_new_offers_w(market: Market, offers: Offers, is_affected: BoolArray) -> Float64Array:
-    """Return what the feeders `is_affected` may regain, up and down, and growing limits add."""
-    lost_w, home_counts = offers.lost_w[is_affected], market.offers.home_counts[is_affected, None]
-    # A feeder whose offers no head has seen would offer as much per home as the others.
-    leased_count = offers.leased_home_count.sum()
-    home_w = (
-        offers.available_w.sum(axis=(0, 2)) / leased_count if leased_count else MAX_HOME_POWER_W
-    )
-    lost_w = np.where(lost_w.any(axis=1, keepdims=True), lost_w, home_counts * home_w)
-    return np.asarray(lost_w.sum(axis=0) + market.offers.rise_w.sum(axis=0))
+def _create_range_mw(power_w: int, doubt_w: Float64Array) -> tuple[float, float]:
+    low_w, high_w = power_w - round(doubt_w[DOWN]), power_w + round(doubt_w[UP])
+    return convert_to_mega(low_w), convert_to_mega(high_w)
 
 
 def _find_causes(

@@ -18,6 +18,7 @@ from cellvpp.market.offers import (
     EXPIRY_BIN_COUNT,
     UP,
     Offers,
+    compute_baseline_range_w,
     compute_default_export_w,
     copy_rows,
     create_offers,
@@ -38,7 +39,6 @@ from cellvpp.numerics.arrays import (
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
 
-_FALL_MEMORY_S: Final = 60.0  # a cloud or a limit that lowers offers lasts about this long
 TIME_COLUMN_COUNT: Final = 5 + 2 * MAX_COHORT_COUNT  # the first of `describe_columns`
 
 
@@ -64,8 +64,6 @@ class OfferTable:
         self._share_w = np.zeros(child_count)  # the newest, which slow devices go on approaching
         self._doubt_w = np.zeros((child_count, 2))  # of the last outcome, up and down
         self._late_w = np.zeros((child_count, 2))  # likewise
-        # The largest recent steps of each child's offers, up and down.
-        self.rise_w, self.fall_w = np.zeros((2, child_count, 2))
         self._setpoint_expiry_s, self._range_expiry_s = np.full((2, child_count), -np.inf)
         self.offered_s, self._valid_until_s = np.full((2, child_count), -np.inf)
         self.earliest_expiry_s, self.latest_expiry_s = np.full((2, child_count), -np.inf)
@@ -82,13 +80,6 @@ class OfferTable:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
         present = slice(None) if summary.present.all() else summary.present
         rows, offered_s = np.arange(len(self.offered_s))[children][present], now_s - summary.age_s
-        step_w = (summary.offers.available_w[present] - self._offers.available_w[rows]).sum(axis=2)
-        age_s = (offered_s - self.offered_s[rows, None]).clip(0)
-        for peak_w, sign, memory_s in (
-            (self.rise_w, 1, self._timing.renewal_s),
-            (self.fall_w, -1, _FALL_MEMORY_S),
-        ):
-            peak_w[rows] = np.maximum(peak_w[rows] * np.exp(-age_s / memory_s), sign * step_w)
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         # A summary follows a round of envelopes, and a cell can renew until its grant expires.
@@ -210,6 +201,8 @@ class OfferTable:
             lapse_range_w=last.lapse_range_w * is_known[:, None],
             sun_range_w=last.sun_range_w,
             unobserved_range_w=last.sun_range_w,
+            unobserved_baseline_w=compute_baseline_range_w(last) * is_known[:, None],
+            unread_range_w=last.unread_range_w * is_known[:, None],
             overload_w=last.overload_w * is_known[:, None],
             baseline_w=(last.baseline_w + expired_w) * is_known,
             fallback_w=fallback_w,

@@ -16,7 +16,6 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, record_messages
 
 POLL_INTERVAL_S = 32
@@ -158,7 +157,6 @@ def test_reboot_of_all_direct_homes_of_a_gateway_says_nothing_of_polled_ones():
     assert restarts.restart_probability == 0
 
 
-@mark_known_issue("the range of a small change omits the corrections that follow the baseline")
 def test_range_holds_the_correction_of_an_absolute_target_near_the_baseline():
     records = start_run({120: 1.38}, 172, is_absolute=True).play_to_end()
     scores = audit_run(records).scores

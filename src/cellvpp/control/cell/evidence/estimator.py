@@ -1,6 +1,6 @@
 """Turns the evidence on a shard's homes into an estimate per cell. It changes no evidence."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -9,7 +9,15 @@ from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
-from cellvpp.market.offers import DOWN, EXPIRY_BIN_COUNT, UP, Offers, sum_by_parent, sum_spans
+from cellvpp.market.offers import (
+    DOWN,
+    EXPIRY_BIN_COUNT,
+    UP,
+    Offers,
+    compute_baseline_range_w,
+    sum_by_parent,
+    sum_spans,
+)
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
@@ -17,6 +25,9 @@ from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing
+
+_LOAD_ERROR: Final = 0.5  # relative, of the sum of many loads without a reading
+_UNKNOWN_LOAD_W: Final = 2000  # the largest mean of loads that have no estimate
 
 
 class Answers(NamedTuple):
@@ -91,7 +102,10 @@ class HomeEstimator:
                 range_w * is_recent, telemetry.table.home_start
             )
         offers.sun_range_w[:] = weather.compute_sun_range_w(self._record.evidence.readings)
-        offers.unobserved_range_w[:] = offers.sun_range_w * (self._count_online() == 0)[:, None]
+        is_unobserved = (self._count_online() == 0)[:, None]
+        offers.unobserved_range_w[:] = offers.sun_range_w * is_unobserved
+        offers.unobserved_baseline_w[:] = compute_baseline_range_w(offers) * is_unobserved
+        self._add_unread_loads(offers)
         return forecast
 
     def estimate_leased_w(
@@ -165,6 +179,15 @@ class HomeEstimator:
 
     def _estimate_unreported_w(self, now_s: float) -> Float64Array:
         return self._record.series.unreported_ratio * self.estimate_failing_w(now_s)
+
+    def _add_unread_loads(self, offers: Offers) -> None:
+        """Bound the error of the loads that online homes do not read."""
+        telemetry, readings = self._telemetry, self._record.evidence.readings
+        homes = np.flatnonzero((readings.status != OFFLINE) > telemetry.has_load_reading)
+        cells, load_w = telemetry.find_cells(homes), readings.load_w[homes]
+        error_w = _LOAD_ERROR * load_w
+        for side, range_w in ((UP, error_w), (DOWN, np.where(load_w, error_w, _UNKNOWN_LOAD_W))):
+            offers.unread_range_w[:, side] = np.bincount(cells, range_w, len(offers.baseline_w))
 
     def _find_expiring_before_poll(
         self, is_reachable: BoolArray, now_s: float, end_s: float

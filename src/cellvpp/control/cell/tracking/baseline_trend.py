@@ -7,6 +7,7 @@ import numpy as np
 
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
+from cellvpp.market.offers import split_by_side
 from cellvpp.market.ramp import Ramp
 from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int64Array
 
@@ -14,6 +15,7 @@ from cellvpp.numerics.arrays import SOLAR, BoolArray, Float64Array, Int64Array
 _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread
 _MAX_NEW_SLOPE_HOME_W_PER_S: Final = 25.0
 _SLOPE_HISTORY_LENGTH: Final = 6  # readings; about the lead of a report
+_UNMADE_STEP_FRACTION: Final = 1 / 3  # of an extrapolated step, if its ramp ends within that lead
 
 
 class BaselineTrend:
@@ -70,10 +72,14 @@ class BaselineTrend:
     def predict_ramp(self, time_s: float) -> Ramp:
         return self._ramp.advance_time(min(time_s - self._measured_s, 2 * _SLOPE_HISTORY_LENGTH))
 
-    def compute_error_w(self, time_s: float) -> float:
-        """Return the error at `time_s` if the slope changes as much as it recently has."""
+    def compute_errors_w(self, time_s: float) -> Float64Array:
+        """Return how far the baseline at `time_s` may be above and below its extrapolation.
+
+        Its slope may change as much as it recently has, and its ramp may end.
+        """
         lead_s = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH)
-        return float(np.ptp(self._raw_slopes_w_per_s) * lead_s / 2)
+        unmade_w = split_by_side(-_UNMADE_STEP_FRACTION * self.predict_step_w(time_s))[0]
+        return np.asarray(np.hypot(np.ptp(self._raw_slopes_w_per_s) * lead_s / 2, unmade_w))
 
     def _limit_slope(self, slope_w_per_s: float, spread_count: int) -> float:
         """Link delays spread a step over `spread_count` readings; only a ramp lasts longer."""

@@ -285,26 +285,27 @@ class Tracker:
         delivered_w += weights * (residual_w + loss_w - overlap_w)
         plant_home_count = int(self._context.topology.layout.home_start[-1])
         bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
-        bias_w = np.outer(weights, bias_w + max(loss_w, -fall_w))
+        # A ramp may also end early. A cloud can end no more curtailment than remains.
+        trend_w = self._trend.compute_errors_w(end_s)
+        weather_w = stopped * trend_w[::-1]
+        # `fall_w` omits the ramp's acceleration.
+        weather_w[UP] += max(-stopped * self._trend.predict_step_w(end_s) - max(fall_w, 0), 0)
+        weather_w[UP] = doubt.compute_solar_loss_w(curtailed_w - loss_w, weather_w[UP])
+        weather_w[DOWN] = max(weather_w[DOWN], loss_w, -fall_w)
+        home_w = doubt.MAX_FREQUENT_BIAS_W / plant_home_count
+        drift_w = np.outer(weights, trend_w[::-1] if follows_baseline else weather_w)
+        bias_w = np.outer(weights, np.hypot(bias_w, weather_w))
         bias_w += split_by_side(self._unexplained_w * fractions)
         is_measured = any(sample.answer_count for sample in self._answer_samples.values())
         if not is_measured and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
             late_w = observer.predict_bands_w(end_s - MAX_LINK_DELAY_S).sum(axis=1) * fractions
             bias_w += split_by_side(late_w - delivered_w)
-        # A ramp may also end halfway, and the corrections that follow it then do too.
-        step_w = self._trend.predict_step_w(end_s)
-        drift_w = self._trend.compute_error_w(end_s) + split_by_side(step_w / 2)
-        drift_w = drift_w.clip(max=offers.available_w.sum())  # no correction exceeds the offers
-        if not follows_baseline:  # a cloud can end no more curtailment than remains
-            drift_w *= stopped
-            drift_w[0, UP] = doubt.compute_solar_loss_w(curtailed_w - loss_w, drift_w[0, UP])
-        drift_w = np.outer(weights, drift_w)
-        home_w = doubt.MAX_FREQUENT_BIAS_W / plant_home_count
         estimate.delivered_w[:] = delivered_w
-        estimate.bias_w[:] += bias_w + drift_w
+        estimate.bias_w[:] += bias_w
         error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
         estimate.error_w[:] = error_w / len(weights) + drift_w
+        estimate.trend_w[:] = np.outer(weights, trend_w)
 
     def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
         """A home that the newest setpoints miss at `end_s` holds any unexpired ones, or none."""
