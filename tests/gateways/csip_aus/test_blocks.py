@@ -159,3 +159,15 @@ def test_restarted_gateway_waits_for_the_block_that_a_home_holds(tmp_path, gatew
     for sequence, terms, expected_count in [(2, {}, 1), (3, BLOCK, 0)]:
         gateway.send_lease(sequence, export_w=4000, **terms)
         assert gateway.states.count_unleased_homes(gateway.now_s) == expected_count
+
+
+def test_control_that_replaces_one_from_before_a_restart_has_already_started(tmp_path, gateway):
+    """A client whose clock lags would otherwise follow its default until that start."""
+    gateway.send_lease(1, export_w=4000)
+    gateway.send_response()
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 10)
+    gateway.now_s += 1
+    gateway.send_lease(2, export_w=4000)
+
+    [(status, start_s, *_)] = list_periods(gateway)
+    assert (status, start_s) == (ACTIVE, -2)

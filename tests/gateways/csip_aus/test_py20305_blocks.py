@@ -6,8 +6,6 @@ import signal
 import sys
 from datetime import UTC, datetime
 
-import pytest
-
 from cellvpp.api.client import Client
 from cellvpp.protocol.schedule import Block
 from cellvpp.runtime.credentials import read_client_config
@@ -16,9 +14,7 @@ from tests.gateways.csip_aus.test_py20305 import TIMEOUT_S, read_limits, start_p
 from tests.live_cluster import create_command, run_command, start_cluster, write_scenario
 
 
-def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(
-    tmp_path, port, request
-):
+def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(tmp_path, port):
     data, log = tmp_path / "data", tmp_path / "inverter.log"
     scenario = write_scenario(tmp_path, grid={"homes": 100, "cells": 1, "feeders": 1})
     options = ("--data-dir", data, "--port", port)
@@ -75,7 +71,4 @@ def test_client_follows_a_block_through_a_gateway_restart_until_it_is_cancelled(
         assert datetime.now(UTC) < view.committed_until
         assert "HTTP 4" not in log.read_text()
 
-    # The mark applies only from here, so a failure above is not expected. The bug is a race.
-    reason = "a restart can interrupt the block"
-    request.applymarker(pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError))
     assert restarted_limits_w == {0}

@@ -26,6 +26,7 @@ from cellvpp.numerics.arrays import IMPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol import home_faults
 
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
+_CLIENT_CLOCK_LAG_S: Final = 2  # of a client that follows the `Time` resource's whole seconds
 _UNCONFIRMED_POLL_COUNT: Final = 2  # after which a default without proof of receipt is a fault
 
 
@@ -235,6 +236,9 @@ class ControlIssuer(ControlPlanner):
             control.lease_id = int(row["lease_id"]) if is_enforced else 0
             control.older_end_time = older_end_time
         self._record_blocks(home, controls, now_s)
+        if row["inherited_expiry_s"] > now_s and not schedule.controls:
+            # The client drops the unlisted control from before a restart, so this one must be due.
+            controls[0].event.start_time -= _CLIENT_CLOCK_LAG_S
         row["served_expiry_s"] = max(row["served_expiry_s"], row["expiry_s"])
         # A response can arrive after the end, and the reading that settles a control much later.
         oldest_end_time = now - terms.renewal_s - terms.settle_s - terms.clock_allowance_s

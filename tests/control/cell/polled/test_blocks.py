@@ -378,11 +378,12 @@ def test_block_is_met_while_the_envelopes_rise():
     assert_on_target(outcomes, 80, net_export_mw=-0.1)
 
 
-def test_first_round_after_an_outage_of_the_gateway_has_the_terms_of_the_running_block():
+@pytest.mark.parametrize("outage_s", [16, 6 * POLL_INTERVAL_S])
+def test_first_round_after_an_outage_of_the_gateway_has_the_terms_of_the_running_block(outage_s):
     run = start_run([BLOCK], 380)
     run.cluster.run_for(START_S + POLL_INTERVAL_S + 8)
     drop_packets(run, is_gateway_packet)
-    run.cluster.run_for(16)
+    run.cluster.run_for(outage_s)
     frames = record_messages(run.cluster, Envelopes)
     run.cluster.network.drop_rules.clear()
     run.cluster.run_for(12)

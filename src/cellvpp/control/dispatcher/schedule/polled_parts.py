@@ -124,7 +124,8 @@ class PartPlanner:
         battery_w = np.interp(horizon_s, HORIZONS_S, polled.battery_w[side])
         fraction = min(abs(target_w) / (direct_w[BATTERY] + battery_w), 1) if battery_w else 0
         uncovered_w, level = abs(target_w) - direct_w.sum() - battery_w, 0.0
-        if block.net_export_mw is not None and uncovered_w > 0 and polled.limit_w[side, -1] > 0:
+        if block.net_export_mw is not None and uncovered_w > 0:
+            # Beyond the offers the level is 1, also if unreachable homes leave no offer at all.
             levels = np.linspace(0, 1, polled.limit_w.shape[1])
             level = float(np.interp(uncovered_w, polled.limit_w[side], levels))
         return BlockPart(
