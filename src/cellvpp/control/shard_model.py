@@ -1,4 +1,4 @@
-"""One shard in one model version, as its two heads use it."""
+"""One shard as its two heads use it. Model versions with the same bundle share it."""
 
 from typing import NamedTuple
 
@@ -20,7 +20,6 @@ class ShardModel(NamedTuple):
     """Every replica loads this in advance, so that a takeover does not wait for it."""
 
     shard: Shard
-    version: int
     grid: Grid
     register: Register
     feeders: FeederModel  # at the planning bounds, as is `cells`
@@ -42,7 +41,6 @@ def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> Sha
     networks = feeders.arrays.network, cells.arrays.network, feeders.arrays.source_squares
     return ShardModel(
         shard,
-        index.version,
         grid,
         get_register(grid),
         feeders,

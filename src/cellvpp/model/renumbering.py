@@ -26,5 +26,17 @@ def may_skip_versions(old: ModelIndex, new: ModelIndex) -> bool:
 
     The number of a change also jumps after a restart, but `renumber_index` changes nothing else.
     """
-    is_renumbered = (new.shards, new.planning, new.timing) == (old.shards, old.planning, old.timing)
-    return new.version > old.version + 1 and (is_renumbered or new.previous_digest != old.digest)
+    return new.version > old.version + 1 and (
+        new.previous_digest != old.digest
+        or (new.shards, new.planning, new.timing) == (old.shards, old.planning, old.timing)
+    )
+
+
+def is_shard_unchanged(old: ModelIndex, new: ModelIndex, shard_id: int) -> bool:
+    """Return whether `new` directly follows `old`, and differs in nothing that the shard uses."""
+    return (
+        new.previous_digest == old.digest
+        and not may_skip_versions(old, new)
+        and new.timing == old.timing
+        and new.shards[shard_id].bundle_digest == old.shards[shard_id].bundle_digest
+    )

@@ -292,6 +292,12 @@ class ActivateModel(Entry, frozen=True, tag=22):
     assumed_charges: AssumedCharges | None = None  # for a cell group that has not prepared
 
 
+class RenumberModel(Entry, frozen=True, tag=25):
+    """Activates a model in which the group's shard is unchanged, so its head may continue."""
+
+    model: ModelId
+
+
 class OldLeasesExpired(Entry, frozen=True, tag=23):
     """No lease of an earlier model's timing is live any more."""
 
@@ -396,7 +402,7 @@ class ModelState(NamedTuple):
     old_lease_s: float = 0.0  # a new head counts its inherited charges for this much longer
 
 
-ModelEntry = PrepareModel | AbortModel | ActivateModel | OldLeasesExpired
+ModelEntry = PrepareModel | AbortModel | ActivateModel | RenumberModel | OldLeasesExpired
 TrackingEntry = AcceptedRevision | TrackingState | OpenLoop | UnresponsiveDevices
 CellEntry = (
     ModelEntry

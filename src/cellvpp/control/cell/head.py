@@ -23,9 +23,11 @@ from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.shedding import Priority
+from cellvpp.control.limits.scope import has_same_part
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.model.gateway_scope import locate_gateways
+from cellvpp.model.index import ModelIndex
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     OFFLINE,
@@ -74,8 +76,9 @@ class CellHead:
         self.model = model
         # Any head takes a silent gateway's homes for offline only after this time.
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
+        self._gateway_version = context.topology.index.version  # of the frames
         gateways = locate_gateways(
-            Gateway, shard.id, model.version, model.devices, model.register.gateway
+            Gateway, shard.id, self._gateway_version, model.devices, model.register.gateway
         )
         self.telemetry = TelemetryStore(model.devices, gateways)
         self._register_sender = RegisterSender(context, model)
@@ -145,13 +148,14 @@ class CellHead:
                 blocks.handle_order(message)
             case Grants():
                 self.envelopes.handle_grants(message)
+                self._update_gateway_version()
             case ClockReading():
                 self._clock.handle_reading(message)
             case SampleReceipt():
                 self._history.handle_receipt(message)
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
-        if frame.model_version != self.model.version:
+        if frame.model_version != self._gateway_version:
             return  # it answers a head of another version, and this head's next poll replaces it
         gateway = self.telemetry.gateways.get(gateway_id)
         if gateway is None:
@@ -195,6 +199,25 @@ class CellHead:
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()
+
+    def try_adopt_index(self, index: ModelIndex) -> bool:
+        """Continue in a version with the same shard, unless its part of a limit differs there."""
+        indices, shard = (self.context.topology.index, index), self.model.shard
+        if not all(
+            has_same_part(each, *indices, shard) for each in self.state.limit_table.limits.values()
+        ):
+            return False
+        self.context.adopt_index(index)
+        self.envelopes.resend_summary()
+        return True
+
+    def _update_gateway_version(self) -> None:
+        """Call this after `Grants`, so that no lease of a version precedes its headroom."""
+        if self._gateway_version != (version := self.context.topology.index.version):
+            self._gateway_version = version
+            for gateway in self.telemetry.gateways.values():
+                gateway.header = gateway.id, self.model.shard.id, version
+                self._poller.poll_gateway(gateway)
 
     def _confirm_disconnection(self, home_id: int, respond: Respond) -> None:
         home = self.model.shard.homes.index(home_id)

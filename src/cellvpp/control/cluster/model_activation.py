@@ -1,6 +1,7 @@
 """Keeps a node's replicas on the newest model that has been activated anywhere.
 
     head on an older model -> stop it -> commit ActivateModel -> new term -> new head
+    head of an unchanged shard -> commit RenumberModel -> the same head
 
 A new head starts as after a failover, from the remapped state. The same steps bring forward a group
 that was cut off during a change, or that has lost its entries since.
@@ -14,6 +15,7 @@ import numpy as np
 
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
@@ -33,8 +35,9 @@ from cellvpp.leases.image import (
     encode_image,
 )
 from cellvpp.model.index import ModelIndex
+from cellvpp.model.renumbering import is_shard_unchanged
 from cellvpp.model.topology import DISPATCHER_GROUP, get_role, get_shard_id
-from cellvpp.protocol.entries import ActivateModel, ModelState
+from cellvpp.protocol.entries import ActivateModel, ModelState, RenumberModel
 from cellvpp.protocol.messages import (
     ActivationMessage,
     GrantQuery,
@@ -76,6 +79,7 @@ class ModelActivator:
         self._next_review_s = self._next_notice_s = float("-inf")
         self._notice_numbers = itertools.count(outbox.node_id + 1)
         self._proposals: dict[int, tuple[int, int]] = {}  # by group: the term and the version
+        self._renumberings: dict[int, tuple[int, ModelId]] = {}  # by group, with the term
         self._inherited_grants: dict[int, InheritedGrants] = {}  # by feeder group, until a review
         self._gateway_statuses: dict[int, tuple[ModelStatus, float]] = {}  # with the arrival time
         self._proposed, self._proposed_s = FIRST_MODEL, float("-inf")
@@ -254,12 +258,33 @@ class ModelActivator:
                 self._send_inherited_grants(group)
                 self._replicas.start_next_term(group)
         elif active.version < self.newest.version:
+            if self._try_renumber_model(group, replica, term):
+                return
             replica.stop_head()
             if entry := self._create_entry(group, replica.state.model):
                 self._replicas.propose(group, ENCODER.encode(entry))
                 self._proposals[group] = term, entry.model.version
         else:
             replica.start_head()
+
+    def _try_renumber_model(self, group: int, replica: RoleReplica, term: int) -> bool:
+        """Return whether the head of `group` is running, and may continue in the newest model."""
+        head, model, index = replica.head, self.newest, self._catalog.poll_index(self.newest)
+        if not (index and isinstance(head, CellHead | FeederHead)):
+            return False
+        if not is_shard_unchanged(head.context.topology.index, index, get_shard_id(group)):
+            return False
+
+        def adopt_index() -> None:
+            if not head.try_adopt_index(index):
+                replica.stop_head()
+                self._proposals[group] = term, model.version
+                self.request_review()
+
+        if self._renumberings.get(group) != (term, model):
+            self._renumberings[group] = term, model
+            head.context.commit(RenumberModel(model), adopt_index)
+        return True
 
     def _create_entry(self, group: int, state: ModelState) -> ActivateModel | None:
         """Return None while a model is missing, or a feeder group waits for its cell group."""

@@ -62,6 +62,10 @@ class GrantLoop:
         self._newest = summary, request
         self._rounds.request()
 
+    def repeat_round(self) -> None:
+        """Answer the newest request again."""
+        self._rounds.request()
+
     def sum_budgets(self, grants: Int32Array) -> Int64Array:
         """Return each feeder's export and import total, with shape (feeders, 2)."""
         return sum_by_parent(grants[:BAND].T.astype(np.int64), self._model.grid.mv.connection_start)
@@ -100,6 +104,7 @@ class GrantLoop:
     def _run_round(self) -> Task:
         rows = self.create_rows()
         if not (self._newest and rows):
+            self._rounds.finish()
             return
         summary, request = self._newest
         yield
@@ -169,7 +174,7 @@ class GrantLoop:
                 lease_round.lease_id,
                 self.sum_budgets(self.ledger.compute_charges(context.now_s)).T,
                 self._state.rating_factor.copy(),
-                self._model.version,
+                context.topology.index.version,
                 computed_w=computed_w,
             )
             context.publish(context.group, record)

@@ -16,6 +16,7 @@ from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import describe_lost_derate
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import sum_by_parent, sum_children
+from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.entries import Derate
 from cellvpp.protocol.forecast import compute_leads_s
@@ -95,6 +96,13 @@ class FeederHead:
         for metering in self._meterings:
             self.context.send_to_head(metering)
         self._send_summary()
+
+    def try_adopt_index(self, index: ModelIndex) -> bool:
+        """Continue in a version with the same shard. The cell head waits for its first grants."""
+        self.context.adopt_index(index)
+        self.grants.repeat_round()
+        self.handle_new_parent()
+        return True
 
     def _handle_summary(self, summary: Summary) -> None:
         link = self.dispatch.link

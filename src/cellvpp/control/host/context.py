@@ -1,5 +1,6 @@
 """Everything that a head can do to the world outside it, for the length of one epoch."""
 
+import dataclasses
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -17,6 +18,8 @@ from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.host.shedding import SHED_PERIOD_FACTOR, Priority
 from cellvpp.errors import SafetyError
 from cellvpp.leases.terms import LeaseRequest, Token
+from cellvpp.model.index import ModelIndex
+from cellvpp.model.topology import Topology
 from cellvpp.protocol.entries import Entry
 from cellvpp.protocol.gateway_frames import Envelopes, HeadFrame
 from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary
@@ -68,6 +71,11 @@ class HeadContext:
     @property
     def now_s(self) -> float:
         return self._scheduler.now_s
+
+    def adopt_index(self, index: ModelIndex) -> None:
+        """Continue in a version that has the same settings, and the same shard for this head."""
+        self.topology = Topology(index)
+        self.settings = dataclasses.replace(self.settings, topology=self.topology)
 
     def create_token(self) -> Token:
         return Token(self.boot_id, self.now_s)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import Any, Final, TypeVar
+from weakref import WeakValueDictionary
 
 from cellvpp.control.host.model_transfer import FileTransfers, JobRunner
 from cellvpp.control.host.scheduler import Scheduler
@@ -38,6 +39,8 @@ class ModelCatalog:
         self._run_job = run_job
         self._parts: dict[PartKey, Future[Any]] = {}
         self._polled_s: dict[PartKey, float] = {}
+        # A file that several versions have is loaded once.
+        self._parts_by_digest = WeakValueDictionary[str, Future[Any]]()
         self.decided_s: dict[ModelId, int] = {}  # see `ModelNotice`
 
     def poll_index(self, model: ModelId) -> ModelIndex | None:
@@ -97,10 +100,13 @@ class ModelCatalog:
     def _poll_part(self, key: PartKey, digest: str, load: Callable[[], _Part]) -> _Part | None:
         self._polled_s[key] = self._scheduler.now_s
         if key not in self._parts:
-            self._parts[key] = self._run_job(load)
+            self._parts[key] = self._parts_by_digest.get(digest) or self._run_job(load)
         part: Future[_Part] = self._parts[key]
         if not part.done():
             return None
         if isinstance(part.exception(), MissingObjectError) and self._transfers.poll_file(digest):
             part = self._parts[key] = self._run_job(load)
-        return part.result() if part.done() and not part.exception() else None
+        if not part.done() or part.exception():
+            return None
+        self._parts_by_digest[digest] = part
+        return part.result()

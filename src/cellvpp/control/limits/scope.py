@@ -63,6 +63,12 @@ def divide_limit(limit: OperatorLimit, index: ModelIndex) -> Division:
     return Division(totals[0].astype(np.int64), fractions)
 
 
+def has_same_part(limit: OperatorLimit, old: ModelIndex, new: ModelIndex, shard: Shard) -> bool:
+    """Return whether `shard`, which is equal in both versions, has the same part of `limit`."""
+    before, after = divide_limit(limit, old), divide_limit(limit, new)
+    return not before.home_counts[shard.id] or all(map(np.array_equal, before, after))
+
+
 def select_homes(limit: OperatorLimit, index: ModelIndex, shard: Shard) -> Int64Array:
     """Return the positions in `shard` of the homes that `limit` covers."""
     cells = index.get_positions(shard, "cells")

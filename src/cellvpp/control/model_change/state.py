@@ -18,6 +18,7 @@ from cellvpp.protocol.entries import (
     ModelState,
     OldLeasesExpired,
     PrepareModel,
+    RenumberModel,
 )
 from cellvpp.protocol.model_change import MovedHomes
 
@@ -30,11 +31,14 @@ def apply_model_entry(state: ModelState, entry: ModelEntry) -> ModelState:
         case PrepareModel(change_id):
             # Readiness counts only if no uncapped round can have come since it was measured.
             is_valid = change_id > pending_id if entry.arrivals is None else change_id == pending_id
+            is_valid &= entry.model.version > state.active.version  # it may follow `RenumberModel`
             return state._replace(pending=entry) if is_valid else state
         case AbortModel(change_id):
             return state._replace(pending=None) if change_id == pending_id else state
         case ActivateModel():
             return ModelState(entry.model, None, max(state.old_lease_s, entry.old_lease_s))
+        case RenumberModel(model):
+            return ModelState(model, None, state.old_lease_s)
         case OldLeasesExpired():
             return state._replace(old_lease_s=0.0)
 

@@ -192,7 +192,7 @@ def test_failovers_and_a_model_change_lose_none_of_the_period(tmp_path, field_mo
     homes, _, feeder = run.finish_period()
 
     [head] = run.cluster.list_heads(CELL_GROUP)
-    assert head.model.version == 2 and head.context.epoch > 5
+    assert head.context.topology.index.version == 2 and head.context.epoch > 5
     assert homes["observed_s"].median() == 300
     assert feeder["observed_s"] >= undisturbed["observed_s"]
     true_wh = run.true_curtailed_wh[homes["id"]] @ homes["observed_s"].to_numpy() / 300

@@ -138,7 +138,7 @@ class HistoryRecorder:
         sample = HistorySample(
             model.shard.id,
             entry.time_s,
-            model.version,
+            context.topology.index.version,
             grid.ids,
             grid.mv.connection_start,
             grid.lv.connection_start,

@@ -98,7 +98,8 @@ class CoverageCounter:
         if not (request and request.held_ids.all()):
             return
         for head in self._cluster.list_heads(summary.group):
-            if isinstance(head, FeederHead) and head.model.version == summary.model_version:
+            version = head.context.topology.index.version
+            if isinstance(head, FeederHead) and version == summary.model_version:
                 ledger = head.grants.ledger
                 for name, reported, granted in (
                     ("residual above its grant", request.residuals, ledger.limits),
