@@ -11,8 +11,8 @@ If the charges do not fit, `compute_fitting_totals` falls back to `Ledger.limits
 
 **Failed attempt.** 94899fa8 took the larger of `limits` and `default_charges`, and the seed passed. But the audit compares held envelopes with this figure, and
 an independent reader showed that a wrong default charge of 100 MW would then raise it from 12 kW to 100 MW. That makes the audit looser, so it was undone.
-A fix needs the audit to bound that part by its own record of the homes' defaults.
 
-**Open.** There is no cost: no grant or limit depends on the figure.
+**Fix.** The computed headroom counts those defaults, and the record says how much of it they are. The audit accepts that part only up to its own
+record of the homes' defaults, so a wrong charge of 100 MW adds at most their sum. No grant or limit changes.
 
-**Expected failure:** `test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off`.
+**Tests.** `test_headroom_covers_the_old_default_of_an_absent_cell_but_not_its_excess_grant`, `test_claim_of_old_defaults_counts_only_up_to_the_recorded_defaults`.

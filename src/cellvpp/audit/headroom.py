@@ -14,7 +14,7 @@ from cellvpp.audit.model_versions import ShardVersions
 from cellvpp.audit.records import FeederRatings
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
 from cellvpp.audit.substations import find_substation_violations
-from cellvpp.numerics.arrays import Float64Array, Int32Array
+from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 
@@ -92,6 +92,17 @@ def _trace_version_headroom(
     )
 
 
+def _bound_computed_w(
+    versions: ShardVersions, record: HeadroomRecord, default_w: Int64Array
+) -> NDArray[Any]:
+    """Count a head's claim of old defaults only up to `default_w`, which the homes have stored."""
+    computed_w = versions.expand_values(record.model_version, record.get_computed_w())
+    if record.old_default_w is None:
+        return computed_w
+    claimed_w = versions.expand_values(record.model_version, record.old_default_w)
+    return np.asarray(computed_w - (claimed_w - default_w).clip(0))
+
+
 def _check_shard(
     records: RunRecords, versions: ShardVersions, history: list[Publication]
 ) -> Iterator[Finding]:
@@ -109,9 +120,9 @@ def _check_shard(
     )
     held = StepFunction([defaults, *held_steps])
     published = StepFunction([defaults, *publications])
+    default_w = np.max([expand(each, record.default_w) for _, each, record in versions.ratings], 0)
     computed_steps = (
-        (time_s, expand(record.model_version, record.get_computed_w()))
-        for time_s, record in history
+        (time_s, _bound_computed_w(versions, record, default_w)) for time_s, record in history
     )
     computed = StepFunction([defaults, *computed_steps])
     rating = StepFunction(
@@ -158,7 +169,11 @@ def _check_shard(
         [
             held.change_times_s,
             published.change_times_s + error_s,
-            [time_s + pending_s + error_s for time_s, record in history if record.has_excess],
+            [
+                time_s + pending_s + error_s
+                for time_s, record in history
+                if record.has_excess or record.old_default_w is not None
+            ],
             rating.change_times_s + pending_s,
             [delay.confirmed_s + pending_s for delay in delays],
         ]

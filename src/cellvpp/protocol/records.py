@@ -16,6 +16,8 @@ class HeadroomRecord(msgspec.Struct, frozen=True, tag=True, array_like=True):
     model_version: int = 1
     # The budgets that fit this round's conditions and ratings. The rest of `headroom_w` is excess.
     computed_w: Int64Array | None = None
+    # The part of `computed_w` for old defaults of the cells that the round did not reach.
+    old_default_w: Int64Array | None = None
 
     @property
     def has_excess(self) -> bool:

@@ -88,14 +88,18 @@ class GrantLoop:
             request.demand.base_w,
         )
 
-    def compute_fitting_totals(self, rows: FeederRows, charges: Int32Array) -> Int32Array:
+    def compute_fitting_totals(
+        self, rows: FeederRows, charges: Int32Array, *, has_old_defaults: bool = True
+    ) -> Int32Array:
         """Return the totals of `charges`, or the newest round's where they worsen an exceeded row.
 
         Rule 6 also decides by cell and direction, so every total that may still grow is counted.
+        No expiry ends the old default of a cell that the round did not reach, so that counts too.
         """
-        charged, newest = (
-            Grant.from_rows(grants, self._phase_count) for grants in (charges, self.ledger.limits)
-        )
+        lasting = self.ledger.limits
+        if has_old_defaults:
+            lasting = np.maximum(lasting, self.ledger.default_charges)
+        charged, newest = (Grant.from_rows(each, self._phase_count) for each in (charges, lasting))
         if rows.evaluate_fit(charged).all():
             return charged.total_w
         is_fitting = rows.mark_fitting_totals(charged)
@@ -155,6 +159,10 @@ class GrantLoop:
         context, shard, ledger = self._context, self._model.shard, self.ledger
         charges = ledger.compute_charges(context.now_s)
         computed_w = self.sum_budgets(self.compute_fitting_totals(rows, charges)).T
+        old_default_w = None
+        if (ledger.default_charges > ledger.limits).any():
+            totals_w = self.compute_fitting_totals(rows, charges, has_old_defaults=False)
+            old_default_w = (computed_w - self.sum_budgets(totals_w).T).clip(0)
         message = Grants(
             shard.cell_group,
             summary.token,
@@ -176,6 +184,7 @@ class GrantLoop:
                 self._state.rating_factor.copy(),
                 context.topology.index.version,
                 computed_w=computed_w,
+                old_default_w=old_default_w,
             )
             context.publish(context.group, record)
             context.send_to_head(message)
