@@ -51,6 +51,7 @@ class FieldAudit:
         state: ControllerState,
         recorder: Recorder,
         decay_s: float,
+        model_default_w: Int32Array,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._powers, self._state = powers, state
@@ -64,7 +65,7 @@ class FieldAudit:
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
-        self._model_default_w = _sum_by_feeder(state.default_w, self._feeder_home_start)
+        self._model_default_w = _sum_by_feeder(model_default_w, self._feeder_home_start)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
 
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:

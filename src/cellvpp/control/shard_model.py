@@ -13,7 +13,7 @@ from cellvpp.model.index import ModelIndex, Shard
 from cellvpp.model.possible_load import compute_possible_load_va
 from cellvpp.model.register import Register, get_register
 from cellvpp.model.store import ModelStore
-from cellvpp.numerics.arrays import Int32Array
+from cellvpp.numerics.arrays import BoolArray, Int32Array
 
 
 class ShardModel(NamedTuple):
@@ -28,6 +28,7 @@ class ShardModel(NamedTuple):
     tiers: Tiers
     bounded_state: State | None  # what leases assume without `planning.measured_state`
     possible_load_va: Int32Array  # (homes,)
+    has_unsafe_curve: BoolArray  # as in `Bundle`
 
 
 def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> ShardModel:
@@ -49,4 +50,5 @@ def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> Sha
         tiers,
         None if index.planning.measured_state else bound_state(tiers, *networks),
         compute_possible_load_va(tiers),
+        bundle.has_unsafe_curve,
     )

@@ -2,9 +2,12 @@
 
 from typing import NamedTuple
 
+from cellvpp.envelopes.curves.default_screen import find_unsafe_curves
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import run_steps
 from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
@@ -13,8 +16,9 @@ from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.defaults import compute_signed_defaults
 from cellvpp.model.container import decode_container
 from cellvpp.model.index import COMPILER_VERSION
+from cellvpp.model.register import get_register
 from cellvpp.model.store import ModelStore, load_record
-from cellvpp.numerics.arrays import Int32Array
+from cellvpp.numerics.arrays import BoolArray, Int32Array
 
 
 class BundleSource(NamedTuple):
@@ -34,6 +38,7 @@ class Bundle(NamedTuple):
     feeder_arrays: FeederArrays
     cell_arrays: CellArrays
     withholding: Withholding
+    has_unsafe_curve: BoolArray  # (homes,) its default is de-energised if it keeps a curve
 
     def compute_signed_defaults_w(self) -> Int32Array:
         return compute_signed_defaults(self.feeder_arrays, self.cell_arrays, self.withholding)
@@ -45,7 +50,10 @@ class Bundle(NamedTuple):
 
 def build_bundle(grid: Grid, planning: Planning) -> Bundle:
     feeders, cells = build_models(join_feeders(grid), planning)
-    return Bundle(COMPILER_VERSION, grid, planning, feeders.arrays, cells.arrays, cells.withholding)
+    tiers, installed_w = Tiers(grid, planning), get_register(grid).installed_w
+    has_unsafe_curve = run_steps(find_unsafe_curves(tiers, installed_w, cells.signed_defaults_w))
+    arrays = feeders.arrays, cells.arrays
+    return Bundle(COMPILER_VERSION, grid, planning, *arrays, cells.withholding, has_unsafe_curve)
 
 
 def load_bundle(store: ModelStore, digest: str) -> Bundle:

@@ -114,6 +114,8 @@ class HomeRegister(GatewayFrame, frozen=True):
     # Only if the gateway has polled homes:
     polled_timing: LeaseClass | None = None
     nominal_voltage_v: Annotated[Float32Array | None, "cells"] = None
+    # 1: while the home keeps a volt-var curve, its default is de-energised, also before any lease.
+    has_unsafe_curve: Annotated[UInt8Array | None, "homes"] = None
 
 
 class Poll(GatewayFrame, frozen=True):

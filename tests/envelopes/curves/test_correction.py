@@ -20,7 +20,9 @@ from tests.grid.support import build_whole_grid
 RATING_VA = 10_000
 
 
-def compute_effect_pu(grid, export_w, rating_va, credited_va, planning=None, charged_w=None):
+def compute_effect_pu(
+    grid, export_w, rating_va, credited_va, planning=None, charged_w=None, is_default_off=False
+):
     """Return what the curves add to each of the cells' voltage rows."""
     tiers = Tiers(grid, planning or Planning())
     state = estimate_load_state(tiers, np.zeros(grid.home_count))
@@ -30,7 +32,14 @@ def compute_effect_pu(grid, export_w, rating_va, credited_va, planning=None, cha
     )
     unset = np.zeros(grid.home_count, np.bool_)
     responses = Responses(
-        np.float32(rating_va), np.float32(credited_va), unset, charges_w, largest_w, ~unset, unset
+        np.float32(rating_va),
+        np.float32(credited_va),
+        unset,
+        charges_w,
+        largest_w,
+        ~unset,
+        unset,
+        unset | is_default_off,
     )
     capacity_w = np.full(largest_w.shape, RATING_VA, np.float32)
     solver = CurveSolver.from_state(tiers, state)
@@ -69,6 +78,24 @@ def test_relief_counts_at_85_percent_and_only_if_it_is_credited():
     assert relief_pu > 0.008
     assert credited_pu == pytest.approx(-0.85 * relief_pu.item(), abs=3e-4)
     assert uncredited_pu == 0
+
+
+@pytest.mark.parametrize(
+    ("impedance_pu", "is_whole"), [(6e-6 + 4e-6j, True), (2e-6 + 3e-5j, False)]
+)
+def test_relief_that_ends_with_a_lease_offsets_only_its_own_export(impedance_pu, is_whole):
+    grid = build_single_cell([-1], [impedance_pu], [0])._replace(
+        source_voltage_pu=np.float32([1.08])
+    )
+    arguments = grid, [3000], [RATING_VA // 3], [RATING_VA // 3]
+
+    firm_pu, ending_pu = (
+        -compute_effect_pu(*arguments, is_default_off=is_off)[0, 0, EXPORT]
+        for is_off in (False, True)
+    )
+
+    assert 0 < ending_pu <= 3000 * impedance_pu.real
+    assert (ending_pu > 0.9 * firm_pu) == is_whole
 
 
 def test_relief_of_limits_that_are_not_yet_issued_does_not_count():

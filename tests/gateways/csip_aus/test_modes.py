@@ -217,3 +217,11 @@ def test_response_for_a_replaced_control_does_not_end_the_lease(gateway):
     gateway.send_lease(2, export_w=2000)
     gateway.send_response(7, index=1)
     assert gateway.get_telemetry().status[0] == LEASED
+
+
+@pytest.mark.parametrize(("modes", "expected"), [(ENERGISE, False), (ENERGISE | FIXED_VAR, True)])
+def test_first_default_is_deenergised_if_the_client_keeps_an_unsafe_curve(gateway, modes, expected):
+    gateway.send_register(shard=0, version=2, has_unsafe_curve=np.ones(3, np.uint8))
+    put_settings(gateway, modes=modes)
+
+    assert gateway.get_default().DERControlBase_.opModEnergize is expected

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.simulator.virtual.seeds import runner
-from tests.known_issues import mark_known_issue
 
 SEEDS = {
     "residual-of-a-cut-cell-under-a-derate": 7201349,
@@ -75,28 +74,14 @@ def test_fixed_response_that_outlasts_its_export_breaks_only_one_true_voltage(mo
     assert not any(powered_home_counts)
 
 
-NEW_HOME = mark_known_issue("a new home's curve is energised until its first lease")
-FIXED_RESPONSE_MARKS = {
-    7013082: NEW_HOME,
-    27000189: NEW_HOME,
-    9650604: mark_known_issue("defaults are screened for curves only at uniform loads"),
-}
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(seed, id=name, marks=FIXED_RESPONSE_MARKS.get(seed, ()))
-        for name, seed in VOLT_VAR_SEEDS.items()
-    ],
-)
+@pytest.mark.parametrize("seed", VOLT_VAR_SEEDS.values(), ids=VOLT_VAR_SEEDS)
 def test_seed_is_safe_with_a_fixed_volt_var_response(seed):
     assert list_safety_failures(seed) == []
 
 
-@mark_known_issue("the first envelopes permit an overvoltage; the cause is not traced")
-def test_first_envelopes_of_a_cluster_are_safe():
-    assert list_safety_failures(47000125) == []
+@pytest.mark.parametrize("seed", [47000125, 44000656])
+def test_first_envelopes_of_a_cluster_are_safe(seed):
+    assert list_safety_failures(seed) == []
 
 
 def test_newest_grants_cover_the_defaults_of_a_cell_that_was_always_cut_off():

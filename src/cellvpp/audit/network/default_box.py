@@ -6,7 +6,8 @@ within the bound. All cells are checked at once, so each is relieved at its MV t
 share of the feeder's bound.
 
 Solar that covers its own home's load shows in none of those cases. So the upper limit is also
-checked with every home at the upper end, under several uniform loads.
+checked with every home at the upper end, under several uniform loads. Volt-var curves are settled
+in each case.
 """
 
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ import numpy as np
 
 from cellvpp.audit.network.box import ALL_BITS, Box
 from cellvpp.audit.network.conditions import Conditions
+from cellvpp.audit.network.curves import settle_curves
 from cellvpp.audit.network.feeder import FEEDER_RATING, UPPER_VOLTAGE, Failure, Feeder
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
 from cellvpp.audit.sweeps import ComplexArray
@@ -28,15 +30,21 @@ _UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's boun
 
 
 def check_default_box(
-    feeder: Feeder, limits: NetworkLimits, limits_w: Int32Array, box_name: str
+    feeder: Feeder,
+    limits: NetworkLimits,
+    limits_w: Int32Array,
+    box_name: str,
+    has_curve: BoolArray | None = None,
 ) -> Iterator[Failure | None]:
     """Yield each kind's first failure for `limits_w`, of shape (2, homes), and None to pause."""
     box, failed_kinds = Box.from_ratings(feeder.grid, limits_w), set()
+    if has_curve is not None:
+        box = box._replace(curve_va=np.asarray(box.maximum_w * has_curve, np.float32))
     context = f"in the worst case of the {box_name}"
     limit_values = np.where(feeder.is_voltage, feeder.get_voltage_limits_pu(limits.normal), 1)
     for corner, conditions, is_checked in iterate_planning_cases(feeder, limits, box):
         yield None
-        case = feeder.measure_constraints(box.build_corner(corner, conditions))
+        case = feeder.measure_constraints(_settle_corner(feeder, box, corner, conditions))
         if (case.values <= limit_values).all():
             continue
         load_alone = feeder.measure_constraints(conditions.load_alone)
@@ -45,6 +53,15 @@ def check_default_box(
             if failure.kind not in failed_kinds:
                 failed_kinds.add(failure.kind)
                 yield failure
+
+
+def _settle_corner(feeder: Feeder, box: Box, corner: int, conditions: Conditions) -> Injections:
+    return settle_curves(
+        box.curve_va,
+        lambda fractions: box.add_responses(fractions).build_corner(corner, conditions),
+        feeder.solve_home_voltages_pu,
+        np.zeros(feeder.grid.home_count, np.float32),
+    )
 
 
 def iterate_planning_cases(

@@ -160,4 +160,6 @@ class WorstCaseChecker:
     ) -> Iterator[Failure | None]:
         limits = self._network.limits
         feeder = Feeder(self._network.records, index, limits.thermal_limits)
-        return check_default_box(feeder, limits, box_w, box_name)
+        if (has_curve := self._network.world.has_curve) is not None:
+            has_curve = has_curve[feeder.homes]
+        return check_default_box(feeder, limits, box_w, box_name, has_curve)

@@ -34,6 +34,7 @@ class RegisterSender:
         name_lengths = np.strings.str_len(names).astype(np.int32)
         is_text = np.arange(names.itemsize) < name_lengths[:, None]
         initial_export_w = self._model.cells.signed_defaults_w[EXPORT, gateway.homes].clip(max=0)
+        has_unsafe_curve = self._model.has_unsafe_curve[gateway.homes].astype(np.uint8)
         frame = HomeRegister(
             *gateway.header,
             settle_s=context.timing.margins.settle_s,
@@ -47,6 +48,7 @@ class RegisterSender:
                 for name in ("lease_class", "battery_w", "battery_wh", "ev_charger_w", "solar_w")
             },
             initial_export_w=initial_export_w if initial_export_w.any() else None,
+            has_unsafe_curve=has_unsafe_curve if has_unsafe_curve.any() else None,
         )
         if register.is_polled[gateway.homes].any():
             supplies = self._model.grid.supplies

@@ -16,10 +16,8 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.next_residuals import ResidualMapper
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
-from cellvpp.envelopes.curves.default_screen import DefaultScreen
-from cellvpp.envelopes.curves.energisation import Screen
+from cellvpp.envelopes.curves.energisation import select_lease_inverters
 from cellvpp.envelopes.curves.settling import CurveSolver
 from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
 from cellvpp.envelopes.safety.planned_state import restrict_state
@@ -43,6 +41,7 @@ class Observation(NamedTuple):
     residual_pu: Float32Array
     rows: CellRows
     responses: Responses | None = None
+    can_switch: BoolArray | bool = False  # it keeps a curve, and can be de-energised
 
 
 class PlannedBounds:
@@ -85,9 +84,8 @@ class MeasuredBounds:
         self._estimators = defaultdict[int, StateEstimator](lambda: StateEstimator(model.tiers))
         self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
-        # The homes whose leases, and those whose defaults, the next model needs de-energised.
+        # The homes whose leases the next model needs de-energised.
         self.is_off: BoolArray = np.zeros(len(old_homes), np.bool_)
-        self.defaults = DefaultScreen(model.tiers, model.register.installed_w, self.is_off)
 
     @cached_property
     def _curves(self) -> CurveCorrection:
@@ -97,7 +95,10 @@ class MeasuredBounds:
         """`has_same_supply` marks the cells whose MV network is unchanged."""
         model, old_homes, tiers = self._model, self._old_homes, self._model.tiers
         self._margin_pu = min(self._margin_pu + _MARGIN_GROWTH_PU, _MAX_MARGIN_PU)
-        states = yield from self._estimate_states(observation, has_same_supply)
+        readings = self._remap_readings(observation.readings)
+        states = yield from self._estimate_states(
+            readings, observation.residual_pu, has_same_supply
+        )
         state = reduce(restrict_state, states)
         idle_w = self._active.register.installed_w - observation.rows.reach.capacity_w
         capacity_w = model.register.installed_w - remap_array(idle_w, old_homes, axis=1)
@@ -107,7 +108,7 @@ class MeasuredBounds:
                 remap_array(values, old_homes, axis=-1) for values in observation.responses
             )
             solver = CurveSolver.from_state(tiers, states[-1])
-            responses = yield from self._screen_curves(solver, responses)
+            responses = yield from self._screen_curves(solver, responses, readings.unknown_load_w)
             state = yield from self._curves.correct_state(solver, state, capacity_w, responses)
         unabsorbed_w = remap_array(observation.rows.trees.base_w, old_homes, np.inf) - state.load_w
         # Homes that the next model does not ask to absorb still do, until their first lease in it.
@@ -153,38 +154,43 @@ class MeasuredBounds:
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
     def _screen_curves(
-        self, solver: CurveSolver, responses: Responses
+        self, solver: CurveSolver, responses: Responses, unread_w: Float32Array
     ) -> Generator[None, None, Responses]:
         """Select the homes to de-energise. Return `responses` with the inverters that are added."""
-        model, old_homes, (*_, has_curve, can_switch) = self._model, self._old_homes, responses
+        model, old_homes, can_switch = self._model, self._old_homes, responses.can_switch
+        # A new home may have a curve. It starts de-energised if that is unsafe on its default.
+        has_curve = responses.has_curve | ((old_homes < 0) & ~model.has_unsafe_curve)
         added_w = model.register.installed_w[EXPORT] - remap_array(
             self._active.register.installed_w[EXPORT], old_homes
         )
         rating_va = responses.rating_va + (added_w.clip(0) * has_curve).astype(np.float32)
-        screen = Screen(solver, np.zeros(len(old_homes), np.complex64), METER_ERROR_PU)
-        self.is_off, _ = yield from screen.select_inverters(rating_va, can_switch, self.is_off)
-        yield from self.defaults.run_cases(model.cells.signed_defaults_w, has_curve, can_switch)
+        unread_w = unread_w * model.register.installed_w.any(axis=0)
+        masks = can_switch, self.is_off, model.has_unsafe_curve
+        self.is_off, _ = yield from select_lease_inverters(solver, unread_w, rating_va, masks)
         return responses._replace(
             rating_va=rating_va * ~self.is_off,
-            credited_va=responses.credited_va * ~(self.is_off | self.defaults.is_off),
+            credited_va=responses.credited_va * ~self.is_off,
+            is_default_off=responses.is_default_off | model.has_unsafe_curve,
         )
 
+    def _remap_readings(self, readings: Readings) -> Readings:
+        old_homes, tiers = self._old_homes, self._model.tiers
+        readings = Readings(*(remap_array(values, old_homes, axis=-1) for values in readings))
+        if self._model.bounded_state:
+            return readings
+        # A new home has no load reading, nor has any home without `measured_state`.
+        is_unread = (old_homes < 0) | (self._active.bounded_state is not None)
+        unknown_w = (tiers.planned_load_w + tiers.reserved_load_w) * is_unread
+        return readings._replace(unknown_load_w=readings.unknown_load_w + unknown_w)
+
     def _estimate_states(
-        self, observation: Observation, has_same_supply: BoolArray
+        self, readings: Readings, active_residual_pu: Float32Array, has_same_supply: BoolArray
     ) -> Generator[None, None, list[State]]:
         """Return any state at the planning bounds, and one for each case of `ResidualMapper`."""
-        old_homes, tiers = self._old_homes, self._model.tiers
-        readings = Readings(
-            *(remap_array(values, old_homes, axis=-1) for values in observation.readings)
-        )
+        tiers = self._model.tiers
         states = [self._model.bounded_state] if self._model.bounded_state else []
-        if not states:
-            # A new home has no load reading, nor has any home without `measured_state`.
-            is_unread = (old_homes < 0) | (self._active.bounded_state is not None)
-            unknown_w = (tiers.planned_load_w + tiers.reserved_load_w) * is_unread
-            readings = readings._replace(unknown_load_w=readings.unknown_load_w + unknown_w)
         is_same = tiers.cells.trees.expand_to_connections(has_same_supply)
-        cases = self._residuals.list_cases(observation.residual_pu, is_same)
+        cases = self._residuals.list_cases(active_residual_pu, is_same)
         for index, residual_pu in enumerate(cases):
             state = yield from self._estimators[index].estimate_state(readings, residual_pu)
             states.append(state)

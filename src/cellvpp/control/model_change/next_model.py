@@ -116,8 +116,11 @@ class NextModel:
         self._arrival_w = np.zeros((2, 2, len(self._arriving)), np.int32)
         self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last rose
         default_w = model.cells.signed_defaults_w[:, self._arriving]
+        # In place of its charges, each home has its default for the case that it keeps a curve.
+        with_curve_w = default_w.copy()
+        with_curve_w[EXPORT, model.has_unsafe_curve[self._arriving]] = DE_ENERGISED_W
         self.requested_defaults = MovedHomes(
-            new.homes.select_ids(self._arriving), default_w, default_w
+            new.homes.select_ids(self._arriving), default_w, with_curve_w
         )
 
     def assess_charges(
@@ -140,6 +143,7 @@ class NextModel:
         arrival_w[..., unreported] = default_w[:, unreported]
         new_image = remap_image(image, self._old_homes, Arrivals(*arrival_w))
         is_reachable = remap_array(is_reachable, self._old_homes, False)
+        can_switch = np.broadcast_to(observation.can_switch, len(self._new_homes))
         self._has_fitted &= (arrival_w[..., self._arriving] <= self._arrival_w).all()
         self._has_fitted |= pending.arrivals is not None  # an earlier head may have logged that
         self._arrival_w = arrival_w[..., self._arriving]
@@ -148,7 +152,7 @@ class NextModel:
         if len(self._changed):
             yield from self._measured.update_rows(observation, self._has_same_supply)
         caps, fits = yield from self._plan_horizons(horizons, new_image, desired, is_reachable)
-        ceilings = self._add_de_energised_homes()
+        ceilings = self._add_de_energised_homes(can_switch)
         caps = Caps(*map(np.minimum, caps, ceilings))
         self._has_fitted |= fits & self._mark_observed(new_image, is_reachable, observation)
         self._was_reachable = is_reachable
@@ -167,15 +171,21 @@ class NextModel:
         kept = np.union1d(
             self._find_blocking_homes(new_image, fixed_w, self._has_fitted | fits), above_ceiling
         )
-        is_waiting = len(unreported) + len(above_ceiling) > 0
-        if observation.responses and len(self._changed):
-            is_waiting |= not self._measured.defaults.has_passed
+        requested = scatter_limits(
+            neighbours.requested_defaults, self._active.shard.homes, NO_CEILING
+        )
+        requested_w = np.where(can_switch, requested.charges, requested.defaults)
+        is_unsafe = (requested_w[EXPORT] == DE_ENERGISED_W) & ~self._active.has_unsafe_curve
+        energised = np.flatnonzero(is_unsafe & (charges_w[EXPORT] > DE_ENERGISED_W))
+        is_waiting = len(unreported) + len(above_ceiling) + len(energised) > 0
         return Assessment(
-            self._convert_caps(caps, image, neighbours.requested_defaults),
+            self._convert_caps(caps, image, requested_w),
             bool(self._has_fitted.all()) and not is_waiting and not len(removed),
             self._list_departures(image),
-            len(removed) + len(kept),
-            _name_homes(self._active, removed, True) + _name_homes(self._model, kept, False),
+            len(removed) + len(energised) + len(kept),
+            _name_homes(self._active, removed, True)
+            + _name_homes(self._active, energised, False)
+            + _name_homes(self._model, kept, False),
         )
 
     def _compute_ceilings_w(self) -> Int32Array:
@@ -189,13 +199,15 @@ class NextModel:
         np.copyto(ceiling_w[EXPORT], default_w, where=is_stopped)
         return ceiling_w
 
-    def _add_de_energised_homes(self) -> Caps:
-        """Return the ceilings, with those of the curves that are unsafe on a changed feeder."""
-        measured, ceilings = self._measured, Caps(self._ceiling_w.copy(), self._ceiling_w.copy())
-        is_changed = self._homes_by_feeder.mark_holders(self._changed)
-        is_default_off = measured.is_off | measured.defaults.is_off
-        ceilings.defaults[EXPORT, is_default_off & is_changed] = DE_ENERGISED_W
-        ceilings.limits[EXPORT, measured.is_off & is_changed] = DE_ENERGISED_W
+    def _add_de_energised_homes(self, can_switch: BoolArray) -> Caps:
+        """Return the ceilings, with those of the curves that only the next model makes unsafe."""
+        ceilings = Caps(self._ceiling_w.copy(), self._ceiling_w.copy())
+        is_off = self._measured.is_off & self._homes_by_feeder.mark_holders(self._changed)
+        was_safe = remap_array(can_switch & ~self._active.has_unsafe_curve, self._old_homes)
+        ceilings.defaults[EXPORT, is_off | (was_safe & self._model.has_unsafe_curve)] = (
+            DE_ENERGISED_W
+        )
+        ceilings.limits[EXPORT, is_off] = DE_ENERGISED_W
         return ceilings
 
     def _mark_observed(
@@ -298,9 +310,8 @@ class NextModel:
         yield from self._homes_by_cell.scale_to_fit(fixed_w, reserved_w, cells, evaluate_fit)
         return np.asarray(np.minimum(defaults_w, reserved_w))
 
-    def _convert_caps(self, caps: Caps, image: LedgerImage, requested: MovedHomes) -> Caps:
+    def _convert_caps(self, caps: Caps, image: LedgerImage, requested_w: Int32Array) -> Caps:
         """A removed home gets nothing. One that leaves gets its default, which can only fall."""
-        requested_w = scatter_limits(requested, self._active.shard.homes, NO_CEILING).defaults
         fence_w = np.minimum(get_fence(image), requested_w)[:, self._leaving]
         caps = Caps(*(remap_array(cap_w, self._new_homes, axis=1) for cap_w in caps))
         for cap_w in caps:

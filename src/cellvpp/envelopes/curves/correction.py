@@ -5,6 +5,9 @@ that meters have shown. Each is the row's worst corner with the curves, less tha
 
 Relief and harm both grow with the box. So relief is solved for the charges, which no round lowers,
 and harm for a box that the round does not exceed.
+
+A home whose default is de-energised loses its var together with its export. So its relief counts
+only as far as it offsets that export's own effect on a row, as commanded absorption does.
 """
 
 from collections.abc import Generator
@@ -12,10 +15,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.curves.settling import CurveSolver, list_corner_shares
+from cellvpp.envelopes.curves.settling import CurveSolver, add_responses, list_corner_shares
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.sweeps import Reach
-from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.sweeps import VOLTAGE, Reach, compute_usage
+from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, SIDE_SIGNS
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 
@@ -33,6 +36,7 @@ class Responses(NamedTuple):
     largest_w: Int32Array  # (2, homes) the most that the round may issue; at least `charges_w`
     has_curve: BoolArray  # even if its inverters are not running
     can_switch: BoolArray  # it can be de-energised
+    is_default_off: BoolArray  # so its curve stops when its lease ends
 
 
 class CurveCorrection:
@@ -60,6 +64,7 @@ class CurveCorrection:
                 self._list_corners(reach, responses.charges_w, is_absorbing),
                 responses.credited_va,
                 self._relief_fractions,
+                responses.is_default_off,
             )
         effect_pu = np.maximum(harm_pu, relief_pu)
         effect_pu = np.maximum(effect_pu, _RELIEF_FRACTION * effect_pu)
@@ -90,6 +95,7 @@ class CurveCorrection:
         corners_va: np.ndarray,
         rating_va: Float32Array,
         fractions: Float32Array,
+        may_stop: BoolArray | bool = False,
     ) -> Generator[None, None, tuple[Float32Array, Float32Array]]:
         """Return the effect on each voltage row, and each branch's largest reactive flow.
 
@@ -101,7 +107,31 @@ class CurveCorrection:
             unity = solver.solve_flow(device_va)
             settled = yield from solver.settle_curves(device_va, rating_va, corner_fractions)
             unity_pu = np.maximum(unity_pu, unity.voltage_pu[..., None] * SIDE_SIGNS)
-            settled_pu = np.maximum(settled_pu, settled.voltage_pu[..., None] * SIDE_SIGNS)
+            signed_pu = settled.voltage_pu[..., None] * SIDE_SIGNS
+            if (stopping_va := rating_va * may_stop).any():
+                firm, firm_va = unity, rating_va - stopping_va
+                if firm_va.any():
+                    firm = solver.solve_flow(add_responses(device_va, firm_va, corner_fractions))
+                signed_pu = firm.voltage_pu[..., None] * SIDE_SIGNS
+                absorbing_w = -corner_fractions * stopping_va / np.float32(ABSORBED_VAR_PER_W)
+                absorbing_w = np.minimum(absorbing_w, device_va.real).clip(0)
+                signed_pu -= _compute_absorption_relief_pu(solver.tiers, absorbing_w)
+            settled_pu = np.maximum(settled_pu, signed_pu)
             curve_va = settled.flow_va - unity.flow_va + solver.idle.flow_va
             flow_var = np.maximum(flow_var, abs(curve_va.imag))
         return settled_pu - unity_pu, flow_var
+
+
+def _compute_absorption_relief_pu(tiers: Tiers, export_w: Float32Array) -> Float32Array:
+    """Return how much less of each voltage row `export_w` uses if it absorbs, (buses, P, 2)."""
+    power_w = np.stack([export_w, np.zeros_like(export_w)], dtype=np.float32)
+    cell_pu, feeder_pu = (
+        compute_usage(trees, each_w)[VOLTAGE]
+        - compute_usage(add_absorption(trees, each_w[IMPORT]), each_w)[VOLTAGE]
+        for trees, each_w in (
+            (tiers.cells.trees, power_w),
+            (tiers.feeders.trees, tiers.sum_ports(power_w)),
+        )
+    )
+    cell_pu += tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
+    return np.asarray(np.vstack([cell_pu, feeder_pu]) / np.float32(tiers.planning.voltage_max_pu))

@@ -1,73 +1,119 @@
-"""Finds the inverters whose curves are unsafe on their defaults, within the planning bounds."""
+"""Finds the inverters whose curves are unsafe on their defaults, within the planning bounds.
 
-from collections.abc import Generator
+Invariant: with those off, the other curves are safe in every case below. A model does not say which
+inverters keep a curve, so the screen assumes that all do. Where a default forbids generation, load
+alone can break a limit that its home affects. Any var can then worsen it, so that curve is off too.
+
+A *series* has one shape of load at rising levels, one end of the source's band, and either zero
+active power or one corner of the defaults. Between two levels, a constraint can have the curves'
+effect of one and the room of the other. So each level gets the least room of its neighbours.
+"""
+
+from collections.abc import Generator, Iterator
 from itertools import product
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.envelopes.curves.energisation import Screen
 from cellvpp.envelopes.curves.settling import CurveSolver, list_corner_shares
+from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.sweeps import Reach
+from cellvpp.envelopes.safety.tier_flows import solve_tiers
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, BoolArray, Int32Array
+from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array
 
-# Each home's load, as a fraction of its MV tree's bound, and the end of the source's band.
-_CASES: Final = tuple(product((0.0, 0.25, 0.5, 0.75, 1.0), (1, -1)))
-_HOME_CASES_PER_CALL: Final = 5000  # a larger shard runs one case in each call
+# Fractions of the load bound.
+_UNIFORM_LEVELS: Final = (0.0, 0.25, 0.5, 0.75, 1.0)
+_UNEVEN_LEVELS: Final = (0.5, 1.0)
+_MARGIN_PU: Final = 0.0025  # of voltage, for the loads between the cases
 
 
-class DefaultScreen:
-    """A *pass* solves every case, at zero active power and in each corner of the defaults.
+class _LoadShape(NamedTuple):
+    load_w: Float32Array  # (homes,) at level 1
+    relief_w: Float32Array  # (ports,) which keeps each MV tree within its bound
+    levels: tuple[float, ...]
+    corner_shares: Float32Array  # (corners, homes)
 
-    Only a whole pass takes a home out of `is_off`, of shape (homes,).
-    """
 
-    def __init__(self, tiers: Tiers, installed_w: Int32Array, is_off: BoolArray) -> None:
-        self._tiers, self._installed_w, self.is_off = tiers, installed_w, is_off
-        self.has_passed = False
-        self._case_index, self._is_found = 0, np.zeros_like(is_off)
-        self._masks = np.zeros((2, len(is_off)), np.bool_)  # the arguments of this pass
+def find_unsafe_curves(
+    tiers: Tiers, installed_w: Int32Array, defaults_w: Int32Array
+) -> Generator[None, None, BoolArray]:
+    """Mark the homes whose default must be de-energised if they keep a curve."""
+    capacity_w = installed_w.astype(np.float32)
+    can_switch = capacity_w[EXPORT] > 0
+    is_off: BoolArray = can_switch & (defaults_w[EXPORT] < 0)
+    while (can_switch & ~is_off).any():
+        was_off = is_off
+        for screen in _iterate_screens(tiers, capacity_w, defaults_w):
+            is_off, _ = yield from screen.select_inverters(capacity_w[EXPORT], can_switch, is_off)
+        if np.array_equal(is_off, was_off):  # else an earlier case may have lost its relief
+            break
+    return is_off
 
-    def run_cases(
-        self, defaults_w: Int32Array, has_curve: BoolArray, can_switch: BoolArray
-    ) -> Generator[None, None, None]:
-        """Continue the pass. After its end, start another if the masks have changed."""
-        if self._case_index == len(_CASES):
-            if np.array_equal(self._masks, [has_curve, can_switch]):
-                return
-            self._case_index = 0
-        if not self._case_index:
-            self._masks, self._is_found = (
-                np.stack([has_curve, can_switch]),
-                np.zeros_like(has_curve),
+
+def _iterate_screens(
+    tiers: Tiers, capacity_w: Float32Array, defaults_w: Int32Array
+) -> Iterator[Screen]:
+    va_per_w = np.complex64(complex(1, tiers.planning.reactive_ratio))
+    for shape, source_sign in product(_list_load_shapes(tiers), (1, -1)):
+        solvers = [
+            CurveSolver(
+                tiers,
+                np.asarray(-level * va_per_w * shape.load_w),
+                source_sign=source_sign,
+                relief_va=np.asarray(level * va_per_w * shape.relief_w),
             )
-        case_count = max(_HOME_CASES_PER_CALL // len(has_curve), 1)
-        for load_fraction, source_sign in _CASES[self._case_index :][:case_count]:
-            if self._masks[1].any():
-                yield from self._run_case(defaults_w, load_fraction, source_sign)
-            self._case_index += 1
-        is_complete = self._case_index == len(_CASES)
-        self.is_off = self._is_found | (self.is_off & ~(self._masks[1] & is_complete))
-        self.has_passed |= is_complete
-
-    def _run_case(
-        self, defaults_w: Int32Array, load_fraction: float, source_sign: int
-    ) -> Generator[None, None, None]:
-        tiers, (has_curve, can_switch) = self._tiers, self._masks
-        planning, capacity_w = tiers.planning, self._installed_w.astype(np.float32)
-        home_counts = np.diff(tiers.cells.trees.connection_start[tiers.grid.mv.connection_start])
-        mean_w = load_fraction * planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
-        load_w = mean_w.astype(np.float32).repeat(home_counts)
-        load_va = load_w * np.complex64(complex(1, planning.reactive_ratio))
-        solver = CurveSolver(tiers, -load_va, source_sign=source_sign)
-        export_w, import_w = Reach.from_load(load_w, capacity_w).compute_power_w(defaults_w)
-        powers_w = [np.zeros_like(load_w)]
-        if export_w.any() or import_w.any():
-            shares = list_corner_shares(tiers)
-            powers_w += list(shares * export_w - (1 - shares) * import_w)
+            for level in shape.levels
+        ]
+        reach_w = np.array(
+            [
+                Reach.from_load(level * shape.load_w, capacity_w).compute_power_w(defaults_w)
+                for level in shape.levels
+            ]
+        )
+        powers_w = [np.zeros_like(reach_w[:, EXPORT])]
+        if reach_w.any():
+            export_w, import_w = reach_w.swapaxes(0, 1)
+            powers_w += [each * export_w - (1 - each) * import_w for each in shape.corner_shares]
         for power_w in powers_w:
-            screen = Screen(solver, power_w.astype(np.complex64), margin_pu=0.0)
-            self._is_found, _ = yield from screen.select_inverters(
-                capacity_w[EXPORT] * has_curve, can_switch, self._is_found
-            )
+            series = [
+                Screen(solver, level_w.astype(np.complex64), _MARGIN_PU)
+                for solver, level_w in zip(solvers, power_w, strict=True)
+            ]
+            rooms = [screen.room for screen in series]
+            for index, screen in enumerate(series):
+                screen.room = np.minimum.reduce(rooms[max(index - 1, 0) : index + 2])
+                yield screen
+
+
+def _list_load_shapes(tiers: Tiers) -> list[_LoadShape]:
+    """Return uniform load, and for each corner the bound on the weakest of its importing homes."""
+    trees, bound = tiers.cells.trees, tiers.planning.compute_load_bound_w
+    cell_start, corner_shares = tiers.grid.mv.connection_start, list_corner_shares(tiers)
+    home_start, port_counts = trees.connection_start[cell_start], np.diff(cell_start)
+    home_counts = np.diff(home_start)
+    uniform_w = np.float32(bound(home_counts) / home_counts.clip(1)).repeat(home_counts)
+    no_relief_w = np.zeros(len(tiers.ratio) * trees.phase_count, np.float32)
+    shapes = [_LoadShape(uniform_w, no_relief_w, _UNIFORM_LEVELS, corner_shares)]
+    order = _sort_weakest_first(tiers)
+    for shares in corner_shares[:-1]:
+        is_loaded = shares[order] < 0.5
+        counts = is_loaded.cumsum()
+        counts -= trees.expand_to_connections(np.append(0, counts)[trees.connection_start[:-1]])
+        load_w = np.empty_like(uniform_w)
+        load_w[order] = bound(counts) - bound(counts - is_loaded)
+        total_w, loaded_counts = np.add.reduceat([load_w, load_w > 0], home_start[:-1], axis=1)
+        excess = (1 - bound(loaded_counts) / total_w.clip(1)).clip(0).astype(np.float32)
+        port_w, _ = tiers.sum_ports(np.stack([load_w, load_w]))
+        relief_w = port_w * excess.repeat(port_counts * trees.phase_count)
+        shapes.append(_LoadShape(load_w, relief_w, _UNEVEN_LEVELS, shares[None]))
+    return shapes
+
+
+def _sort_weakest_first(tiers: Tiers) -> Int64Array:
+    """Return the homes by cell, and in each cell by rising voltage under a small uniform load."""
+    trees = tiers.cells.trees
+    load_va = np.full(len(tiers.planned_load_w), -100, np.complex64)
+    home_pu = gather_voltages(trees, solve_tiers(tiers, load_va, 0.0).voltage_pu)
+    return np.lexsort((home_pu, trees.expand_to_connections(np.arange(len(tiers.ratio)))))

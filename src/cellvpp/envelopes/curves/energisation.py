@@ -4,7 +4,8 @@ A curve acts at zero active power. Invariant: with the selected inverters off, s
 no voltage or branch beyond its limit, and add almost nothing where load alone does. Only inverters
 that cannot be de-energised break that.
 
-*Constraints* have shape (buses, P, 3): the upper voltage, the lower voltage and the loading.
+*Constraints* have shape (buses, P, 4): the upper voltage, the lower voltage, the loading, and an MV
+conductor's loading if its cells have delta windings.
 """
 
 from collections.abc import Generator
@@ -12,20 +13,23 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.settling import (
     CurveSolver,
     Flow,
     add_responses,
     compute_feeder_phase_shares,
+    list_corner_shares,
 )
 from cellvpp.envelopes.safety.flows import Phasors
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import PHASORS, BoolArray, Float32Array, Int32Array
 
 _MAX_PASS_COUNT: Final = 16
 # What curves may always add to a constraint, in pu or as a fraction of the rating.
 _LEAST_ROOM: Final = np.float32(0.001)
 _MAX_LOADING: Final = np.float32(0.98)  # the rest covers the error of the loads' readings
+_MAX_FEEDBACK: Final = 2  # by which the remaining curves' effect can grow when others stop
 _RETURN_FRACTION: Final = 0.7  # of a constraint's room, inside which an inverter is energised again
 
 
@@ -37,12 +41,12 @@ class Selection(NamedTuple):
 
 
 class Screen:
-    """One state, and one set of active powers."""
+    """One state, and one set of active powers. `room` is what curves may add to each constraint."""
 
     def __init__(self, solver: CurveSolver, device_va: Phasors, margin_pu: float) -> None:
         """`margin_pu` is the error of the solver's voltages."""
         self._solver, self._device_va, tiers = solver, device_va, solver.tiers
-        self._cell_bus_count = len(tiers.cells.trees.branches)
+        self._margin_pu, self._cell_bus_count = margin_pu, len(tiers.cells.trees.branches)
         self._rating_va = np.vstack(
             [
                 np.broadcast_to(rating_va, (len(tier.trees.branches), 1, 1))[..., 0]
@@ -54,9 +58,9 @@ class Screen:
         )
         edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
         self._unity = self._measure_constraints(solver.solve_flow(device_va))
-        limits = np.zeros_like(self._unity) + np.append(edges_pu - margin_pu, _MAX_LOADING)
+        limits = np.zeros_like(self._unity) + np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2)
         limits[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
-        self._room = np.maximum(limits - self._unity, _LEAST_ROOM)
+        self.room = np.maximum(limits - self._unity, _LEAST_ROOM)
         self._fractions = np.zeros(len(device_va), np.float32)
 
     def select_inverters(
@@ -66,7 +70,7 @@ class Screen:
         for _ in range(_MAX_PASS_COUNT):
             running_va = rating_va * ~is_off
             values = yield from self._settle_constraints(running_va)
-            excess = values - self._unity - self._room
+            excess = values - self._unity - self.room
             if excess.max() <= 0:
                 return Selection(is_off, np.zeros_like(is_off))
             is_harmful = yield from self._find_harmful(running_va, values, excess, can_switch)
@@ -75,6 +79,26 @@ class Screen:
             is_off = is_off | is_harmful
         is_uncontrolled = yield from self._find_harmful(running_va, values, excess, ~can_switch)
         return Selection(is_off, is_uncontrolled)
+
+    def select_for_lapses(
+        self, rating_va: Float32Array, can_switch: BoolArray, is_off: BoolArray, may_stop: BoolArray
+    ) -> Generator[None, None, BoolArray]:
+        """Like `select_inverters`, where the curves that `may_stop` do so on some MV phases.
+
+        One phase's curves can relieve what another's cause, and homes lapse at different times.
+        """
+        tiers, running_va = self._solver.tiers, rating_va * ~is_off
+        if tiers.cells.trees.phase_count == 1 or not running_va[may_stop].any():
+            return is_off
+        values = yield from self._settle_constraints(running_va)
+        shares = compute_feeder_phase_shares(tiers) * may_stop
+        harms = yield from self._measure_harms(running_va, values, shares)
+        effect = values - self._unity - np.minimum(harms, 0).sum(axis=0)
+        if (_MAX_FEEDBACK * effect > self.room).any():
+            for kept_shares in list_corner_shares(tiers)[-2::-1]:
+                kept_va = rating_va * (~may_stop | (kept_shares > 0))
+                is_off, _ = yield from self.select_inverters(kept_va, can_switch, is_off)
+        return is_off
 
     def find_returning(
         self, rating_va: Float32Array, is_off: BoolArray, may_return: BoolArray
@@ -90,12 +114,12 @@ class Screen:
             (yield from self._settle_constraints(rating_va * ~is_off)),
             (yield from self._settle_constraints(rating_va * (is_tried | ~is_off))),
         )
-        is_full = after - self._unity > _RETURN_FRACTION * self._room
+        is_full = after - self._unity > _RETURN_FRACTION * self.room
         is_blocked = (is_full & (after > before + _LEAST_ROOM / 4)).any(axis=(1, 2))
         is_cell_blocked = np.logical_or.reduceat(
             is_blocked[: self._cell_bus_count], trees.bus_start[:-1]
         )
-        is_exceeded = (after - self._unity > self._room).any(axis=(1, 2))
+        is_exceeded = (after - self._unity > self.room).any(axis=(1, 2))
         is_blocked |= is_exceeded & ~self._expand_cells(is_tried)
         first_buses = trees.bus_start[cell_start[:-1]]
         is_tree_blocked = np.logical_or.reduceat(
@@ -113,15 +137,31 @@ class Screen:
         by_bus = trees.expand_to_buses(
             np.logical_or.reduceat(is_marked, trees.connection_start[:-1])
         )
-        return np.pad(by_bus, (0, len(self._room) - len(by_bus)))
+        return np.pad(by_bus, (0, len(self.room) - len(by_bus)))
 
     def _measure_constraints(self, flow: Flow) -> Float32Array:
-        loading = abs(flow.flow_va) / (self._rating_va * flow.voltage_pu.clip(0.5))
-        return np.dstack([flow.voltage_pu, -flow.voltage_pu, loading])
+        current = flow.flow_va.conj() / (self._rating_va * flow.voltage_pu.clip(0.5))
+        delta_loading, mv_buses = np.zeros_like(flow.voltage_pu), np.s_[self._cell_bus_count :]
+        mv_current = current[mv_buses] * PHASORS[: current.shape[1]]
+        delta_loading[mv_buses] = abs(mv_current - np.roll(mv_current, 1, axis=1)) / np.sqrt(3)
+        return np.dstack([flow.voltage_pu, -flow.voltage_pu, abs(current), delta_loading])
 
     def _settle_constraints(self, rating_va: Float32Array) -> Generator[None, None, Float32Array]:
-        flow = yield from self._solver.settle_curves(self._device_va, rating_va, self._fractions)
+        flow = yield from self._solver.settle_curves(
+            self._device_va, rating_va, self._fractions, self._margin_pu
+        )
         return self._measure_constraints(flow)
+
+    def _measure_harms(
+        self, rating_va: Float32Array, values: Float32Array, shares: Float32Array
+    ) -> Generator[None, None, list[Float32Array]]:
+        """Return what the var of the homes in each row of `shares` adds to the settled `values`."""
+        harms = []
+        for share in shares:
+            yield
+            device_va = add_responses(self._device_va, rating_va, self._fractions * (share == 0))
+            harms.append(values - self._measure_constraints(self._solver.solve_flow(device_va)))
+        return harms
 
     def _find_harmful(
         self,
@@ -136,11 +176,7 @@ class Screen:
         """
         tiers, is_harmful = self._solver.tiers, np.zeros_like(is_candidate)
         shares = compute_feeder_phase_shares(tiers) * is_candidate
-        harms = []
-        for share in shares:
-            yield
-            device_va = add_responses(self._device_va, rating_va, self._fractions * (share == 0))
-            harms.append(values - self._measure_constraints(self._solver.solve_flow(device_va)))
+        harms = yield from self._measure_harms(rating_va, values, shares)
         excess = np.where(np.max(harms, axis=0) > _LEAST_ROOM, excess, 0)
         response_var = abs(self._fractions) * rating_va * shares
         for buses, home_spans in self._list_scopes(excess.max(axis=(1, 2)) > 0):
@@ -175,3 +211,24 @@ class Screen:
                 spans = [get_span(trees.connection_start, index), get_span(home_start, tree)]
             scopes.append((get_span(bus_start, index), spans))
         return scopes
+
+
+def select_lease_inverters(
+    solver: CurveSolver,
+    unread_w: Float32Array,
+    rating_va: Float32Array,
+    masks: tuple[BoolArray, BoolArray, BoolArray],
+) -> Generator[None, None, Selection]:
+    """Screen a measured state at zero active power, also with the loads `unread_w` and with lapses.
+
+    `masks` marks the homes that can switch, those that are off, and those whose default is off.
+    """
+    can_switch, is_off, is_default_off = masks
+    if unread_w.any():
+        load_va = unread_w * np.complex64(complex(1, solver.tiers.planning.reactive_ratio))
+        screen = Screen(solver, -load_va, METER_ERROR_PU)
+        is_off, _ = yield from screen.select_inverters(rating_va, can_switch, is_off)
+    screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU)
+    is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, is_off)
+    is_off = yield from screen.select_for_lapses(rating_va, can_switch, is_off, is_default_off)
+    return Selection(is_off, is_uncontrolled)

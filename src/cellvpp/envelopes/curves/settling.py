@@ -41,10 +41,11 @@ class CurveSolver:
         uncontrolled_va: Phasors,
         idle_pu: Float32Array | None = None,
         source_sign: int = 0,
+        relief_va: Phasors | float = 0.0,
     ) -> None:
         """`idle_pu` is N at every bus. Without it, each source is at one end of its band."""
-        self.tiers, self._uncontrolled_va = tiers, uncontrolled_va
-        model = solve_tiers(tiers, uncontrolled_va, 0.0)
+        self.tiers, self._uncontrolled_va, self._relief_va = tiers, uncontrolled_va, relief_va
+        model = solve_tiers(tiers, uncontrolled_va, 0.0, relief_va=relief_va)
         model_pu = np.vstack([model.voltage_pu, model.feeder_voltage_pu])
         self._tap_pu = model.tap_pu
         if idle_pu is None:
@@ -68,23 +69,35 @@ class CurveSolver:
 
     def solve_flow(self, device_va: Phasors) -> Flow:
         injected_va = (self._uncontrolled_va + device_va).astype(np.complex64)
-        solution = solve_tiers(self.tiers, injected_va, self._terminal_offset_pu, self._tap_pu)
+        solution = solve_tiers(
+            self.tiers, injected_va, self._terminal_offset_pu, self._tap_pu, self._relief_va
+        )
         return Flow(
             np.vstack([solution.voltage_pu, solution.feeder_voltage_pu]) + self._offset_pu,
             np.vstack([solution.flow_va, solution.feeder_flow_va]),
         )
 
     def settle_curves(
-        self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array
+        self,
+        device_va: Phasors,
+        rating_va: Float32Array,
+        fractions: Float32Array,
+        margin_pu: float = 0.0,
     ) -> Generator[None, None, Flow]:
-        """Iterate `fractions` in place. `rating_va` is zero for a home with no curve."""
+        """Iterate `fractions` in place. `rating_va` is zero for a home with no curve.
+
+        Each curve acts as if its voltage were `margin_pu` further from its deadband.
+        """
         trees, curve = self.tiers.cells.trees, self.tiers.planning.volt_var
         steps, previous = np.full_like(fractions, _FIRST_STEP), np.zeros_like(fractions)
         for _ in range(_MAX_ITERATION_COUNT):
             yield
             flow = self.solve_flow(add_responses(device_va, rating_va, fractions))
             home_pu = np.nan_to_num(gather_voltages(trees, flow.voltage_pu), nan=1.0)
-            errors = (curve.compute_fractions(home_pu) - fractions) * (rating_va > 0)
+            targets = curve.compute_fractions(home_pu + margin_pu)
+            if margin_pu:
+                targets = targets.clip(max=0) + curve.compute_fractions(home_pu - margin_pu).clip(0)
+            errors = (targets - fractions) * (rating_va > 0)
             if abs(errors).max() < _TOLERANCE:
                 break
             steps[errors * previous < -(_TOLERANCE**2)] /= 2

@@ -65,6 +65,8 @@ class ControlIssuer(ControlPlanner):
             row = self._homes.rows[home]
             has_round = row["round_version"] >= 0
             is_energised = row["default_is_energised" if has_round else "served_is_energised"]
+            modes = declarations.get_served_modes() & (FIXED_VAR_MODE | ENERGISE_MODE)
+            is_energised &= not (row["has_unsafe_curve"] and modes == ENERGISE_MODE)
             export_w, import_w = row["default_w"].tolist()
             limits = Limits(export_w, import_w, bool(is_energised))
             version = int(row["default_version"])

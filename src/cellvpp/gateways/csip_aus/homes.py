@@ -37,6 +37,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "control_ramp_s": 0.0,  # the direct homes' `settle_s`, which heads expect of a block
     "default_w": np.zeros(2, np.int32),
     "default_is_energised": True,
+    "has_unsafe_curve": False,  # as in its register
     "default_version": np.int64(0),  # counts the changes of the default
     "round_version": np.int64(-1),  # the model version of the newest round, even without a lease
     "round_s": -np.inf,  # the time of that round's token
@@ -132,6 +133,8 @@ class HomeTable:
         default_w = self.rows["default_w"][:, 0]
         has_round = self.rows["round_version"][indices] >= 0
         default_w[indices] = np.where(has_round, default_w[indices], initial_w)
+        flags = register.has_unsafe_curve
+        self.rows["has_unsafe_curve"][indices] = False if flags is None else flags
         names = _list_names(register)
         for index, name, lease_class in zip(indices, names, register.lease_class, strict=True):
             if register.model_version < self._version_by_name.get(name, 0):

@@ -1,7 +1,8 @@
 """Inverters with volt-var response, which their gateway disables unless it is fixed."""
 
+from itertools import product
+
 import numpy as np
-import opendssdirect as dss
 import pytest
 from msgspec.structs import replace
 
@@ -17,10 +18,12 @@ from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.model_player import ModelPlayer
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.control.cell.test_validation import alter_frames
 from tests.envelopes.cable import CABLE_SCRIPT
+from tests.envelopes.curves.opendss import solve_opendss_voltages_pu
 from tests.simulator.virtual.clusters import record_messages, start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
@@ -116,6 +119,20 @@ def test_inverters_stay_de_energised_through_a_failover_and_a_lapse(tmp_path, mo
     assert list_violations(plant) == []
 
 
+def test_home_that_never_had_a_lease_has_no_unsafe_curve(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+    cluster = VirtualCluster(plant.cluster.scenario)
+    for process in cluster.list_running_processes():
+        cluster.kill_node(process.machine.settings.node_id)
+
+    cluster.run_for(30)
+
+    homes = cluster.fleet.machine.simulations[0].homes
+    assert not homes.leases.state.is_leased.any()
+    assert homes.inverters.has_volt_var.all()
+    assert not homes.inverters.response.state.reactive_var.any()
+
+
 def test_leases_are_energised_again_once_the_voltage_has_fallen(tmp_path, monkeypatch):
     plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
     assert mark_de_energised(plant).any()
@@ -184,37 +201,17 @@ def test_shown_curves_add_export_and_absent_ones_do_not(tmp_path, monkeypatch):
     assert fixed.get_limits_w()[EXPORT].sum() > 1.2 * disabled_w
 
 
-def solve_opendss_voltages_pu(script, plant, export_w):
-    """Solve with OpenDSS's own volt-var control, and each home's solar power at `export_w`."""
-    rating_kva, load_w = plant.grid.homes.solar_w / 1000, plant.shard.homes.equipment.powers.load_w
-    dss.Text.Commands("clear\n" + script)
-    for home in range(plant.grid.home_count):
-        name = plant.grid.get_home_name(home)
-        dss.Text.Command(f"edit load.{name} kw={load_w[home] / 1000} pf=0.95 vminpu=0.5 vmaxpu=1.5")
-        dss.Circuit.SetActiveElement(f"load.{name}")
-        dss.Text.Command(
-            f"new pvsystem.{name} phases=1 bus1={dss.CktElement.BusNames()[0]} kv=0.23 "
-            f"kva={rating_kva[home]} kvarmax={rating_kva[home]} kvarmaxabs={rating_kva[home]} "
-            f"pmpp={max(export_w[home], 1) / 1000} %cutin=0 %cutout=0 vminpu=0.5 vmaxpu=1.5"
-        )
-    dss.Text.Commands(
-        "set voltagebases=[11 0.39837]\ncalcvoltagebases\n"
-        "new xycurve.a npts=6 xarray=[0.5 0.9 0.9565 1.0435 1.1217 1.5] "
-        "yarray=[0.44 0.44 0 0 -0.6 -0.6]\n"
-        "new invcontrol.a mode=voltvar vvc_curve1=a refreactivepower=varmax deltaq_factor=0.2 "
-        "varchangetolerance=0.001 voltagechangetolerance=0.00001\n"
-        "set maxcontroliter=1000 maxiterations=100\nsolve"
-    )
-    assert dss.Solution.Converged()
-    voltages_v = np.array(dss.Circuit.AllBusVMag())
-    return voltages_v[voltages_v < 400] / 230
-
-
-def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path):
+@pytest.mark.parametrize(
+    ("load_bound", "max_slack_pu"),
+    [({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02), ({}, 0.03)],
+    ids=["energised-defaults", "de-energised-defaults"],
+)
+def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound, max_slack_pu):
     script = CABLE_SCRIPT.replace("x1=0.07", "x1=0.25").replace("x0=0.09", "x0=0.8")
     (path := tmp_path / "cable.dss").write_text(script)
     spec = GridSpec(network=str(path), solar_penetration=1.0)
-    planning = Planning(thermal_limits=False, minimum_headroom_fraction=1)  # only the box row
+    # Only the box row binds.
+    planning = Planning(thermal_limits=False, minimum_headroom_fraction=1, **load_bound)
     spec, planning = prepare_grid(spec, planning, tmp_path)
     plant = Plant(3, spec, start_time="12:00", planning=planning, field=FIXED_RESPONSE)
     plant.run_for(60)
@@ -222,7 +219,18 @@ def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path):
     export_w = (plant.get_limits_w()[EXPORT] + load_w).clip(0, plant.grid.homes.solar_w)
     corners_w = [export_w * (plant.grid.lv.connection_phases & corner > 0) for corner in range(8)]
 
-    voltages_pu = np.array([solve_opendss_voltages_pu(script, plant, each) for each in corners_w])
+    # The homes nearest to the transformer lapse. Each follows its default.
+    leased_masks = np.arange(plant.grid.home_count) >= np.array([[0], [25], [50]])
+    is_default_on = plant.shard.homes.leases.state.default_w[EXPORT] > DE_ENERGISED_W
 
-    assert 0 <= min(voltages_pu.min() - 0.94, 1.10 - voltages_pu.max()) < 0.02
+    voltages_pu = np.array(
+        [
+            solve_opendss_voltages_pu(
+                script, plant.grid, load_w, corner_w * is_leased, is_leased | is_default_on
+            )
+            for corner_w, is_leased in product(corners_w, leased_masks)
+        ]
+    )
+
+    assert 0 <= min(voltages_pu.min() - 0.94, 1.10 - voltages_pu.max()) < max_slack_pu
     assert plant.cluster.list_heads(CELL_GROUP)[-1].envelopes.sample.responses.credited_va.any()

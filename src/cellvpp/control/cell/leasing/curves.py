@@ -1,7 +1,8 @@
 """The volt-var curves of a shard's homes, in each sample of its envelope loop.
 
 A de-energised home has the lowest export limit, `DE_ENERGISED_W`, so the lease rules hold for that
-too. Its curve harms while any charge is higher, and relieves only while its default is.
+too. Its curve harms while any charge is higher, and relieves only while its lease is. The model
+says which defaults must be de-energised.
 """
 
 from collections.abc import Generator
@@ -16,8 +17,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
-from cellvpp.envelopes.curves.default_screen import DefaultScreen
-from cellvpp.envelopes.curves.energisation import Screen
+from cellvpp.envelopes.curves.energisation import Screen, select_lease_inverters
 from cellvpp.envelopes.curves.evidence import CurveEvidence
 from cellvpp.envelopes.curves.settling import CurveSolver
 from cellvpp.envelopes.safety.estimation import Readings, State
@@ -52,8 +52,7 @@ class CurveTracker:
         self._issuer, self._alarms, ledger = issuer, alarms, issuer.ledger
         # A new head energises no home before its own screens have passed it.
         self.is_off: BoolArray = ledger.limits[EXPORT] == DE_ENERGISED_W
-        is_default_off = ledger.defaults[EXPORT] == DE_ENERGISED_W
-        self.defaults = DefaultScreen(model.tiers, model.register.installed_w, is_default_off)
+        self._is_default_off: BoolArray = ledger.defaults[EXPORT] == DE_ENERGISED_W
         self._was_unsafe_s: dict[int, float] = {}  # by home, when it was de-energised
 
     @cached_property
@@ -63,6 +62,11 @@ class CurveTracker:
     @cached_property
     def _evidence(self) -> CurveEvidence:
         return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
+
+    def find_switchable_homes(self) -> BoolArray:
+        """Mark the homes that keep a curve, and can be de-energised."""
+        bits = self._telemetry.capabilities & (VOLT_VAR_DISABLED | ENERGISATION_CONTROL)
+        return np.asarray(bits == ENERGISATION_CONTROL)
 
     def include_curves(
         self,
@@ -80,34 +84,43 @@ class CurveTracker:
         """
         (state, measured), (capacity_w, running_va, is_absorbing) = states, devices
         telemetry, (charges_w, desired_w) = self._telemetry, limits_w
-        if not (is_online := telemetry.status != OFFLINE).any():
-            return state, None
+        is_online, can_switch = telemetry.status != OFFLINE, self.find_switchable_homes()
         has_curve = telemetry.capabilities & VOLT_VAR_DISABLED == 0
-        can_switch = has_curve & (telemetry.capabilities & ENERGISATION_CONTROL > 0)
         self.is_off = self.is_off & (can_switch | ~is_online)
-        self.defaults.is_off = self.defaults.is_off & (can_switch | ~is_online)
+        is_default_off = can_switch | (self._is_default_off & ~is_online)
+        self._is_default_off = is_default_off & self._model.has_unsafe_curve
+        if not is_online.any():
+            return state, None
         is_uncontrolled, rating_va = np.zeros_like(has_curve), running_va * has_curve
         if not rating_va.any():
             self._set_alarms(is_uncontrolled)
             return state, None
         solver = CurveSolver.from_state(self._tiers, measured)
+        unread_w = readings.unknown_load_w * self._model.register.installed_w.any(axis=0)
         is_uncontrolled = yield from self._screen_leases(
-            solver, rating_va, can_switch & is_online, now_s
+            solver, unread_w, rating_va, can_switch & is_online, now_s
         )
         self._set_alarms(is_uncontrolled & ~can_switch)
-        yield from self.defaults.run_cases(self._issuer.target_defaults_w, has_curve, can_switch)
 
         desired_w = np.maximum(desired_w, NO_GENERATION_W)
         largest_w = np.maximum(charges_w, self._cap_limits(desired_w, self.is_off))
-        is_firm = ~(self.is_off | self.defaults.is_off)
-        is_firm &= self._issuer.ledger.defaults[EXPORT] > DE_ENERGISED_W
+        is_default_off = self._issuer.ledger.defaults[EXPORT] == DE_ENERGISED_W
         self._evidence.add_sample(readings, rating_va)
-        self._evidence.discard_evidence(~is_firm)
+        self._evidence.discard_evidence(
+            self.is_off | (self._issuer.ledger.limits[EXPORT] == DE_ENERGISED_W)
+        )
         credited_va = self._evidence.compute_credited_va(rating_va)
         credited_va *= self._model.bounded_state is None
         rating_va *= (largest_w[EXPORT] > DE_ENERGISED_W) | ~can_switch
         responses = Responses(
-            rating_va, credited_va, is_absorbing, charges_w, largest_w, has_curve, can_switch
+            rating_va,
+            credited_va,
+            is_absorbing,
+            charges_w,
+            largest_w,
+            has_curve,
+            can_switch,
+            is_default_off | self._is_default_off,
         )
         state = yield from self._correction.correct_state(solver, state, capacity_w, responses)
         return state, responses
@@ -123,22 +136,25 @@ class CurveTracker:
         return Caps(*(np.maximum(limits_w, NO_GENERATION_W) for limits_w in target))
 
     def cap_round(self, target: Caps, responses: Responses | None) -> Caps:
-        """In an MV tree with a curve, also keep to the box whose harm the rows include."""
+        """In an MV tree with a curve, also keep to the boxes whose curves were solved."""
         is_off = self.is_off | (target.limits[EXPORT] == DE_ENERGISED_W)  # by a model change
-        is_default_off = is_off | self.defaults.is_off | (target.defaults[EXPORT] == DE_ENERGISED_W)
+        is_default_off = is_off | self._is_default_off | (target.defaults[EXPORT] == DE_ENERGISED_W)
         target = Caps(*map(self._cap_limits, target, (is_default_off, is_off)))
         if responses is None:
             return target
-        if not self.defaults.has_passed:  # a curve's default is not yet known to be safe
-            is_kept = (responses.rating_va > 0) & (self._telemetry.status != OFFLINE)
-            stored_w = np.where(is_kept, self._telemetry.default_w, NO_CEILING)
-            target = target._replace(defaults=np.minimum(target.defaults, stored_w))
         home_start = self._tiers.cells.trees.connection_start[self._tiers.grid.mv.connection_start]
         has_curve = np.logical_or.reduceat(responses.rating_va > 0, home_start[:-1])
-        ceilings_w = np.where(
-            has_curve.repeat(np.diff(home_start)), responses.largest_w, NO_CEILING
+        defaults_w = np.minimum(responses.largest_w, self._model.cells.signed_defaults_w)
+        has_curve, ceilings = (
+            has_curve.repeat(np.diff(home_start)),
+            (defaults_w, responses.largest_w),
         )
-        return Caps(*(np.minimum(limits_w, ceilings_w) for limits_w in target))
+        return Caps(
+            *(
+                np.where(has_curve, np.minimum(*pair), pair[0])
+                for pair in zip(target, ceilings, strict=True)
+            )
+        )
 
     def compute_caps_w(self) -> Int32Array:
         return self._cap_limits(np.full((2, len(self.is_off)), NO_CEILING, np.int32), self.is_off)
@@ -153,24 +169,29 @@ class CurveTracker:
         return limits_w
 
     def _screen_leases(
-        self, solver: CurveSolver, rating_va: Float32Array, can_switch: BoolArray, now_s: float
+        self,
+        solver: CurveSolver,
+        unread_w: Float32Array,
+        rating_va: Float32Array,
+        can_switch: BoolArray,
+        now_s: float,
     ) -> Generator[None, None, BoolArray]:
         """Update `is_off` for zero active power, and return the homes that remain unsafe."""
-        screen, was_off = (
-            Screen(solver, np.zeros(len(rating_va), "c8"), METER_ERROR_PU),
-            self.is_off,
-        )
-        is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, was_off)
         self._was_unsafe_s = {
             home: time_s
             for home, time_s in self._was_unsafe_s.items()
             if now_s < time_s + _MIN_OFF_S
-        } | dict.fromkeys(np.flatnonzero(is_off & ~was_off).tolist(), now_s)
-        may_return = is_off & can_switch
+        }
+        was_off, may_return = self.is_off, self.is_off & can_switch
         may_return[list(self._was_unsafe_s)] = False
         if may_return.any():
-            is_off = is_off & ~(yield from screen.find_returning(rating_va, is_off, may_return))
-        self.is_off = is_off
+            screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU)
+            was_off = was_off & ~(yield from screen.find_returning(rating_va, was_off, may_return))
+        masks = can_switch, was_off, self._is_default_off
+        self.is_off, is_uncontrolled = yield from select_lease_inverters(
+            solver, unread_w, rating_va, masks
+        )
+        self._was_unsafe_s |= dict.fromkeys(np.flatnonzero(self.is_off & ~was_off).tolist(), now_s)
         return is_uncontrolled
 
     def _set_alarms(self, is_uncontrolled: BoolArray) -> None:

@@ -35,9 +35,6 @@ class HeadroomChecker:
         )
         self._published = max(earlier, key=lambda record: record.lease_id, default=None)
         self._previous_limits_w = create_closed_limits_w(grid.home_count)
-        if self._network.world.has_curve is not None and not live.has_predecessors:
-            # No head has sent the first defaults, nor learned which homes have a curve.
-            self._previous_limits_w = live.compute_limits_w()
         self._scopes = cluster.fleet.machine.simulations[live.shard.id].gateways.scopes
         # Like its limits, an envelope's absorption counts from the time that it is sent.
         self._absorbed_var_per_kw = np.zeros(grid.home_count, np.int32)
