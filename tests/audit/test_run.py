@@ -542,6 +542,28 @@ def test_infeasible_target_is_off_target_and_shows_the_feasible_power(run):
 
 
 @pytest.mark.parametrize(
+    ("posted_change_mw", "is_absolute", "expected_mw"),
+    [(None, False, -0.6), (0, False, -0.8), (0, True, -0.9), (-0.3, False, -0.7), (-1, True, -0.6)],
+)
+def test_feasible_power_includes_what_polled_homes_can_add_to_a_block(
+    run, posted_change_mw, is_absolute, expected_mw
+):
+    change_first_tracking(
+        run,
+        true_w=-600_000,
+        reachable_w=-600_000,
+        reachable_minimum_w=-600_000,
+        polled_w=-100_000,
+        polled_change_minimum_w=-300_000,
+        polled_net_export_minimum_w=-400_000,
+    )
+    run.desk[0] = replace(run.desk[0], posted_change_mw=posted_change_mw)
+    if is_absolute:  # the net export is 0, so the baseline is 0.6 MW
+        run.desk[0] = replace(run.desk[0], target_mw=-0.4, is_absolute=True)
+    assert audit_run(run).scores[0].feasible_mw == expected_mw
+
+
+@pytest.mark.parametrize(
     ("true_w", "expected"), [(-1_000_000, {}), (-700_000, {0: ["tracking_error"]})]
 )
 def test_cut_off_homes_count_with_their_true_power(run, true_w, expected):

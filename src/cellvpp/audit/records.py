@@ -106,6 +106,12 @@ class Tracking(msgspec.Struct, frozen=True):
     cut_off_home_count: int
     undispatched_w: int = 0  # of the direct homes out of reach that lack the newest setpoints
     lapsed_w: int = 0  # of the other homes that have no lease
+    # Of reachable polled homes: the true change, and the range of a block of each kind.
+    polled_w: int = 0
+    polled_change_minimum_w: int = 0
+    polled_change_maximum_w: int = 0
+    polled_net_export_minimum_w: int = 0
+    polled_net_export_maximum_w: int = 0
 
 
 class DeviceTotals(msgspec.Struct, frozen=True):

@@ -48,6 +48,7 @@ class DeskRecord(msgspec.Struct, frozen=True, tag=True):
     report: Report | None = None
     error: str | None = None
     is_absolute: bool = False  # `target_mw` is a net export, and not a change from the baseline
+    posted_change_mw: float | None = None  # if `target_mw` includes a block, the rest of it
 
     @property
     def latency_s(self) -> float:

@@ -3,7 +3,7 @@
 import msgspec
 
 from cellvpp.audit.deadlines import find_missed_deadlines, has_timely_report
-from cellvpp.audit.records import DeviceTotals, Lapses, Tracking
+from cellvpp.audit.records import DeviceTotals, Lapses
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
 
@@ -61,18 +61,35 @@ def count_unforced_lapses(records: RunRecords) -> int:
     return sum(record.unforced_count for record in lapses if 0 < record.time_s < records.duration_s)
 
 
-def compute_feasible_w(target_w: float, tracking: Tracking) -> float:
-    """Clip `target_w` to what reachable homes can add to the true change of the others."""
+def compute_feasible_w(interval: TrueInterval) -> float:
+    """Clip the target to what reachable homes can add to the true change of the others."""
+    tracking = interval.tracking
     cut_off_w = tracking.true_w - tracking.reachable_w
-    return min(
-        max(target_w, cut_off_w + tracking.reachable_minimum_w),
-        cut_off_w + tracking.reachable_maximum_w,
-    )
+    minimum_w = cut_off_w + tracking.reachable_minimum_w
+    maximum_w = cut_off_w + tracking.reachable_maximum_w
+    missing_w = _compute_missing_block_power_w(interval, minimum_w, maximum_w)
+    return min(max(interval.target_w, minimum_w + min(missing_w, 0)), maximum_w + max(missing_w, 0))
+
+
+def _compute_missing_block_power_w(interval: TrueInterval, minimum_w: int, maximum_w: int) -> float:
+    """Return what polled homes can add to their true change, and must for the block alone.
+
+    `minimum_w` and `maximum_w` are the plant's range with that true change.
+    """
+    post, tracking = interval.post, interval.tracking
+    if post.posted_change_mw is None:
+        return 0
+    low_w, high_w = tracking.polled_change_minimum_w, tracking.polled_change_maximum_w
+    if post.is_absolute:
+        low_w, high_w = tracking.polled_net_export_minimum_w, tracking.polled_net_export_maximum_w
+    block_w = interval.target_w - post.posted_change_mw * 1e6
+    excess_w = block_w - min(max(block_w, minimum_w), maximum_w)
+    return min(max(excess_w, min(low_w - tracking.polled_w, 0)), max(high_w - tracking.polled_w, 0))
 
 
 def _add_true_values(score: IntervalScore, interval: TrueInterval, home_count: int) -> None:
     true_w, target_w = interval.tracking.true_w, interval.target_w
-    feasible_w, error_w = compute_feasible_w(target_w, interval.tracking), target_w - true_w
+    feasible_w, error_w = compute_feasible_w(interval), target_w - true_w
     score.requested_target_met = abs(error_w) <= compute_tolerance_w(target_w, home_count)
     score.feasible_target_met = abs(feasible_w - true_w) <= compute_tolerance_w(
         feasible_w, home_count

@@ -10,7 +10,7 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
-from cellvpp.numerics.arrays import BoolArray, Int64Array
+from cellvpp.numerics.arrays import BATTERY, BoolArray, Int64Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 
 
@@ -35,9 +35,10 @@ class TrackingMeter:
         powers, state, homes = self._powers, self._state, self._cut_off_homes
         true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
         cut_off_w, cut_off_minimum_w, cut_off_maximum_w = _sum_homes(powers, state, homes).tolist()
-        # A polled home takes no setpoints, so its true change is its only feasible one.
+        # A polled home takes no setpoints, so only a block can move it from its true change.
         polled = np.flatnonzero(self._is_polled & ~self._is_cut_off)
         polled_w, polled_minimum_w, polled_maximum_w = _sum_homes(powers, state, polled).tolist()
+        block_w = _sum_block_ranges(powers, state, polled).tolist()
         is_undispatched = (self._is_cut_off | is_unaddressed) & lacks_setpoints
         undispatched_w, lapsed_w = (
             int(_sum_homes(powers, state, np.flatnonzero(mask))[0])
@@ -51,6 +52,11 @@ class TrackingMeter:
             cut_off_home_count=len(homes),
             undispatched_w=undispatched_w,
             lapsed_w=lapsed_w,
+            polled_w=polled_w,
+            polled_change_minimum_w=block_w[0],
+            polled_change_maximum_w=block_w[1],
+            polled_net_export_minimum_w=block_w[2],
+            polled_net_export_maximum_w=block_w[3],
         )
 
 
@@ -92,4 +98,24 @@ def _sum_homes(powers: HomePowers, state: ControllerState, homes: Int64Array) ->
     for home in homes:
         for index, change_w in enumerate(_measure_home(powers, state, home)):
             sums_w[index] += change_w
+    return sums_w
+
+
+@kernel
+def _sum_block_ranges(powers: HomePowers, state: ControllerState, homes: Int64Array) -> Int64Array:
+    """Return the lowest and highest change in a block of a change, and then of a net export.
+
+    Batteries serve both kinds. For a net export, the export or the import limit can also be zero.
+    """
+    sums_w = np.zeros(4, np.int64)
+    for home in homes:
+        baseline_w = compute_baseline_w(powers, state, home)
+        _, minimum_w, maximum_w = _measure_home(powers, state, home)
+        others_w = sum_devices(powers.preferred_w, home) - powers.preferred_w[BATTERY, home]
+        low_w = min(max(others_w + powers.minimum_w[BATTERY, home] - baseline_w, minimum_w), 0)
+        high_w = max(min(others_w + powers.maximum_w[BATTERY, home] - baseline_w, maximum_w), 0)
+        sums_w[0] += low_w
+        sums_w[1] += high_w
+        sums_w[2] += min(low_w, max(powers.load_w[home] - baseline_w, minimum_w))
+        sums_w[3] += max(high_w, min(-baseline_w, maximum_w))
     return sums_w

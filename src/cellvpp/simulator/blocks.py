@@ -64,7 +64,11 @@ class DeskSchedule:
                 target_mw, is_absolute = reported_mw, is_net
         if math.isnan(target_mw):
             return record
-        return replace(record, target_mw=target_mw, is_absolute=is_absolute)
+        has_block = is_absolute or abs(target_mw - record.target_mw) > ROUNDING_MW
+        posted_mw = record.target_mw if has_block else None
+        return replace(
+            record, target_mw=target_mw, is_absolute=is_absolute, posted_change_mw=posted_mw
+        )
 
     def _list_live_blocks(
         self, start_s: float, end_s: float, is_early: bool

@@ -141,7 +141,7 @@ def _measure_infeasible_targets(
     count, delivered_w, total_w = 0, 0.0, 0.0
     for interval in intervals:
         target_w = interval.target_w
-        feasible_w = compute_feasible_w(target_w, interval.tracking)
+        feasible_w = compute_feasible_w(interval)
         if abs(target_w - feasible_w) > compute_tolerance_w(target_w, home_count):
             count, sign = count + 1, np.sign(target_w)
             delivered_w += min(sign * interval.tracking.true_w, sign * feasible_w)

@@ -9,14 +9,17 @@ from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.errors import SafetyError
+from cellvpp.numerics.arrays import EV_CHARGER, IMPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import FeederView
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet import telemetry
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
-from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.targets import DeskTable, ScenarioBlock, Target
+from cellvpp.simulator.virtual.checkers.device_bounds import measure_uncontrollable_w
 from cellvpp.simulator.virtual.checkers.headroom import HeadroomChecker
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -25,6 +28,7 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.simulator.fleet.scripted_head import ScriptedHead
 from tests.simulator.virtual.clusters import (
     CELL_COUNT,
     CELL_GROUP,
@@ -219,3 +223,31 @@ def test_recovery_requires_the_power_of_every_responsive_device(monkeypatch, has
             ComplianceMonitor, "add_test_setpoints", lambda _, row: row[::4].fill(0)
         )
     assert is_recovered_on_target(run, monitor) == has_setpoints
+
+
+@pytest.mark.parametrize("has_terms", [True, False])
+@pytest.mark.parametrize("quantity", ["export_change_mw", "net_export_mw"])
+def test_recovery_requires_the_power_of_polled_homes_in_a_block(monkeypatch, quantity, has_terms):
+    field = FieldSettings(polled_fraction=1, polled_battery_fraction=0.7, poll_interval_s=8)
+    desk = DeskTable(targets=(Target(0, 0),), blocks=(ScenarioBlock(at_s=0, **{quantity: -9}),))
+    cluster = VirtualCluster(Scenario(grid=GRID, field=field, desk=desk, duration_s=40))
+    if not has_terms:
+        monkeypatch.setattr(telemetry, "BLOCK_CONTROL", 0)
+    run = VirtualRun(cluster)
+    assert is_recovered_on_target(run, PendingLeaseMonitor(cluster)) == has_terms
+
+
+@pytest.mark.parametrize(("import_limit_w", "is_excused"), [(1379, True), (1380, False)])
+def test_charger_is_excused_only_if_its_least_current_exceeds_the_envelope(
+    import_limit_w, is_excused
+):
+    homes = ScriptedHead().homes
+    powers = homes.equipment.powers
+    for power_w in (powers.minimum_w, powers.maximum_w, powers.actual_w):
+        power_w.fill(0)
+    powers.minimum_w[EV_CHARGER, 0] = -7000
+    homes.leases.state.applied_w[IMPORT, 0] = import_limit_w
+    assert measure_uncontrollable_w(homes, True) == is_excused * import_limit_w
+    assert measure_uncontrollable_w(homes, False) == 0
+    powers.maximum_w[SOLAR, 0] = 1
+    assert measure_uncontrollable_w(homes, True) == 0

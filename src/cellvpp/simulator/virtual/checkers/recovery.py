@@ -1,5 +1,6 @@
 """Liveness: once every fault is repaired, the cluster must track its target again by itself."""
 
+import math
 from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Final
 
@@ -8,10 +9,10 @@ from msgspec.structs import replace
 
 from cellvpp.audit.deadlines import has_timely_report
 from cellvpp.audit.false_report import describe_inaccuracy
-from cellvpp.audit.records import Lapses
+from cellvpp.audit.records import Lapses, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore, compute_feasible_w
-from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
+from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
@@ -146,18 +147,34 @@ def _list_tracking_posts(
     is_ideal_field: bool,
     uncontrollable_w: Mapping[int, int],
 ) -> Iterator[int]:
-    for interval in list_true_intervals(records):
-        index, tracking = interval.post.index, interval.tracking
+    intervals, timing = list_true_intervals(records), records.timing
+    delay_s = timing.polled.renewal_s + timing.renewal_s if timing.polled else 0
+    delay_count = math.ceil(delay_s / records.interval_s)
+    for position, interval in enumerate(intervals):
+        index = interval.post.index
+        tracking = _keep_polled_range(intervals[max(position - delay_count, 0) : position + 1])
         tracking = replace(
             tracking,
             reachable_minimum_w=tracking.reachable_minimum_w + uncontrollable_w.get(index, 0),
         )
-        feasible_w = compute_feasible_w(interval.target_w, tracking)
+        feasible_w = compute_feasible_w(interval._replace(tracking=tracking))
         tolerance_w = compute_tolerance_w(feasible_w, records.home_count)
         if not is_ideal_field:
             tolerance_w = max(_REALISTIC_ERROR_FRACTION * abs(feasible_w), MINIMUM_CHARGING_W)
         if abs(tracking.true_w - feasible_w) <= tolerance_w:
             yield index
+
+
+def _keep_polled_range(intervals: Sequence[TrueInterval]) -> Tracking:
+    """Return the last sums, with the polled range that has lasted since terms were fetched."""
+    samples = [interval.tracking for interval in intervals]
+    return replace(
+        samples[-1],
+        polled_change_minimum_w=max(each.polled_change_minimum_w for each in samples),
+        polled_change_maximum_w=min(each.polled_change_maximum_w for each in samples),
+        polled_net_export_minimum_w=max(each.polled_net_export_minimum_w for each in samples),
+        polled_net_export_maximum_w=min(each.polled_net_export_maximum_w for each in samples),
+    )
 
 
 def _is_normal(records: RunRecords, post: DeskRecord, score: IntervalScore) -> bool:
