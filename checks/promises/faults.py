@@ -17,6 +17,7 @@ from checks.promises.record import Phase, Record
 
 RECOVERY_TIMEOUT_S = 60
 LONG_FAULT_S = 51  # longer than any envelope lease
+LINK_CUT_S = 20  # longer than a target lasts
 HEAD_RETURN_S = 8
 POLL_INTERVAL_S = 0.1
 
@@ -79,6 +80,7 @@ class FaultPlayer:
             partial(self._partition_nodes, 1, 2, is_one_way=True),
             self._disconnect_cell_head,
             self._disconnect_gateway,
+            self._cut_node_link,
             partial(self._pause_nodes, node_count - 1, LONG_FAULT_S),
             partial(self._partition_nodes, node_count, 6),
             partial(self._restart_nodes, ["empty"] + ["intact"] * (node_count - 2), 5),
@@ -198,6 +200,14 @@ class FaultPlayer:
         links = list_links([("node", node) for node in faulty_nodes], self._nodes, is_one_way)
         name = f"partition nodes {faulty_nodes}{' one way' if is_one_way else ''}"
         return await self._block_links(links, name, duration_s, count)
+
+    async def _cut_node_link(self) -> Phase:
+        """The dispatcher's head and one other node still reach each other through a third."""
+        head, other = self._nodes[:2]
+        links = list_links([("node", head)], [other])
+        phase = await self._block_links(links, f"cut node {head} from node {other}", LINK_CUT_S)
+        phase.is_tolerated = True
+        return phase
 
     async def _disconnect_cell_head(self) -> Phase:
         head = self._record.list_frames("Setpoints")[-1].node

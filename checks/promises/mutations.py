@@ -11,10 +11,12 @@ from checks.promises import (
     csip_checks,
     envelope_checks,
     estimate_checks,
+    final_value_checks,
     history_checks,
     limit_checks,
     log_checks,
     operator_log_checks,
+    pulse_checks,
     report_checks,
     service_checks,
     true_power_checks,
@@ -330,7 +332,44 @@ def send_terms_after_cancellation(record: Record) -> None:
     frames[-1].fields["terms_end_s"] = 60.0
 
 
+def remove_final_value(record: Record) -> None:
+    record.history[len(record.history) // 2]["final_mw"] = None
+
+
+def scale_final_values(record: Record) -> None:
+    for report in record.history:
+        if report["final_mw"] is not None:
+            report["final_mw"] *= 2
+            report["final_range_mw"] = [2 * end_mw for end_mw in report["final_range_mw"]]
+
+
+def extend_pulse(record: Record) -> None:
+    record.list_frames("Setpoints")[-1].fields["pulse_s"] = 5.0
+
+
+def overdrive_without_quorum(record: Record) -> None:
+    """The direction alternates every second, so it passes a target of either sign."""
+    phases = [phase for phase in record.phases if len(phase.nodes_without_quorum) > 1]
+    for sample in record.true_samples:
+        if sample.change_w is not None and any(
+            phase.started_s + 1 < sample.time_s < phase.ended_s for phase in phases
+        ):
+            sample.change_w = sample.net_export_w = (-1) ** int(sample.time_s) * 10**10
+
+
+def narrow_net_export_ranges(record: Record) -> None:
+    for report in record.history:
+        if report["net_export_range_mw"]:
+            report["net_export_range_mw"] = [report["net_export_range_mw"][1]] * 2
+
+
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
+    pulse_checks.check_pulse_terms: extend_pulse,
+    pulse_checks.check_uncorrected_power: overdrive_without_quorum,
+    true_power_checks.check_net_export_ranges: narrow_net_export_ranges,
+    final_value_checks.check_final_values_arrive: remove_final_value,
+    final_value_checks.check_final_ranges: scale_final_values,
+    final_value_checks.check_final_accuracy: scale_final_values,
     block_checks.check_targets_include_block: forget_block,
     block_checks.check_block_needs_no_desk: drop_scheduled_reports,
     block_checks.check_block_terms: send_terms_after_cancellation,

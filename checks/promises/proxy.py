@@ -61,7 +61,10 @@ def decode_fields(payload: bytes, settings: RunSettings, newest_answers: NewestA
         case "Envelopes":
             _summarise_block_terms(fields)
         case "Setpoints" | "MeterReading":
-            fields["total_w"] = int(fields.pop("change_w").sum())
+            change_w = fields.pop("change_w")
+            fields["total_w"] = int(change_w.sum())
+            if (pulse_w := fields.pop("pulse_w", None)) is not None:
+                fields["pulsed_device_count"] = int((pulse_w != change_w).sum())
         case "Acknowledgement":
             confirmed_w = fields.pop("confirmed_w")
             confirmed_w[confirmed_w == UNKNOWN] = 0

@@ -133,6 +133,15 @@ class Record(msgspec.Struct):
             groups.setdefault(frame.link, []).append(frame)
         return groups
 
+    def group_true_steps(self) -> dict[int, np.ndarray]:
+        """Return each shard's times, changes and net exports, of shape (3, steps)."""
+        groups: dict[int, list[tuple]] = {}
+        for each in self.true_samples:
+            if each.change_w is not None:
+                step = each.time_s, each.change_w, each.net_export_w
+                groups.setdefault(each.shard, []).append(step)
+        return {shard: np.array(steps).T for shard, steps in groups.items()}
+
     def list_frames(self, frame_type: str) -> list[Frame]:
         return [frame for frame in self.frames if frame["type"] == frame_type]
 

@@ -32,6 +32,31 @@ def check_reports_match_true_power(record: Record) -> Results:
     return _check_persistence(results)
 
 
+def check_net_export_ranges(record: Record) -> Results:
+    """P4: the true net export is not persistently outside `net_export_range_mw`."""
+    home_count, steps_by_shard, results = (
+        record.count_elements("status"),
+        record.group_true_steps(),
+        [],
+    )
+    next_reports = {report["sequence"]: following for report, following in pairwise(record.history)}
+    for report, _ in iterate_true_changes(record):
+        if report["target_net_export_mw"] is not None:
+            issued_s, replaced_s = map(
+                record.get_issue_time_s, (report, next_reports[report["sequence"]])
+            )
+            end_s = min(issued_s + INTERVAL_S, replaced_s)
+            true_mw = sum(
+                steps[2, steps[0].searchsorted(end_s, "right") - 1] / 1e6
+                for steps in steps_by_shard.values()
+            )
+            lowest_mw, highest_mw = report["net_export_range_mw"]
+            tolerance_mw = compute_tolerance_mw(0, home_count)
+            is_accurate = lowest_mw - tolerance_mw <= true_mw <= highest_mw + tolerance_mw
+            results.append((is_accurate, report["sequence"]))
+    return _check_persistence(results)
+
+
 def check_true_shortfall(record: Record) -> Results:
     """P4: `shortfall_mw` does not persistently understate the true shortfall."""
     home_count, results = record.count_elements("status"), []

@@ -11,6 +11,7 @@ from checks.promises import (
     envelope_checks,
     estimate_checks,
     history_checks,
+    pulse_checks,
     report_checks,
     service_checks,
     true_power_checks,
@@ -31,6 +32,7 @@ IDEAL_FIELD_CHECKS = {
 }
 REALISTIC_FIELD_CHECKS = {
     true_power_checks.check_reports_match_true_power,
+    true_power_checks.check_net_export_ranges,
     true_power_checks.check_true_shortfall,
     true_power_checks.check_true_overshoot,
     true_power_checks.check_delivered_direction,
@@ -44,8 +46,9 @@ POLLED_CHECKS = {
     csip_checks.check_clients_are_charged,
     csip_checks.check_clients_keep_service,
 }
-# A short run has no gateway outage, and ends before a derate or a period of history is due.
+# A short run keeps its gateways and a quorum, and ends before a derate or history is due.
 FULL_RUN_CHECKS = {
+    pulse_checks.check_uncorrected_power,
     envelope_checks.check_feeder_ratings,
     estimate_checks.check_baseline_estimate,
     history_checks.check_history_is_durable,
