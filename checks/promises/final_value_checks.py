@@ -85,7 +85,8 @@ def iterate_true_means(record: Record) -> Iterator[tuple[dict, float, float]]:
                 sum(shard.compute_forgotten_change_w(time_s) for shard in shards)
                 for time_s in (start_s, end_s)
             ]
-            yield report, *((bounds_w + [min(0, *forgotten_w), max(0, *forgotten_w)]) / 1e6)
+            bounds_w += min(0, *forgotten_w), max(0, *forgotten_w)
+            yield report, *(bounds_w / 1e6)
 
 
 def _bound_mean_w(
