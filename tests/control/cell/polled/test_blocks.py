@@ -33,7 +33,6 @@ from cellvpp.simulator.virtual.network import GATEWAY
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.cell.test_validation import alter_frames
 from tests.control.dispatcher.schedule.support import cancel_block, list_reports, measure_power_mw
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, record_messages
 
 POLL_INTERVAL_S = 32
@@ -367,7 +366,6 @@ def test_homes_that_ignore_their_terms_are_not_counted_once_they_have_reported()
     assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.05)
 
 
-@mark_known_issue("while limits rise, the plant passes a net export with no reported overshoot")
 def test_block_is_met_while_the_envelopes_rise():
     limit = OperatorLimitEvent(
         at_s=0, duration_s=120, name="storm", feeders=(0,), export_limit_mw=0.9

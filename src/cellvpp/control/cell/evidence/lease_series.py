@@ -24,6 +24,9 @@ class LeaseSeries:
         # `_has_settled` is for any lease since the home's boot.
         self._has_settled, self.is_failing = np.zeros((2, len(is_polled)), np.bool_)
         self._member_counts = np.zeros_like(telemetry.home_counts)  # of the homes in a series
+        # The homes in the newest meter reading, and the time of the round before that reading.
+        self.metered_counts = np.full(len(self._member_counts), np.inf)
+        self.metered_s = self._round_s = -np.inf
         self._sums_w = np.zeros(2)  # of the unreported and the reported lapses
 
     @property
@@ -49,6 +52,7 @@ class LeaseSeries:
         is_holding = is_sent & is_online & ((status == LEASED) | (shown_s < self._first_s))
         self.is_failing = (is_member > is_holding) & self._is_direct
         self._member_counts = self._telemetry.home_counts - self._telemetry.count_homes(~is_member)
+        self._round_s = now_s
         return np.asarray(is_holding)
 
     def record_reading(
@@ -58,6 +62,7 @@ class LeaseSeries:
 
         All have shape (cells,). Only a reading that covers those homes counts.
         """
+        self.metered_counts, self.metered_s = home_counts, self._round_s
         missing_counts = np.abs(home_counts - self._member_counts)
         is_used = 2 * missing_counts < self._telemetry.count_homes(self.is_failing)
         is_used &= np.isfinite(error_w)

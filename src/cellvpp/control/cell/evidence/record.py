@@ -135,6 +135,21 @@ class EvidenceRecord:
         )
         return bool(had_missed or has_missed.any())
 
+    def estimate_departures(self) -> Float64Array:
+        """Return the fraction of each cell's direct homes in an event that no telemetry has shown.
+
+        Acknowledgements and meters show it up to two rounds earlier.
+        """
+        telemetry, is_direct = self._telemetry, self.is_offering & ~self._register.is_polled
+        counts = telemetry.count_homes(
+            is_direct & (self.evidence.commands.state == arrays.TIMED_OUT)
+        )
+        if self.series.metered_s > self.round_s - self._context.timing.offer_validity_s:
+            online_counts = telemetry.count_homes(self.evidence.readings.status != OFFLINE)
+            counts = np.maximum(counts, online_counts - self.series.metered_counts)
+        fractions = (counts / telemetry.count_homes(is_direct).clip(1)).clip(max=1)
+        return np.asarray(fractions * (counts.sum() > self._compute_max_churn()))
+
     def _record_arrivals(self, gateway: Gateway) -> None:
         """Online homes hold the setpoints that their gateway has, even if it did not acknowledge.
 

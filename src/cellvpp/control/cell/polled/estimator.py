@@ -36,6 +36,7 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float32Array,
     Float64Array,
+    Int32Array,
 )
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
@@ -82,6 +83,7 @@ class PolledEstimator:
         )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
+        self._baseline_steps_w = np.zeros(count)  # at the next poll
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
         self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
         self._inherited = inherited
@@ -118,26 +120,33 @@ class PolledEstimator:
         """Mark the homes whose fetched terms have not ended, also if they are unreachable."""
         return np.asarray((self._held_terms.end_s > self._context.now_s).any(axis=0))
 
-    def update_terms(self, planned: BlockTerms) -> None:
-        """Expect `planned` at the homes that poll after the next round."""
+    def update_terms(self, planned: BlockTerms, limits_w: Int32Array) -> None:
+        """Expect `planned` at the homes that poll after the next round, inside `limits_w`."""
         if self._telemetry.fetched_blocks is None and np.isnan(planned.end_s).all():
             self._terms, self._changes_w = join_terms(planned), self._changes_w[:0]
             return
         next_round_s = self._record.round_s + self._context.timing.renewal_s
         sent = self.sent_terms or self._held_terms
         following = select_terms(self._polls_s < next_round_s, sent, planned)
-        self._terms = join_terms(
-            self._previous_terms,
-            self._held_terms.clip_period(-np.inf, self._polls_s),
-            following.clip_period(self._polls_s, np.inf),
-        )
-        self._changes_w = self.powers.compute_changes_w(self._terms) * self.responses.gains
+        following = join_terms(following.clip_period(self._polls_s, np.inf))
+        held = self._held_terms.clip_period(-np.inf, self._polls_s)
+        held = join_terms(self._previous_terms, held)
+        self._terms, powers = join_terms(held, following), self.powers._replace(limits_w=limits_w)
+        changes_w = self.powers.compute_changes_w(held), powers.compute_changes_w(following)
+        self._changes_w = np.concatenate(changes_w) * self.responses.gains
+        # Under a block's limit, a new envelope moves the baseline and the change in opposite ways.
+        step_w = powers.compute_power_w() - self.powers.compute_power_w()
+        has_limit = ~np.isnan(np.fmin(following.export_limit_w, following.import_limit_w))
+        self._baseline_steps_w = step_w * has_limit.any(axis=0) * (self._reboot_probabilities < 1)
 
     def add_blocks(self, offers: Offers, forecast: Forecast) -> None:
         if len(self._changes_w) or self._inherited:
             times_s = self._context.now_s + compute_leads_s(self._context.timing)
             forecast.polled_w[:] = np.column_stack([*map(self._predict_cells_w, times_s)])
             offers.committed_w[:] = self._compute_committed_w()
+            for step, time_s in enumerate(times_s):
+                steps_w = self._baseline_steps_w * (self._polls_s <= time_s)
+                forecast.expired_w[:, step] += self.devices.sum_by_cell(steps_w)
         # A plan counts expected reboots as possible lapses, so it errs towards too little.
         reboot_w = self.devices.sum_by_cell(self._lapse_change_w * self._expected_reboots)[:, None]
         forecast.low_w[:] += reboot_w.clip(max=0)
@@ -183,14 +192,16 @@ class PolledEstimator:
     def add_estimate(self, estimate: Estimate, time_s: float) -> None:
         """Add the change at `time_s`. A start or an end may be one interval early or late."""
         sum_by_cell, change_w = self.devices.sum_by_cell, self._predict_homes_w(time_s)
-        self._add_reboots(estimate, self._lapse_change_w - change_w)
+        departures = self._record.estimate_departures()[self.devices.cells]
+        reachable = (1 - self._reboot_probabilities) * (1 - departures)
+        self._add_reboots(estimate, self._lapse_change_w - change_w, 1 - reachable)
         inherited_w, committed_w = self._compute_inherited_w(time_s)
         estimate.expected_w[:] += inherited_w
         estimate.common_w[:] += _span_outcomes_w(inherited_w, 0 * committed_w, committed_w)
         if not len(self._changes_w):
             return
         estimate.expected_w[:] += (expected_w := sum_by_cell(change_w))
-        estimate.polled_w[:] += sum_by_cell(change_w * self._is_online)
+        estimate.polled_w[:] += sum_by_cell(change_w * reachable)
         errors = np.where(self.responses.is_verified, _VERIFIED_ERRORS, _UNVERIFIED_ERRORS)
         common_w, independent_w = errors * np.abs(change_w)
         margin_s = self._context.timing.dispatch_interval_s
@@ -285,18 +296,25 @@ class PolledEstimator:
         is_active = time_s < logged.expected_s + held.duration_s
         return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
 
-    def _add_reboots(self, estimate: Estimate, change_w: Float64Array) -> None:
+    def _add_reboots(
+        self, estimate: Estimate, change_w: Float64Array, probabilities: Float64Array
+    ) -> None:
         """Add each home's `change_w` on a reboot. All homes or none in an event may have one."""
-        probabilities = self._reboot_probabilities
-        if (change_w := change_w * (probabilities > 0)).any():
-            expected_w = change_w * self._expected_reboots
-            estimate.expected_w[:] += self.devices.sum_by_cell(expected_w)
-            estimate.common_w[:] += self._sum_spans_w(change_w * probabilities - expected_w)
-            estimate.common_w[:] += self._sum_spans_w(-expected_w)
-            estimate.independent_w[:] += self._sum_spans_w(change_w * (1 - probabilities))
-            # A squared span stands for four times a variance.
-            variances = change_w**2 * probabilities * (1 - probabilities)
-            estimate.squared_spans_w2[:] += self.devices.sum_by_cell(4 * variances)
+        sum_by_cell, homes = self.devices.sum_by_cell, self.devices.homes
+        if not (probabilities := probabilities * self._record.is_offering[homes]).any():
+            return
+        expected_w = change_w * self._expected_reboots
+        estimate.expected_w[:] += sum_by_cell(expected_w)
+        estimate.common_w[:] += self._sum_spans_w(change_w * probabilities - expected_w)
+        estimate.common_w[:] += self._sum_spans_w(-expected_w)
+        # Its sun and its charger may have changed since its reading.
+        reach_w = self._record.evidence.leases.lapse_range_w[:, homes]
+        reach_w = (reach_w - split_by_side(self._lapse_change_w).T).clip(0)
+        ends_w = (split_by_side(change_w).T * (1 - probabilities) + reach_w) * (probabilities > 0)
+        estimate.independent_w[:] += np.column_stack([*map(sum_by_cell, ends_w)])
+        # A squared span stands for four times a variance.
+        squares_w2 = 4 * change_w**2 * (1 - probabilities) + reach_w.sum(axis=0) ** 2
+        estimate.squared_spans_w2[:] += sum_by_cell(probabilities * squares_w2)
 
     def _sum_spans_w(self, change_w: Float64Array) -> Float64Array:
         spans_w = split_by_side(change_w)

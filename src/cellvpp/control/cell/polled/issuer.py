@@ -176,7 +176,8 @@ class BlockIssuer:
         )
 
     def _plan_next_round(self) -> None:
-        self._estimator.update_terms(self._compute_terms(self._context.now_s))
+        limits_w = (self._capacity or self._estimator.powers).limits_w
+        self._estimator.update_terms(self._compute_terms(self._context.now_s), limits_w)
 
     def _log_held_blocks(self) -> None:
         """Each order logs them too, but none arrives once the block has been removed."""
