@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import EXPORT, SOLAR, UNKNOWN
+from cellvpp.numerics.arrays import BATTERY, EXPORT, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import MeterReading, Setpoints, Telemetry
 from cellvpp.simulator import field_events
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink, select_cells
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.network import GATEWAY
@@ -41,9 +42,11 @@ def mark_homes(simulation, cells):
     return np.repeat(np.isin(simulation.shard.cells, cells), home_counts)
 
 
-def schedule_reboot(cluster, at_s, cells):
+def schedule_reboot(cluster, at_s, cells, spares_batteries=False):
     for simulation in cluster.fleet.machine.simulations.values():
-        homes = np.flatnonzero(mark_homes(simulation, cells)).astype(np.int32)
+        powers = simulation.homes.equipment.powers
+        is_spared = spares_batteries & (powers.minimum_w[BATTERY] < powers.maximum_w[BATTERY])
+        homes = np.flatnonzero(mark_homes(simulation, cells) & ~is_spared).astype(np.int32)
         cluster.loop.call_later(at_s, simulation.homes.reboot_homes, homes)
 
 
@@ -59,7 +62,7 @@ def override_loads(homes, change_load):
 
 
 @cache
-def play_cut_cells():
+def play_cut_cells(target_mw=-1, **options):
     """The cut cells are clear or dark, and their homes reboot or do not, one interval later."""
     cloud = CloudEdge(at_s=FAULT_S + 4, solar_systems=1, ramp_s=0, irradiance=0)
 
@@ -70,15 +73,27 @@ def play_cut_cells():
 
     with patch.object(field_events, "select_area", lambda _, *others: select_cells(CUT, *others)):
         return [
-            play_history(create_scenario({0: -1}, 64, CUT, *events), partial(reboot, has_reboot))
+            play_history(
+                create_scenario({0: target_mw}, 64, CUT, *events, **options),
+                partial(reboot, has_reboot),
+            )
             for has_reboot in (False, True)
             for events in ((), (cloud,))
         ]
 
 
 @cache
+def play_polled_restarts():
+    """As `play_cut_cells`, with mostly polled homes. Those report nothing until they poll."""
+    return play_cut_cells(-0.3, field=FieldSettings(polled_fraction=0.7, poll_interval_s=32))
+
+
+@cache
 def play_lost_acknowledgement():
-    """All links fail at a step, before its setpoints or after them. Or the homes also reboot."""
+    """All links fail at a step, before its setpoints or after them. Homes may then reboot.
+
+    Either all do, or only those without a battery, as after an update of one kind of inverter.
+    """
 
     def cut_links(has_setpoints, has_reboot, cluster):
         def is_lost(packet):
@@ -89,10 +104,10 @@ def play_lost_acknowledgement():
 
         cluster.network.drop_rules.append(is_lost)
         if has_reboot:
-            schedule_reboot(cluster, FAULT_S + 4, range(GRID.cells))
+            schedule_reboot(cluster, FAULT_S + 4, range(GRID.cells), spares_batteries=has_setpoints)
 
     scenario = create_scenario({0: 0, FAULT_S: -2, FAULT_S + 4: 0}, 32)
-    cases = ((False, False), (True, False), (False, True))
+    cases = ((False, False), (True, False), (False, True), (True, True))
     return [play_history(scenario, partial(cut_links, *case)) for case in cases]
 
 
@@ -129,15 +144,17 @@ def play_partitioned_shard():
 def play_offline_loads():
     """A lapsed home at its export limit covers a new load with solar power that it had curtailed.
 
-    So its net export is unchanged, and not even its neighbours' voltages show the load.
+    So its net export is unchanged, and not even its neighbours' voltages show the load. If a load
+    falls by half, it curtails that much more.
     """
 
-    def add_loads(cluster):
+    def change_loads(is_rising, cluster):
         def change_load(homes, load_w):
             state, powers = homes.leases.state, homes.equipment.powers
             curtailed_w = powers.maximum_w[SOLAR] - load_w - state.applied_w[EXPORT]
             if get_time_s(cluster) > 60:
-                load_w += ADDED_LOAD_W * (~state.is_leased & (curtailed_w > 1.5 * ADDED_LOAD_W))
+                step_w = ADDED_LOAD_W if is_rising else -load_w // 2
+                load_w += step_w * (~state.is_leased & (curtailed_w > 1.5 * ADDED_LOAD_W))
 
         for simulation in cluster.fleet.machine.simulations.values():
             override_loads(simulation.homes, partial(change_load, simulation.homes))
@@ -149,7 +166,8 @@ def play_offline_loads():
         grid=replace(GRID, batteries=0, ev_chargers=0),
     )
     scenario = replace(scenario, planning=replace(scenario.planning, power_factor=1.0))
-    return [play_history(scenario), play_history(scenario, add_loads)]
+    changes = None, partial(change_loads, True), partial(change_loads, False)
+    return [play_history(scenario, change) for change in changes]
 
 
 @cache

@@ -23,7 +23,6 @@ FAMILIES = {
     "missing-site-meters": histories.play_missing_site_meters,
 }
 WIDE_RANGE = mark_known_issue("the range allows for full sun and no load at unreachable homes")
-OWN_WEATHER = mark_known_issue("the range allows for a cloud over the offline homes alone")
 
 
 def parametrize_families(names=FAMILIES, **marks):
@@ -72,7 +71,6 @@ def test_shortfall_is_not_understated_in_any_history(family):
     cut_cells=WIDE_RANGE,
     lost_acknowledgement=WIDE_RANGE,
     partitioned_shard=WIDE_RANGE,
-    offline_loads=OWN_WEATHER,
 )
 def test_range_is_little_wider_than_the_distance_of_the_truths(family):
     assert list_too_wide_intervals(FAMILIES[family]()) == []

@@ -58,4 +58,4 @@ def test_weather_of_many_scattered_cells_mostly_cancels_in_the_shortfall():
     grid = GridSpec(homes=6000, cells=200, feeders=4)
     score, report = play_events(Target(0, -3), 56, CutCells(at_s=4, cells=100), grid=grid)
     assert score.true_shortfall_mw <= report.shortfall_mw < 0.5 * abs(report.fallback_mw)
-    assert report.expected_range_mw[1] >= report.expected_mw - report.fallback_mw
+    assert report.expected_range_mw[0] < score.true_mw < report.expected_range_mw[1]

@@ -7,7 +7,7 @@ one instant. A lapse is *certain* once the newest lease that was sent has expire
 follow it at a uniform time within `settle_s`. The functions here are pure.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -17,6 +17,10 @@ from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel
 from cellvpp.protocol.forecast import Estimate, Forecast, create_estimate, create_forecast
 from cellvpp.protocol.timing import Timing
+
+# Timing and a charger put a holder at either end of its span. Sun and load spread an exporting one
+# uniformly, which has the 99.9% quantile of a span this much shorter.
+_UNIFORM_SPAN_FACTOR: Final = 0.49
 
 
 class Holders(NamedTuple):
@@ -95,17 +99,17 @@ def _add_spans(holders: Holders, durations: _Durations, time_s: float, estimate:
 
         low_w, high_w = min(low_w, expected_w), max(high_w, expected_w)
         span_w, common_weather = 0.0, holders.common_weather[index]
-        for side, return_w, timing_w, weather_w in (
-            (UP, -expected_w, high_w - expected_w, holders.lapse_high_w[index] - high_w),
-            (DOWN, expected_w, expected_w - low_w, low_w - holders.lapse_low_w[index]),
+        factor = _UNIFORM_SPAN_FACTOR if holders.lapse_change_w[index] < 0 else 1.0
+        for side, timing_w, weather_w in (
+            (UP, high_w - expected_w, holders.lapse_high_w[index] - high_w),
+            (DOWN, expected_w - low_w, low_w - holders.lapse_low_w[index]),
         ):
             reach_w = max(weather_w, 0.0) * may_have_lapsed
             common_w = timing_w * holders.is_common[index] + reach_w * common_weather
             estimate.common_w[row, side] += common_w
-            if holders.is_common[index]:  # they may also return together
-                estimate.bias_w[row, side] += max(return_w - common_w, 0.0)
             estimate.independent_w[row, side] += timing_w + reach_w - common_w
-            span_w += timing_w + reach_w - common_w
+            span_w += timing_w * (not holders.is_common[index])
+            span_w += factor * reach_w * (1 - common_weather)
         estimate.squared_spans_w2[row] += span_w**2
 
 

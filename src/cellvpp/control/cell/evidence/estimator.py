@@ -28,6 +28,7 @@ from cellvpp.protocol.timing import Timing
 
 _LOAD_ERROR: Final = 0.5  # relative, of the sum of many loads without a reading
 _UNKNOWN_LOAD_W: Final = 2000  # the largest mean of loads that have no estimate
+_COMMON_LOAD_ERROR: Final = 0.2  # by which the loads of many offline homes may move together
 
 
 class Answers(NamedTuple):
@@ -52,6 +53,8 @@ class HomeEstimator:
     ) -> None:
         self._record, self._telemetry = record, telemetry
         self._is_polled, self._timing = is_polled, timing
+        has_direct_homes = telemetry.expand_to_homes(telemetry.count_homes(~is_polled) > 0)
+        self._is_observer = is_polled != has_direct_homes
 
     def complete_offers(self, offers: Offers, now_s: float) -> Forecast:
         """Add the unreachable homes to `offers`, which cover the others.
@@ -167,6 +170,12 @@ class HomeEstimator:
         holders.is_common[is_independent & holders.may_have_rebooted] = False
         estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
         self._pool_weather(estimate, holders, end_s)
+        # A load moves the baseline of a lapsed home, but not the export that its default limits.
+        is_limited = (holders.lapse_change_w < 0) & (holders.common_weather < 1)
+        is_limited &= holders.is_common & holders.may_have_rebooted
+        load_w = record.evidence.readings.load_w[is_listed] * is_limited
+        sums_w = np.bincount(holders.rows, load_w, len(estimate.common_w))
+        estimate.common_w[:] += _COMMON_LOAD_ERROR * sums_w[:, None]
         estimate.expected_w[:] += (unreported_w := self._estimate_unreported_w(now_s))
         estimate.fallback_w[:] += unreported_w
         return estimate
@@ -214,7 +223,7 @@ class HomeEstimator:
         """Count the weather of unobserved cells on observed feeders as mostly independent.
 
         By the rule of succession, 1 / (1 + n) of it is common if n cells of the feeder are
-        observed. What cancels stays in the range as bias, but is no shortfall.
+        observed.
         """
         cell_start, is_observed = self._record.cell_start, self._count_online() > 0
         counts = sum_by_parent(is_observed.astype(np.int64), cell_start).repeat(np.diff(cell_start))
@@ -225,12 +234,11 @@ class HomeEstimator:
         span_w = (estimate.common_w - timing_w) * (is_pooled * counts / (1 + counts))[:, None]
         total_w = span_w.sum(axis=0)
         combined_w = combine_spans_w((span_w**2).sum(axis=0), total_w)
-        cancelled_w = span_w * (1 - combined_w / total_w.clip(1))
-        estimate.common_w[:] -= cancelled_w
-        estimate.bias_w[:] += cancelled_w
+        estimate.common_w[:] -= span_w * (1 - combined_w / total_w.clip(1))
 
     def _count_online(self) -> Int64Array:
-        is_online = self._record.evidence.readings.status != OFFLINE
+        """A gateway repeats a cut-off polled home's report, so only direct neighbours count."""
+        is_online = (self._record.evidence.readings.status != OFFLINE) & self._is_observer
         return self._telemetry.count_homes(is_online).astype(np.int64)
 
     def _find_recent(self, now_s: float) -> BoolArray:
