@@ -100,6 +100,15 @@ class Elections:
             timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
             timer.backoff_factor = min(2 * timer.backoff_factor, MAX_BACKOFF_FACTOR)
 
+    def suspect_overdue_leader(self, request: VoteRequest) -> None:
+        """Join a candidate in suspecting its leader, and so campaign for this node's own groups.
+
+        Otherwise the first node to time out would win every group of that leader.
+        """
+        leader = self._directory.find_leader(request.group, request.term)
+        if leader is not None and self._peers.is_overdue(leader):
+            self._peers.suspect_node(leader)
+
     def admit_pre_vote(self, sender: int, request: VoteRequest) -> bool:
         """Return False if `sender` would depose a working leader, or a supported candidate."""
         timer = self._timers.get(request.group)
@@ -114,8 +123,7 @@ class Elections:
         has_priority = timer and self._peers.tick_count < timer.priority_until_tick
         if has_priority and self._outranks(sender, request):
             return False
-        leader = self._directory.find_leader(request.group, request.term)
-        return leader is None or self._peers.is_overdue(leader)
+        return self._directory.find_leader(request.group, request.term) is None
 
     def handle_pre_vote(self, replica: Replica, request: VoteRequest) -> None:
         """Campaign ahead of this node's rank if the only other live voter has a shorter log."""

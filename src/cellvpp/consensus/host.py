@@ -308,6 +308,8 @@ class ReplicaHost:
             self.report_lost_logs(0)
 
     def _handle_pre_vote(self, sender: int, request: VoteRequest) -> None:
+        self._elections.suspect_overdue_leader(request)
+        self._handle_peer_changes()
         if self._elections.admit_pre_vote(sender, request) and (
             replica := self._table.find_receiver(request)
         ):
