@@ -136,3 +136,15 @@ def test_crossing_pre_votes_on_a_slow_link_do_not_split_the_vote(lead_s):
     cluster.kill_node(leader)
     cluster.run_until(cluster.is_served, 1.6)
     assert cluster.get_host(first).replicas[0].term == term + 1
+
+
+def test_survivor_that_times_out_first_wins_only_its_own_groups():
+    cluster = start_cluster(shard_count=12)
+    groups = [group for group, nodes in cluster.placement.items() if nodes[0] == 0]
+    cluster.get_host(2).peers.by_node[0].timeout_ticks = 12  # as on a node that ticks less often
+    cluster.get_host(1).peers.by_node[0].timeout_ticks = 6
+    cluster.kill_node(0)
+    cluster.run_until(cluster.is_served, 1.0)
+    assert [cluster.list_servers(group) for group in groups] == [
+        [cluster.placement[group][1]] for group in groups
+    ]

@@ -158,7 +158,7 @@ class ReplicaHost:
         """
         outbox, self.peers.now_s = self._outbox, now_s
         self._pauses.record_step(now_s)
-        if now_s >= self._next_tick_s:
+        if self.is_tick_due(now_s):
             self._next_tick_s = now_s + self._timing.heartbeat_s
             self._handle_tick()
         if self._is_checkpointer_due and not (is_busy or self._is_withdrawn):
@@ -180,6 +180,9 @@ class ReplicaHost:
             self._directory.take_changes(),
             self._table.take_removed_groups(),
         )
+
+    def is_tick_due(self, now_s: float) -> bool:
+        return now_s >= self._next_tick_s
 
     def get_leader(self, group: int) -> int | None:
         """Return the reachable node that serves `group`, which need not be hosted here."""

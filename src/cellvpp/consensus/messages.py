@@ -165,6 +165,13 @@ class ProgressBound(NamedTuple):
     clock_s: float
 
 
+class LinkReport(NamedTuple):
+    """The peers whose direct links to a node have failed."""
+
+    silent_nodes: frozenset[int] = frozenset()  # whose direct heartbeats are overdue
+    bypassed_nodes: frozenset[int] = frozenset()  # recently heard only through a relay
+
+
 class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     """One for each peer, whatever the number of groups."""
 
@@ -179,6 +186,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     boot_id: int = 0  # sequences and versions restart with it
     clock_s: float = 0.0
     receiver_bound: ProgressBound | None = None
+    link_report: LinkReport = LinkReport()
 
 
 ReplicaMessage = (

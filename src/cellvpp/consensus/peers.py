@@ -13,6 +13,7 @@ from cellvpp.consensus.messages import (
     Claim,
     HeadRank,
     Heartbeat,
+    LinkReport,
     NodeLoad,
     ProgressBound,
     Survey,
@@ -54,6 +55,7 @@ class Peer:
     load: NodeLoad = field(default_factory=NodeLoad)
     survey: Survey | None = None
     latency: LinkLatency = field(default_factory=LinkLatency)
+    link_report: LinkReport = field(default_factory=LinkReport)
     silent_ticks: int = 0
     period_ticks: int = 1  # of its heartbeats
     promised_period_ticks: int = 1  # in this node's last heartbeat
@@ -90,6 +92,7 @@ class Peers:
         self.head_ranks: dict[int, HeadRank] = {}
         self.groups_without_model: frozenset[int] = frozenset()
         self.survey: Survey | None = None
+        self.link_report = LinkReport()
         self._load = NodeLoad()
         self._stall_ticks = 0
         self.is_announcement_stale = False
@@ -117,6 +120,11 @@ class Peers:
         """Return whether `node` is so late that another node may have found it unreachable."""
         peer = self.by_node.get(node)
         return peer is not None and 2 * peer.silent_ticks > peer.timeout_ticks
+
+    def get_overdue_ticks(self, node: int) -> float:
+        """Return the silence that is midway between the period of `node` and its timeout."""
+        peer = self.by_node[node]
+        return (peer.period_ticks + self._get_silence_limit_ticks(peer)) / 2
 
     def is_site_suspected(self, node: int) -> bool:
         """Return whether no neighbour in the site of `node` is reachable."""
@@ -229,13 +237,11 @@ class Peers:
                     peer.timeout_ticks = min(peer.timeout_ticks, reply_ticks)
 
     def handle_tick(self) -> None:
-        # A busy node ticks between the messages of a burst, while heartbeats wait behind them.
-        own_delay_ticks = 0 if self._load.has_spare_capacity else self._stall_ticks
         for node, peer in self.by_node.items():
             peer.silent_ticks += 1
             if peer.progress_bound:
                 peer.progress_bound = advance_bound(peer.progress_bound, self._timing.heartbeat_s)
-            if peer.silent_ticks > max(peer.timeout_ticks, own_delay_ticks):
+            if peer.silent_ticks > self._get_silence_limit_ticks(peer):
                 self.suspect_node(node)
             phase = self.tick_count + node
             if phase % peer.promised_period_ticks == 0 or (
@@ -246,6 +252,10 @@ class Peers:
                 self._send_heartbeat(node, peer)
         self.tick_count += 1
         self.takeover_ticks = max(self.takeover_ticks - 1, 0)
+
+    def send_heartbeat(self, node: int) -> None:
+        """Send `node` a heartbeat ahead of its period."""
+        self._send_heartbeat(node, self.by_node[node])
 
     def suspect_node(self, node: int) -> None:
         """Count `node` as unreachable until its next heartbeat."""
@@ -288,6 +298,7 @@ class Peers:
         elif heartbeat.sequence <= peer.sequence:
             return None
         peer.sequence, peer.silent_ticks, peer.timeout_ticks = heartbeat.sequence, 0, timeout_ticks
+        peer.link_report = heartbeat.link_report
         peer.progress_bound = merge_heartbeat(peer.progress_bound, heartbeat)
         peer.period_ticks, peer.confirmed_version = heartbeat.period_ticks, heartbeat.heard_version
         if (bound := heartbeat.receiver_bound) and bound.boot_id == self._outbox.boot_id:
@@ -321,6 +332,10 @@ class Peers:
         for log in survey.logs.values():
             for node in log.membership.nodes:
                 self.add_node(node)
+
+    def _get_silence_limit_ticks(self, peer: Peer) -> int:
+        """A busy node ticks between the messages of a burst, while heartbeats wait behind them."""
+        return max(peer.timeout_ticks, 0 if self._load.has_spare_capacity else self._stall_ticks)
 
     def _get_timeout_ticks(self, period_ticks: int) -> int:
         """A distant peer may miss only one heartbeat."""
@@ -367,5 +382,6 @@ class Peers:
             self._outbox.boot_id,
             self.now_s,
             peer.progress_bound,
+            self.link_report,
         )
         self._outbox.send_message(node, heartbeat)

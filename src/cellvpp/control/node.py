@@ -32,6 +32,7 @@ from cellvpp.control.host.log_clock import LogClock
 from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.model_transfer import FileTransfers, JobRunner, run_job_now
 from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.relay import Relay
 from cellvpp.control.host.replica import Head, RoleReplica
 from cellvpp.control.host.router import Router, find_group
 from cellvpp.control.host.scheduler import Scheduler
@@ -58,6 +59,7 @@ from cellvpp.protocol.messages import (
     Beacon,
     Call,
     ClockQuery,
+    DirectMessage,
     FileChunk,
     FileRequest,
     HeadMessage,
@@ -156,6 +158,7 @@ class ControlNode:
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
+        self.relay = Relay(self.replicas.peers, settings.consensus_timing, self._outbox)
         self._recovery = RecoveryGuard(
             self.replicas, self.role_replicas, self._scheduler, self._outbox, lambda: self.settings
         )
@@ -177,6 +180,10 @@ class ControlNode:
 
     def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
         self._scheduler.now_s = now_s
+        if delivery := self.relay.receive_message(sender, message):
+            self._handle_message(*delivery, now_s)
+
+    def _handle_message(self, sender: int, message: DirectMessage, now_s: float) -> None:
         match message:
             case Call():
                 self._handle_call(message)
@@ -240,7 +247,8 @@ class ControlNode:
 
     def report_disconnect(self, node_id: int, now_s: float) -> None:
         self._scheduler.now_s = now_s
-        self.replicas.report_disconnect(node_id)
+        if self.relay.record_disconnect(node_id):
+            self.replicas.report_disconnect(node_id)
 
     def report_gateway_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
         """A gateway counts as connected until this reports otherwise."""
@@ -282,10 +290,13 @@ class ControlNode:
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
         self.replicas.allow_rebalancing(self._rebalancing.is_open(self.settings.timing, now_s))
+        if self.replicas.is_tick_due(now_s):
+            self.relay.handle_tick()
         ready = self.replicas.advance(now_s, is_busy=scheduler.is_paused)
         if ready.messages or ready.leader_changes or ready.removed_groups:
             self._handle_ready(ready)
         self._has_deferred_local = bool(outbox.local_messages)
+        self.relay.route_messages(outbox.node_messages)
         output = Output(
             outbox.node_messages,
             outbox.gateway_frames,

@@ -331,7 +331,7 @@ DispatchMessage = Shares | Outcome | Metering | MeteredBaseline | ChangeSeries
 RoleMessage = (
     ChangeMessage | LimitMessage | DispatchMessage | BlockMessage | Summary | Grants | SampleReceipt
 )
-NodeMessage = (
+DirectMessage = (
     RoleMessage
     | ActivationMessage
     | FileRequest
@@ -349,8 +349,20 @@ NodeMessage = (
 )
 
 
+class Relayed(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """A message that passes a failed link by way of other nodes."""
+
+    path: tuple[int, ...]  # from its source to its destination
+    message: DirectMessage
+
+
+NodeMessage = DirectMessage | Relayed
+
+
 def is_bulk(message: NodeMessage | HistoryMessage) -> bool:
     """Return whether heartbeats and dispatches should overtake `message`."""
+    if isinstance(message, Relayed):
+        return is_bulk(message.message)
     if isinstance(
         message,
         HeadMessage

@@ -9,6 +9,7 @@ from cellvpp.audit.run_records import NodeOutage
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.node_events import (
     ClockSkew,
+    CutLinks,
     FailDisk,
     KillNode,
     NodeEvent,
@@ -24,7 +25,7 @@ class ActiveFault(NamedTuple):
     nodes: list[int]
 
     def list_outages(self, start_s: float, end_s: float) -> list[NodeOutage]:
-        if isinstance(self.event, CutCells | SlowDisk | ClockSkew):
+        if isinstance(self.event, CutCells | CutLinks | SlowDisk | ClockSkew):
             return []
         loses_disk = isinstance(self.event, KillNode) and self.event.disk != "intact"
         return [NodeOutage(node, start_s, end_s, loses_disk) for node in self.nodes]
@@ -61,6 +62,10 @@ def compute_fault_state(faults: Sequence[ActiveFault], node: int, node_count: in
             case PartitionNode() if is_selected:
                 state.unreachable_nodes |= set(range(node_count)) - set(nodes)
             case PartitionNode(one_way=False):
+                state.unreachable_nodes |= set(nodes)
+            case CutLinks() if is_selected:
+                state.unreachable_nodes |= set(event.peers) - {node}
+            case CutLinks() if node in event.peers:
                 state.unreachable_nodes |= set(nodes)
             case SlowDisk() if is_selected:
                 state.fsync_s = max(state.fsync_s, event.fsync_ms / 1000)

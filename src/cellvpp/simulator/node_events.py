@@ -45,6 +45,12 @@ class PartitionNode(NodeFault, frozen=True, kw_only=True, tag="partition_node"):
     one_way: bool = False
 
 
+class CutLinks(NodeFault, frozen=True, kw_only=True, tag="cut_links"):
+    """Drops the messages between the selected nodes and `peers`. The other nodes reach both."""
+
+    peers: Annotated[list[NodeIndex], msgspec.Meta(min_length=1)]
+
+
 class SlowDisk(NodeFault, frozen=True, kw_only=True, tag="slow_disk"):
     """Makes every fsync take at least `fsync_ms`."""
 
@@ -64,11 +70,13 @@ class ClockSkew(NodeFault, frozen=True, kw_only=True, tag="clock_skew"):
     drift_ppm: Annotated[float, msgspec.Meta(ge=-500_000, le=500_000)] = 0.0
 
 
-NodeEvent = KillNode | PauseNode | PartitionNode | SlowDisk | FailDisk | ClockSkew
+NodeEvent = KillNode | PauseNode | PartitionNode | CutLinks | SlowDisk | FailDisk | ClockSkew
 
 
 def check_node_event(event: NodeEvent, node_count: int) -> None:
     """Raise `InputError` if `event` names a node that the cluster does not have."""
+    if isinstance(event, CutLinks):
+        _check_cut_links(event, node_count)
     if isinstance(event.node, str):
         return
     highest = event.node if isinstance(event.node, int) else max(event.node)
@@ -77,6 +85,17 @@ def check_node_event(event: NodeEvent, node_count: int) -> None:
             f"{event.kind} event at_s = {event.at_s:g} has node = {highest}, "
             f"but the cluster has nodes 0 to {node_count - 1}"
         )
+
+
+def _check_cut_links(event: CutLinks, node_count: int) -> None:
+    prefix = f"cut_links event at_s = {event.at_s:g}"
+    if max(event.peers) >= node_count:
+        raise InputError(
+            f"{prefix} has peers = {event.peers}, but the cluster has nodes 0 to {node_count - 1}"
+        )
+    selected_count = len(set(event.node)) if isinstance(event.node, list) else 1
+    if event.node == "all" or selected_count + len(set(event.peers)) >= node_count:
+        raise InputError(f"{prefix} leaves no node that reaches both sides; use partition_node")
 
 
 def select_nodes(

@@ -9,7 +9,6 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.support import start_cluster
-from tests.known_issues import mark_known_issue
 
 
 def cut_link(cluster, *addresses):
@@ -31,41 +30,6 @@ def check_full_delivery(cluster):
     report = cluster.post_target(-0.5, cluster.find_head_node(DISPATCHER_GROUP))
     assert report.unavailable_cell_count == 0
     assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)
-
-
-def test_heads_leave_a_node_that_has_a_quorum_but_cannot_reach_the_dispatcher():
-    cluster = start_cluster()
-    initial_heads = list_heads(cluster)
-    dispatcher_node = initial_heads[DISPATCHER_GROUP]
-    isolated_node = (dispatcher_node + 1) % 3
-    assert isolated_node in initial_heads
-    cut_link(cluster, dispatcher_node, isolated_node)
-    check_full_delivery(cluster)
-    cluster.run_for(20)
-    assert isolated_node not in list_heads(cluster)
-    cluster.network.drop_rules.clear()
-    cluster.run_for(10)
-    assert list_heads(cluster) == initial_heads
-
-
-def test_head_is_stable_when_its_quorum_across_a_partial_partition_needs_a_slow_disk():
-    cluster = start_cluster(nodes=5, replicas=5)
-    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
-    group, nodes = next(
-        (group, nodes)
-        for group, nodes in cluster.settings.placement.items()
-        if dispatcher_node not in nodes[:2]
-    )
-    head_node, preferred_node = nodes[:2]
-    slow_node, _ = (node for node in nodes[2:] if node != dispatcher_node)
-    cluster.nodes[slow_node].fsync_s = cluster.nodes[dispatcher_node].fsync_s = 0.25
-    cut_link(cluster, head_node, dispatcher_node)
-    cut_link(cluster, head_node, preferred_node)
-    cluster.run_for(5)
-    epoch = cluster.get_status().groups[group].epoch
-    cluster.run_for(5)
-    assert cluster.get_status().groups[group].epoch == epoch
-    assert cluster.find_head_node(group) == preferred_node
 
 
 def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
@@ -298,25 +262,6 @@ def check_stable_heads(cluster, duration_s=20):
     assert list_epochs(cluster) == initial_epochs
 
 
-def test_dispatcher_head_leaves_a_node_that_reaches_no_replica_of_a_shard():
-    cluster = start_cluster(nodes=7)
-    placement, initial_heads = cluster.settings.placement, list_heads(cluster)
-    dispatcher_node = initial_heads[DISPATCHER_GROUP]
-    shard_nodes = next(
-        nodes
-        for nodes in placement.values()
-        if dispatcher_node not in nodes and len({*nodes} & {*placement[DISPATCHER_GROUP]}) < 2
-    )
-    for node_id in shard_nodes:
-        cut_link(cluster, dispatcher_node, node_id)
-    cluster.run_for(7)
-    check_full_delivery(cluster)
-    check_stable_heads(cluster)
-    cluster.network.drop_rules.clear()
-    cluster.run_for(15)
-    assert list_heads(cluster) == initial_heads
-
-
 def test_dispatcher_head_stays_when_a_shard_loses_its_majority():
     cluster = start_cluster(nodes=7)
     placement, initial_epoch = cluster.settings.placement, list_epochs(cluster)[DISPATCHER_GROUP]
@@ -328,7 +273,7 @@ def test_dispatcher_head_stays_when_a_shard_loses_its_majority():
     assert list_epochs(cluster)[DISPATCHER_GROUP] == initial_epoch
 
 
-def test_cell_head_prefers_its_gateway_to_the_dispatcher_which_then_follows_it():
+def test_cell_head_serves_from_the_only_node_with_a_gateway_across_a_failed_link():
     cluster = start_cluster()
     dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
     connected_node, other_node = {0, 1, 2} - {dispatcher_node}
@@ -359,7 +304,7 @@ def test_cell_head_leaves_a_node_without_its_gateway_while_the_dispatcher_has_no
     assert cluster.find_head_node(group) != isolated_node
 
 
-def test_no_head_is_handed_to_a_node_that_reaches_too_few_voters_to_be_elected():
+def test_heads_are_stable_while_a_node_reaches_only_one_other_directly():
     cluster = start_cluster(nodes=5, replicas=5)
     preferred_node, _, *other_nodes = cluster.settings.placement[DISPATCHER_GROUP]
     for node_id in other_nodes:
@@ -378,23 +323,3 @@ def test_cell_head_does_not_return_to_a_cut_off_node_during_an_outage_of_the_gat
     for node_id in other_nodes:
         report_gateway_connection(cluster, node_id, False)
     check_stable_heads(cluster, duration_s=10)
-
-
-@mark_known_issue("a head returns as soon as the link to the dispatcher's head is up")
-def test_heads_stay_off_a_node_whose_link_to_the_dispatcher_keeps_failing():
-    def flap_link():
-        cut_link(cluster, dispatcher_node, faulty_node)
-        cluster.run_for(2)
-        cluster.network.drop_rules.clear()
-        cluster.run_for(2)
-
-    cluster = start_cluster()
-    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
-    placement = cluster.settings.placement.values()
-    faulty_node = next(nodes[0] for nodes in placement if nodes[-1] == dispatcher_node)
-    for _ in range(2):
-        flap_link()
-    initial_epochs = list_epochs(cluster)
-    for _ in range(5):
-        flap_link()
-    assert list_epochs(cluster) == initial_epochs

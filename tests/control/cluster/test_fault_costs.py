@@ -103,7 +103,7 @@ def test_loss_of_a_busy_node_costs_at_most_one_interval(load, has_model_change):
     assert max(lost_counts) <= 1
 
 
-@pytest.mark.parametrize("load", [0.33, pytest.param(0.8, marks=SLOW_RECOVERY)])
+@pytest.mark.parametrize("load", [0.8])
 def test_partition_between_two_of_three_sites_costs_at_most_one_interval(load):
     scenario = Scenario(
         grid=GridSpec(homes=900, cells=18, feeders=18), cluster=ClusterTable(nodes=9, sites=3)

@@ -4,9 +4,17 @@ import pytest
 
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run import audit_run
+from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CutCells, DerateFeeders
-from cellvpp.simulator.node_events import FailDisk, KillNode, PartitionNode, PauseNode, SlowDisk
+from cellvpp.simulator.node_events import (
+    CutLinks,
+    FailDisk,
+    KillNode,
+    PartitionNode,
+    PauseNode,
+    SlowDisk,
+)
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
@@ -59,6 +67,21 @@ def test_partition_of_the_dispatcher_head_only_delays_one_report(one_way):
     assert result.unforced_lapse_count == 0
     for post, score in zip(records.desk, result.scores, strict=True):
         check_on_target(post, score)
+
+
+def test_cut_link_of_the_dispatcher_head_only_delays_one_report():
+    records, result = play_event(CutLinks(at_s=8, node="dispatcher_head", peers=[0]))
+    assert [post.index for post in records.desk if post.latency_s > 0.2] == [2]
+    for post, score in zip(records.desk, result.scores, strict=True):
+        check_on_target(post, score)
+
+
+@pytest.mark.parametrize(
+    ("peers", "message"), [([1, 2], "use partition_node"), ([3], "has nodes 0 to 2")]
+)
+def test_cut_links_needs_known_peers_and_a_node_that_can_relay(peers, message):
+    with pytest.raises(InputError, match=message):
+        play_event(CutLinks(at_s=8, node=0, peers=peers))
 
 
 def test_slow_disks_delay_a_dispatch_by_its_commits():

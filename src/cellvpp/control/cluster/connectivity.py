@@ -1,11 +1,9 @@
 """Finds the groups that this node could lead with a quorum, but could not serve.
 
 Raft keeps a leader for as long as it reaches a majority of its own group. A cell head must also
-reach the shard's gateways, a feeder head its cell head, and both the dispatcher's head. Both need
-enough processor time to renew their leases. Every head needs a quorum without slow links.
-
-Costs add up, so a fault that all replicas share hides no other. Only one end of a failed link
-moves: a feeder head follows its cell head, and the dispatcher's head waits for the shards' heads.
+reach the shard's gateways. It and its feeder head need enough processor time to renew their leases.
+Every head needs a quorum without slow links. Costs add up, so a fault that all replicas share hides
+no other. A failed link between nodes costs nothing, because `Relay` bypasses it.
 
 A takeover is itself work. So a node that is only overloaded, or whose gateway is connected but
 silent, keeps its head unless another replica has spare capacity.
@@ -27,11 +25,9 @@ REVIEW_INTERVAL_S: Final = 0.05
 # A node without the head cannot tell whether it has recovered, so the head returns after this.
 DECLINE_DURATION_S: Final = 60.0
 
-_SHARD_HANDOVER_S: Final = 3.0  # for a shard's heads to notice a failed link, and to move twice
 # The cost of one cell to a head:
 _SLOW_QUORUM_COST: Final = 2
 _OVERLOAD_COST: Final = 4
-_NO_DISPATCH_COST: Final = 5
 _NO_LEASE_COST: Final = 8
 _LINK_COSTS: Final[dict[LinkState, int]] = {
     "up": 0,
@@ -53,8 +49,6 @@ class Connectivity:
         slack_s = settings.timing.envelope_lease_s - settings.timing.renewal_s
         self._task_timeout_s = slack_s / 2 + settings.consensus_timing.stall_allowance_s
         self._declined_s: dict[int, float] = {}  # when each group was last found overloaded
-        self._handover_timeout_s = _SHARD_HANDOVER_S + settings.consensus_timing.stall_allowance_s
-        self._unreachable_since_s: dict[int, float] = {}  # by group, while the dispatcher is here
         self._led_groups: set[int] = set()
         self.set_topology(settings.topology)
         self._next_review_s = float("-inf")
@@ -94,10 +88,8 @@ class Connectivity:
         """Return the cost of each group that this node cannot fully serve."""
         replicas, costs = self._replicas, Counter[int]()
         for group in replicas.replicas:
-            if cost := self._compute_link_cost(group, now_s):
-                # Among equals, the one that reaches more replicas may reach one that can serve.
-                nodes = replicas.list_nodes(group)
-                costs[group] = cost + sum(not replicas.peers.is_reachable(node) for node in nodes)
+            if get_role(group) == "cell" and (cost := self._compute_gateway_cost(group, now_s)):
+                costs[group] = cost
         for group in self._find_slow_groups():
             costs[group] += _SLOW_QUORUM_COST * self._count_cells(group)
         # Both heads move, because a new cell head cannot renew without a new grant.
@@ -105,7 +97,7 @@ class Connectivity:
             shard = self._topology.shards[shard_id]
             for group in (shard.feeder_group, shard.cell_group):
                 costs[group] += _OVERLOAD_COST * len(shard.cells)
-        for group in (*groups_without_model, *self._find_groups_without_quorum()):
+        for group in groups_without_model:
             costs[group] = _INELIGIBLE_COST * (self._count_cells(DISPATCHER_GROUP) + 1)
         return dict(costs)
 
@@ -113,14 +105,6 @@ class Connectivity:
         if group == DISPATCHER_GROUP:
             return len(self._topology.index.ids.cells)
         return len(self._topology.get_shard(group).cells)
-
-    def _find_groups_without_quorum(self) -> list[int]:
-        """A head may reach this node although too few other voters do, and could elect it."""
-        peers = self._replicas.peers
-        if all(map(peers.is_reachable, peers.neighbours)):
-            return []
-        replicas = self._replicas.replicas.items()
-        return [group for group, each in replicas if not peers.has_quorum(each.log.membership)]
 
     def _find_slow_groups(self) -> list[int]:
         peers = self._replicas.peers
@@ -150,33 +134,11 @@ class Connectivity:
             if node != peers.identity.node
         )
 
-    def _compute_link_cost(self, group: int, now_s: float) -> int:
-        """Return the cost of the heads and gateways that `group` needs, and cannot reach here."""
-        if group == DISPATCHER_GROUP:
-            groups = self._find_unreachable_groups(now_s)
-            return _NO_DISPATCH_COST * sum(map(self._count_cells, groups))
-        shard, get_leader = self._topology.get_shard(group), self._replicas.get_leader
-        cost = _NO_DISPATCH_COST * len(shard.cells) if get_leader(DISPATCHER_GROUP) is None else 0
-        if group == shard.feeder_group:
-            has_cell_head = get_leader(shard.cell_group) is not None
-            return cost if has_cell_head else cost + _NO_LEASE_COST * len(shard.cells)
-        for gateway_id, cell_count in self._cell_counts[shard.id].items():
+    def _compute_gateway_cost(self, group: int, now_s: float) -> int:
+        """Return the cost of the gateways that the cell `group` needs, and cannot reach here."""
+        cost = 0
+        for gateway_id, cell_count in self._cell_counts[get_shard_id(group)].items():
             link = self._links[gateway_id]
             counts_silence = link.is_silent and self._may_decline(group)
             cost += cell_count * _LINK_COSTS[link.get_state(now_s, counts_silence)]
         return cost
-
-    def _find_unreachable_groups(self, now_s: float) -> list[int]:
-        """Return the groups without a reachable head.
-
-        The dispatcher's head omits those that may still move to a node that it reaches. The other
-        replicas do not, so one that is only slower to notice a dead node does not look better.
-        """
-        get_leader, since_s = self._replicas.get_leader, self._unreachable_since_s
-        shard_groups = range(DISPATCHER_GROUP + 1, self._topology.group_count)
-        groups = [group for group in shard_groups if get_leader(group) is None]
-        if DISPATCHER_GROUP not in self._led_groups:
-            since_s.clear()
-            return groups
-        self._unreachable_since_s = since_s = {group: since_s.get(group, now_s) for group in groups}
-        return [group for group in groups if now_s >= since_s[group] + self._handover_timeout_s]

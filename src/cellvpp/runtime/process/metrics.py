@@ -11,6 +11,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from cellvpp.control.host.relay import Relay
 from cellvpp.protocol.views import Status
 from cellvpp.runtime.transport.transport import Transport
 
@@ -33,8 +34,10 @@ _logger = logging.getLogger(__name__)
 class NodeMetrics(Collector):
     """Owns the registry that the API serves at `/metrics`."""
 
-    def __init__(self, transport: Transport, get_status: Callable[[], Status]) -> None:
-        self._transport = transport
+    def __init__(
+        self, transport: Transport, relay: Relay, get_status: Callable[[], Status]
+    ) -> None:
+        self._transport, self._relay = transport, relay
         self._get_status = get_status
         self.registry = CollectorRegistry()
         self.registry.register(self)
@@ -55,6 +58,16 @@ class NodeMetrics(Collector):
         for name, description in _TRAFFIC_DESCRIPTIONS.items():
             value = getattr(self._transport.counters, name)
             yield CounterMetricFamily(f"cellvpp_transport_{name}", description, value)
+        yield CounterMetricFamily(
+            "cellvpp_forwarded_messages",
+            "Messages relayed between other nodes",
+            self._relay.forwarded_count,
+        )
+        yield GaugeMetricFamily(
+            "cellvpp_relayed_peers",
+            "Nodes that this one reaches only through other nodes",
+            len(self._relay.relayed_nodes),
+        )
         status = self._get_status()
         peers = Counter[str](peer.kind for peer in self._transport.list_peers())
         yield create_gauge("connected_peers", "Connected processes", "kind", peers)
