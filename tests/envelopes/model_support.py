@@ -44,7 +44,9 @@ def plan_limits(grid, planning, demand):
 
 def study_limits(grid, planning, request_w):
     request_w = create_demand(grid, request_w).request_w
-    return allocate_study(Tiers(grid, planning), build_models(grid, planning), request_w).limits_w
+    tiers, (feeders, cells) = Tiers(grid, planning), build_models(grid, planning)
+    networks = feeders.arrays.network, cells.arrays.network, feeders.arrays.source_squares
+    return allocate_study(tiers, cells, bound_state(tiers, *networks), request_w).limits_w
 
 
 def build_forest(parent, impedance_pu, rating_va, connection_bus, phases):

@@ -13,11 +13,12 @@ from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.binding import describe_binding_constraints, describe_full_branches
 from cellvpp.envelopes.plans.offline import Allocation
-from cellvpp.envelopes.safety.planned_state import cover_tap_changes
+from cellvpp.envelopes.safety.planned_state import bound_state, cover_tap_changes
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.forecast import LoadForecast, compute_caps_w
 from cellvpp.envelopes.study.refinement import allocate_study
 from cellvpp.envelopes.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
+from cellvpp.envelopes.study.tightest_buses import list_tightest_bus_notes
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
@@ -103,10 +104,12 @@ def study_network(
     requests = _import_requests(path, open_branches, export_kw, import_kw, planning, options)
     source, notes, planning = requests.imported.source, requests.imported.notes, requests.planning
     cap_w = compute_caps_w(requests.tiers)
-    allocation = allocate_study(
-        requests.tiers, requests.models, np.minimum(requests.request_w, cap_w)
-    )
-    withholding = requests.models[1].withholding
+    tiers, (feeders, cells) = requests.tiers, requests.models
+    networks = feeders.arrays.network, cells.arrays.network, feeders.arrays.source_squares
+    state = bound_state(tiers, *networks)
+    allocation = allocate_study(tiers, cells, state, np.minimum(requests.request_w, cap_w))
+    notes += list_tightest_bus_notes(tiers, state.cells)
+    withholding = cells.withholding
     notes += list_withholding_notes(withholding, source, planning)
     named = withholding._replace(violations=name_violations(withholding.violations, source))
     envelopes = _list_envelopes(requests, allocation, cap_w, named)

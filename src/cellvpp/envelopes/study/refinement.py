@@ -8,13 +8,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.plans.offline import Allocation, converge_limits
-from cellvpp.envelopes.safety.estimation import TierState
+from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.full_branches import compute_study_room_pu
 from cellvpp.envelopes.safety.grants import Demand
-from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, compute_least_share
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
@@ -28,12 +27,10 @@ _PLANNED_SLACK_PU: Final = 0.001  # that a plan leaves in a binding row
 
 
 def allocate_study(
-    tiers: Tiers, models: tuple[FeederModel, CellModel], request_w: Int32Array
+    tiers: Tiers, cells: CellModel, state: State, request_w: Int32Array
 ) -> Allocation:
-    """Return limits up to `request_w`, of shape (2, homes)."""
-    (feeders, cells), trees = models, tiers.cells.trees
-    mv, lv = feeders.arrays.network, cells.arrays.network
-    state = bound_state(tiers, mv, lv, feeders.arrays.source_squares)
+    """Return limits up to `request_w`, (2, homes), for the `state` at the planning bounds."""
+    trees = tiers.cells.trees
     verifiers = [CellVerifier(tiers, state, cell) for cell in trees.list_trees()]
     min_pu = tiers.planning.voltage_min_pu
     feeder_va = (

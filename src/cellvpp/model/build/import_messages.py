@@ -54,7 +54,7 @@ def list_withholding_notes(
     scope = " without measurements" * planning.measured_state
     return [
         f"withheld: {export_count:,} of {source.grid.home_count:,} homes get no export and "
-        f"{import_count:,} get no import{scope}, because the assumed load alone can cause "
+        f"{import_count:,} get no import{scope}, because uncontrolled power alone can cause "
         f"{'; '.join(causes)}. No home gets a default that would worsen that. {hint}",
         *_suggest_source_voltage(withholding.violations, source, planning),
     ]
