@@ -53,7 +53,8 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
     for row in rows[1::2]:
         assert row["delivered_mw"] == pytest.approx(row["true_mw"], rel=0.02)
     for row in rows[::2]:  # an infeasible target takes the capacity that appears after its report
-        assert 0.9 <= row["delivered_mw"] / row["true_mw"] <= 1.02
+        mean_fraction = min(row["true_mean_mw"] / row["true_mw"], 1)
+        assert 0.98 * max(mean_fraction, 0.92) <= row["delivered_mw"] / row["true_mw"] <= 1.02
         assert row["expected_range_mw"][0] <= row["true_mw"] <= row["expected_range_mw"][1]
     assert [row["shortfall_by_cause_mw"]["capacity"] > 50 for row in rows] == [True, False] * 2
     assert all(row["issued_at"] < "2020" for row in rows)
