@@ -8,26 +8,22 @@ from cellvpp.numerics.arrays import SOLAR
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from checks.workloads.american_feeders import format_script
-from tests.known_issues import mark_known_issue
-
-IMBALANCE_PASSES_REGULATORS = mark_known_issue(
-    "an unread MV phase reserves the imbalance of unmetered power above a per-phase regulator"
-)
 
 
 @pytest.mark.parametrize(
-    ("name", "min_solar_fraction"),
+    ("name", "source_pu", "min_solar_fraction"),
     [
-        ("ieee-13", 0.9),
-        ("ieee-34", 0.3),
-        pytest.param("ieee-34", 0.4, marks=IMBALANCE_PASSES_REGULATORS),
-        ("ieee-123", 0.9),
-        ("ieee-8500", 0.1),
-        ("epri-ckt5", 0.2),
+        ("ieee-13", None, 0.9),
+        ("ieee-34", 1.03, 0.7),
+        ("ieee-34", None, 0.1),  # at 1.05 pu, an unread MV bus may be at its limit
+        ("ieee-123", None, 0.9),
+        ("ieee-8500", None, 0.1),
+        ("epri-ckt5", None, 0.2),
     ],
 )
-def test_feeder_imports_and_gets_safe_envelopes(tmp_path, name, min_solar_fraction):
-    (path := tmp_path / "feeder.dss").write_text(format_script(name))
+def test_feeder_imports_and_gets_safe_envelopes(tmp_path, name, source_pu, min_solar_fraction):
+    edit = f"edit vsource.source pu={source_pu}\nsolve\n" if source_pu else ""
+    (path := tmp_path / "feeder.dss").write_text(format_script(name) + edit)
     spec, planning = prepare_grid(GridSpec(network=str(path)), Planning(), tmp_path)
     cluster = VirtualCluster(Scenario(grid=spec, planning=planning, start_time="12:00"))
     cluster.wait_until_ready()

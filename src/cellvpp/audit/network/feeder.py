@@ -40,6 +40,7 @@ class Measurement(NamedTuple):
     is_tap_pending: BoolArray  # (constraints,)
     has_diverged: bool
     injections: Injections
+    is_on_records: bool
 
 
 class Feeder:
@@ -106,7 +107,9 @@ class Feeder:
         if injections.taps is not None and injections.taps.size:
             buses = self._mv_buses[self.is_mv_voltage]
             is_pending[self.is_mv_voltage] = flow.tapped.find_pending_buses()[buses]
-        return Measurement(values, solution.extremes_pu, is_pending, has_diverged, injections)
+        return Measurement(
+            values, solution.extremes_pu, is_pending, has_diverged, injections, on_records
+        )
 
     def get_voltage_limits_pu(self, band: Band) -> Float64Array:
         limits_pu = np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
@@ -120,7 +123,33 @@ class Feeder:
         has_model_error = case.is_tap_pending | bool(self._records_flow)
         allowed_pu += band.model_error_allowance_pu * has_model_error
         allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
-        return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
+        is_violated = case.values > np.where(self.is_voltage, allowed_pu, allowed_loading)
+        if (is_violated & ~self.is_voltage).any() and not case.has_diverged:
+            is_violated &= self.is_voltage | ~self._find_lowered_by_export(case, load_alone)
+        return np.asarray(is_violated)
+
+    def _find_lowered_by_export(self, case: Measurement, load_alone: Measurement) -> BoolArray:
+        """Mark the ratings that `case` exceeds only because export lowers the voltage of load.
+
+        They hold once the exporting homes stop, and their current is at most that of load alone,
+        times the largest ratio by which the voltage below them has fallen.
+        """
+        actual, idle = case.injections, load_alone.injections
+        if not (is_exporting := actual.active_w > idle.active_w).any():
+            return np.zeros_like(self.is_voltage)
+        stopped = actual._replace(
+            active_w=np.where(is_exporting, idle.active_w, actual.active_w),
+            reactive_var=np.where(is_exporting, idle.reactive_var, actual.reactive_var),
+        )
+        loading = self.measure_constraints(stopped, case.is_on_records).values
+        is_upper, margin = self.constraint_kinds == UPPER_VOLTAGE, 1 + ratings.TOLERANCE
+        ratios = load_alone.values[is_upper] / case.values[is_upper]
+        is_lv, cell_ratios = ~self.is_mv_voltage[is_upper], np.ones(self.grid.cell_count)
+        np.maximum.at(cell_ratios, self.constraint_cells[is_upper][is_lv], ratios[is_lv])
+        is_mv = self.constraint_kinds == FEEDER_RATING
+        gains = np.where(is_mv, ratios.max(), cell_ratios[self.constraint_cells])
+        is_explained = case.values <= load_alone.values * gains * margin
+        return np.asarray(is_explained & (loading <= load_alone.values.clip(min=1) * margin))
 
     def check_case(
         self, case: Injections, load_alone: Injections, band: Band, on_records: bool = False

@@ -61,14 +61,7 @@ class JointRows:
         self._selected = cells.trees.list_trees()
         budget_w = np.ceil(tiers.sum_ports(defaults_w, cells.reach))
         floor = Grant(cells.sum_limits(defaults_w), budget_w, 0 * extra_pu)
-        feeders = FeederRows(
-            tiers,
-            cells.state.feeders,
-            rating_factor,
-            floor,
-            floor.total_w,
-            max_room_pu=cells.max_feeder_room_pu,
-        )
+        feeders = FeederRows(tiers, cells.state.feeders, rating_factor, floor, floor.total_w)
         self.coupling = self.pad_cell_rows(SPARE_RATIO * cells.compute_coupling())
         self.room = np.hstack([cells.compute_room(0 * extra_pu), feeders.compute_room(UNLIMITED)])
         if extra_pu.any():

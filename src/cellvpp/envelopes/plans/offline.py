@@ -47,7 +47,6 @@ def converge_limits(
     rows = CellRows(tiers, state, capacity_w.astype(np.float32), Gains(tiers))
     if max_room_pu is not None:
         rows.limit_voltage_room(max_room_pu)
-        rows.max_feeder_room_pu = np.inf
     lowest_w, weights = np.minimum(defaults_w, NO_POWER_W), np.ones(defaults_w.shape, np.float32)
     requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
     cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)
@@ -56,14 +55,7 @@ def converge_limits(
         list(cells.plan_cells(rows, requests, cells.limits_w))
         cell_demand = cells.describe_demand(rows, requests)
         floor = cell_demand.get_floor()
-        feeder_rows = FeederRows(
-            tiers,
-            state.feeders,
-            rating_factor,
-            floor,
-            floor.total_w,
-            max_room_pu=rows.max_feeder_room_pu,
-        )
+        feeder_rows = FeederRows(tiers, state.feeders, rating_factor, floor, floor.total_w)
         grant = feeder_rows.reduce_grant(create_grant(feeder_rows, cell_demand))
         rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
     limits_w = rows.reduce_limits(grant, [defaults_w, lowest_w], cells.limits_w)

@@ -75,7 +75,7 @@ def limit_growth(
     free = room - base
     if len(exceeded := find_exceeded_trees(trees, room, base)):
         shares = minimise_over_rows(trees, (free >= -_TOLERANCES).astype(np.float32), exceeded)
-        limits_w = _interpolate(reach, np.minimum(previous_w, limits_w), limits_w, shares)
+        limits_w = interpolate_limits(reach, np.minimum(previous_w, limits_w), limits_w, shares)
     if is_gradual:
         step_pu = np.maximum(_GROWTH_FRACTION * free[VOLTAGE], _MIN_GROWTH_PU)
         np.minimum(free[VOLTAGE], step_pu, out=free[VOLTAGE])
@@ -105,12 +105,14 @@ def _scale_growth(
             break
         is_over = growth > free + _TOLERANCES
         ratios = np.divide(fraction * free, growth, out=np.ones_like(free), where=is_over)
-        upper_w = _interpolate(reach, lower_w, upper_w, minimise_over_rows(trees, ratios, selected))
+        upper_w = interpolate_limits(
+            reach, lower_w, upper_w, minimise_over_rows(trees, ratios, selected)
+        )
     return upper_w
 
 
 @kernel
-def _interpolate(
+def interpolate_limits(
     reach: Reach, lower_w: Int32Array, upper_w: Int32Array, shares: Float32Array
 ) -> Int32Array:
     """Return the limits whose reach is at most `shares` of the way from `lower_w` to `upper_w`."""

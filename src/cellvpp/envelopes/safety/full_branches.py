@@ -1,7 +1,9 @@
 """The voltage that a nearly full branch needs, because its load draws more current at a lower one.
 
-Each result has the shape of voltage rows. It is infinite on the upper side, and where the lower
-voltage limit comes first.
+Invariant: all import together lowers no bus by more than its *ceiling*, whatever devices export.
+Export has no such bound. It adds no power to the branch, and lowers its voltage only from other
+phases, which the voltage rows limit. A ceiling has the shape of voltage rows. It is infinite on the
+upper side, and where the lower voltage limit comes first.
 """
 
 from typing import Final
@@ -9,17 +11,98 @@ from typing import Final
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.estimation import TierState
+from cellvpp.envelopes.safety.box import interpolate_limits
+from cellvpp.envelopes.safety.estimation import State, TierState
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, Reach, compute_usage, minimise_over_rows
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 
 # Of its rating, what a study may add to a branch that the assumed load may overload.
 _LEAST_LOADING_ROOM: Final = 3e-4
 # Likewise for leases, at measured load. A row without any room would stop its feeder's growth.
 _OVERLOADED_ROOM: Final = 1e-3
+_TOLERANCE_PU: Final = 2e-6  # for the rounding of float32 sums
 
 
-def compute_lease_room_pu(
+class ImportCeilings:
+    """The ceilings of one state. Arrays of rows have all LV buses, and then all MV buses."""
+
+    def __init__(self, tiers: Tiers, state: State, reach: Reach, gains: Float32Array) -> None:
+        """`gains`, the ratio of AC to linear effect in the cells' rows, may change in place."""
+        self._tiers, self._reach, self._gains = tiers, reach, gains
+        self._ceiling_pu = np.concatenate(
+            [
+                _compute_cell_room_pu(state.cells, tiers.cell_rating_va, tiers.planning),
+                _compute_feeder_room_pu(tiers, state.feeders),
+            ]
+        )
+        self.has_full_branch = bool(np.isfinite(self._ceiling_pu).any())
+
+    def mark_exceeded_cells(self, floors_w: Int32Array, limits_w: Int32Array) -> BoolArray:
+        """Mark the cells whose import worsens a row that `limits_w` exceed more than `floors_w`."""
+        first_homes = self._tiers.cells.trees.connection_start[:-1]
+        is_reduced = self.reduce_limits([floors_w], limits_w)[IMPORT] < limits_w[IMPORT]
+        return np.asarray(np.logical_or.reduceat(is_reduced, first_homes))
+
+    def reduce_limits(self, floors_w: list[Int32Array], limits_w: Int32Array) -> Int32Array:
+        """Move the import of `limits_w` toward each of `floors_w` in turn, until it fits."""
+        for floor_w in floors_w * self.has_full_branch:
+            lower_w = np.minimum(floor_w, limits_w)
+            if (shares := self._compute_shares(lower_w, limits_w)).min() >= 1:
+                break
+            limits_w = self._scale_import(lower_w, limits_w, shares)
+        return limits_w
+
+    def limit_growth(
+        self, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+    ) -> Int32Array:
+        """Return the part of `limits_w` that may be live together with `charges_w`.
+
+        A home that worsens a row which the charges already exceed gets at most `previous_w`.
+        """
+        if not self.has_full_branch:
+            return limits_w
+        upper_w = np.maximum(charges_w, limits_w)
+        shares = self._compute_shares(charges_w, upper_w)
+        upper_w = self._scale_import(charges_w, upper_w, shares)
+        np.copyto(upper_w[IMPORT], previous_w[IMPORT], where=shares < 0)
+        return np.minimum(limits_w, upper_w)
+
+    def _compute_shares(self, lower_w: Int32Array, upper_w: Int32Array) -> Float32Array:
+        """Return each home's share of its import above `lower_w`, or -1 if `lower_w` exceeds."""
+        tiers, (cells, feeders) = self._tiers, (self._tiers.cells.trees, self._tiers.feeders.trees)
+        lower_pu, upper_pu = map(self._compute_usage_pu, (lower_w, upper_w))
+        free_pu, ratios = self._ceiling_pu - lower_pu, np.ones((2, *lower_pu.shape), np.float32)
+        growth_pu = (upper_pu - lower_pu).clip(_TOLERANCE_PU)
+        is_exceeded = upper_pu > self._ceiling_pu + _TOLERANCE_PU
+        np.divide(free_pu.clip(0), growth_pu, out=ratios[VOLTAGE], where=is_exceeded)
+        ratios[VOLTAGE, free_pu < -_TOLERANCE_PU] = -1
+        cell_ratios, feeder_ratios = map(np.copy, np.split(ratios, [len(self._gains)], axis=1))
+        roots = cells.bus_start[:-1]
+        terminal_ratios = np.minimum.reduceat(cell_ratios[VOLTAGE], roots)
+        np.minimum.at(feeder_ratios[VOLTAGE], tiers.port_nodes, terminal_ratios)
+        port_shares = minimise_over_rows(feeders, feeder_ratios, feeders.list_trees())[IMPORT]
+        # All import of a port passes the flow row of its transformer.
+        cell_ratios[FLOW, roots, :, IMPORT] = port_shares.reshape(len(roots), -1)
+        return np.asarray(minimise_over_rows(cells, cell_ratios, cells.list_trees())[IMPORT])
+
+    def _compute_usage_pu(self, limits_w: Int32Array) -> Float32Array:
+        tiers, power_w = self._tiers, self._reach.compute_power_w(limits_w)
+        power_w[EXPORT] = 0
+        feeder_pu = compute_usage(tiers.feeders.trees, tiers.sum_ports(power_w))[VOLTAGE]
+        cell_pu = self._gains * compute_usage(tiers.cells.trees, power_w)[VOLTAGE]
+        cell_pu += tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
+        return np.concatenate([cell_pu, feeder_pu])
+
+    def _scale_import(
+        self, lower_w: Int32Array, upper_w: Int32Array, shares: Float32Array
+    ) -> Int32Array:
+        return interpolate_limits(
+            self._reach, lower_w, upper_w, np.stack([np.ones_like(shares), shares])
+        )
+
+
+def _compute_cell_room_pu(
     tier: TierState, rating_va: Float32Array, planning: Planning
 ) -> Float32Array:
     """Return how far each voltage may fall. Only a surely overloaded branch has a least room."""
@@ -29,12 +112,12 @@ def compute_lease_room_pu(
     return _compute_room_pu(tier, needed_pu, least_loading, planning)
 
 
-def compute_feeder_room_pu(tiers: Tiers, state: TierState) -> Float32Array:
+def _compute_feeder_room_pu(tiers: Tiers, state: TierState) -> Float32Array:
     """Return how far each MV voltage may fall, for the branches that the bus supplies.
 
     A branch's flow rows already stop import below it, and export there relieves it. So its bound
     goes to the bus above it, or above the highest branch on its path that load may overload.
-    Every bound keeps a least room, because export on one phase lowers another slightly.
+    Every bound keeps a least room, as that of a surely overloaded LV branch does.
     """
     planning, parents = tiers.planning, tiers.feeders.trees.branches["parent"]
     state = state._replace(voltage_room_pu=state.voltage_room_pu + tiers.feeder_margin_pu)

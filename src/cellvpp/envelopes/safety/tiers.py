@@ -10,7 +10,9 @@ from cellvpp.envelopes.safety.network import (
     UNLIMITED,
     compute_phase_rating_va,
     get_connection_buses,
+    sum_subtrees,
 )
+from cellvpp.envelopes.safety.regulation import Regulation
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
@@ -27,6 +29,7 @@ from cellvpp.envelopes.safety.trees import (
     bound_unbalanced_effect,
     build_cell_tier,
     build_feeder_tier,
+    mark_single_ground,
 )
 from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
 from cellvpp.grid.substations import (
@@ -35,7 +38,7 @@ from cellvpp.grid.substations import (
     find_exit_cables,
     join_feeders,
 )
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int64Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, PHASORS, BoolArray, Float32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.simd import load_vector
 from cellvpp.numerics.vectorisation import get_span
@@ -62,6 +65,9 @@ class Tiers:
         self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
         self.reserved_load_w = _divide_reserved_load(grid.lv)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
+        self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)
+        self.mixes_phases = self._mark_mixing_branches()
+        self.charging_pu = self._compute_charging_imbalance_pu()
         self._set_source_bands()
         self._set_ratings(find_exit_branches(grid))
         self._set_voltage_margins()
@@ -83,11 +89,6 @@ class Tiers:
         terminal_pu = self.refer_to_cells(feeder_usage[VOLTAGE])
         usage[VOLTAGE] += self.cells.trees.expand_to_buses(terminal_pu)
         return usage, feeder_usage
-
-    def compute_tap_rise_pu(self, feeder_pu: Float32Array) -> Float32Array:
-        """Return what brings each zone's regulated bus from `feeder_pu` to its band's middle."""
-        rise_pu = self._zone_pu - feeder_pu[self._zone_buses].mean(axis=1)
-        return np.asarray(rise_pu * (self._zone_pu > 0))[:, None]
 
     def derate_feeders(self, rating_factor: Float32Array) -> Float32Array:
         """Return the power that each MV branch carries at its rating, of shape (buses, P, 2)."""
@@ -115,6 +116,31 @@ class Tiers:
         derated_va = self._cable_rating_va * factors[:, None, None]
         return self._cable_buses[factors < 1], derated_va[factors < 1]
 
+    def _mark_mixing_branches(self) -> BoolArray:
+        """Mark the MV branches that may have a delta winding below them, in shape (buses, 1, 1)."""
+        is_mixing = self.feeders.trees.expand_to_buses(~mark_single_ground(self.grid))
+        is_mixing[self.mv_buses] |= ~self.grid.grounding.mark_grounded(len(self.mv_buses))
+        return np.asarray(is_mixing[:, None, None])
+
+    def _compute_charging_imbalance_pu(self) -> Float32Array:
+        """Return what the charging of lines with under three phases adds to each MV phase.
+
+        The buses' bases have the balanced part. Beside delta windings, only readings show the rest.
+        """
+        grid, forest, bus_count = self.grid, self.feeders.forest, len(self.mv_buses)
+        flow_var = np.zeros((1, len(forest.parent), self.cells.trees.phase_count), np.float32)
+        if flow_var.shape[2] > 1:
+            shifts_deg = [np.resize(each, bus_count) for each in grid.grounding.get_shifts_deg()]
+            phasors = PHASORS * np.exp(1j * np.radians(shifts_deg).T)
+            charging_var = grid.charging.get_unbalanced_var(bus_count)[:, None] / phasors**2
+            flow_var[0, self.mv_buses] = 2 / 3 * charging_var.real
+        flow_var *= ~self.mixes_phases[..., 0]
+        sum_subtrees(forest.bus_start, forest.parent, flow_var)
+        reactance_pu = self.feeders.trees.branches["impedance_pu"].imag
+        return np.asarray(
+            accumulate_paths(forest, np.einsum("bq,bqp->bp", flow_var[0], reactance_pu))
+        )
+
     def _set_source_bands(self) -> None:
         """The model has each source at the middle of its band. `feeder_prior_pu` has the rest."""
         grid, planning, trees = self.grid, self.planning, self.feeders.trees
@@ -124,21 +150,10 @@ class Tiers:
             (highest_pu + self._lowest_pu) / 2, np.ones(trees.phase_count, "f4")
         )
         half_width_pu = trees.expand_to_buses((highest_pu - self._lowest_pu) / 2)
-        self._zone_buses = np.zeros(len(trees.branches), np.int64)
-        self._zone_pu = np.zeros(len(trees.branches), np.float32)
-        self._tap_step_pu = np.zeros_like(self._zone_pu)
-        regulators = grid.regulators
-        for bus in np.flatnonzero(regulators.tap_step):
-            is_regulator = np.arange(len(trees.branches)) == self.mv_buses[bus]
-            zone = accumulate_paths(self.feeders.forest, is_regulator) > 0
-            lowest_pu, highest_pu = regulators.min_voltage_pu[bus], regulators.max_voltage_pu[bus]
-            self._zone_buses[zone] = self.mv_buses[bus]
-            self._zone_pu[zone] = (highest_pu + lowest_pu) / 2
-            self._tap_step_pu[zone] = abs(regulators.tap_step[bus])
-            half_width_pu[zone] = (highest_pu - lowest_pu) / 2
-        self._feeder_unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
+        half_width_pu = self.regulation.list_half_widths_pu(half_width_pu)
+        unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
         self.source_error_pu: Float32Array = half_width_pu  # (MV buses,) half of a band's width
-        self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
+        self.feeder_prior_pu = half_width_pu[:, None, None] + unmetered_pu
         # The most by which the residuals of two phases of one MV bus differ, of shape (buses,).
         unbalanced_pu = bound_unbalanced_effect(self.feeders, grid.mv, self.mv_buses)
         self.phase_difference_pu = 2 * half_width_pu + unbalanced_pu.max(axis=1).sum(axis=1)
@@ -182,7 +197,7 @@ class Tiers:
         self._cable_rating_va = cable_va * np.float32(planning.voltage_min_pu)
 
     def _set_change_bounds(self) -> None:
-        """A tap's step and the whole range of unmetered power count as changes too."""
+        """A tap's step counts too. `unread_power` adds the change of unmetered MV power."""
         change, cells, feeders = self.planning.direct_change, self.cells.trees, self.feeders.trees
         step_w, drift_w = (
             np.full_like(self.planned_load_w, 1000 * power_kw)
@@ -191,8 +206,10 @@ class Tiers:
         port_step_w, port_drift_w = self.sum_ports(np.stack([step_w, drift_w]))
         self.feeder_change = bound_load_effect(feeders, port_drift_w, False)
         self.feeder_change += bound_load_effect(feeders, port_step_w.clip(max=step_w[0]), True)
-        source_step_pu = self._tap_step_pu.clip(change.source_step_pu)[:, None, None]
-        self.feeder_change[VOLTAGE] += source_step_pu + self._feeder_unmetered_pu
+        source_step_pu = self.regulation.list_tap_steps_pu().clip(change.source_step_pu)[
+            :, None, None
+        ]
+        self.feeder_change[VOLTAGE] += source_step_pu
         self.cell_change = bound_load_effect(cells, drift_w, False)
         # Load can drift down as well.
         self.cell_change[FLOW, ..., EXPORT] = self.cell_change[FLOW, ..., IMPORT] / 4
@@ -207,7 +224,8 @@ class Tiers:
         solar_w, feeders = self.grid.homes.solar_w.astype(np.float32), self.feeders.trees
         usage, feeder_usage = self.compute_usage(np.stack([solar_w, np.zeros_like(solar_w)]))
         trees, source_pu = self.cells.trees, feeders.expand_to_buses(self.source_pu)
-        no_load_pu = self.refer_to_cells(source_pu + self.compute_tap_rise_pu(source_pu))[:, 0]
+        tap_pu = self.regulation.compute_tap_rise_pu(source_pu, 0j * source_pu)
+        no_load_pu = self.refer_to_cells(source_pu + tap_pu)[:, 0]
         rise_pu, loading = (
             np.maximum.reduceat(rows[..., EXPORT].max(axis=1), trees.bus_start[:-1])
             for rows in (usage[VOLTAGE], usage[FLOW] / self.cell_rating_va)

@@ -23,7 +23,7 @@ from cellvpp.envelopes.safety.network import (
     sum_subtrees,
 )
 from cellvpp.envelopes.safety.ports import Coupling
-from cellvpp.grid.model import FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
+from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
 from cellvpp.grid.port_phases import assign_port_phases
 from cellvpp.numerics.arrays import (
     EXPORT,
@@ -37,6 +37,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
     UInt8Array,
 )
+from cellvpp.numerics.compiler import kernel
 
 # Kinds of effect: on a side's voltage from the direction that has its index, from the other
 # direction, and on a branch's flow.
@@ -57,6 +58,7 @@ SIDE_SIGNS: Final = np.array([1, -1], np.float32)
 IMPORT_VA_PER_W: Final = 1.08 + 0.1j
 
 _MIN_COUPLING: Final = 1e-4  # of a path's largest impedance; less is rounding
+_ALL_ROWS: Final = np.ones(FIXED_ROW_COUNT, np.bool_)
 _ROTATION: Final = np.outer(PHASORS.conj(), PHASORS)
 
 
@@ -113,6 +115,9 @@ class Tier(NamedTuple):
     unmetered_var: Float32Array
     # (buses, 1, 1) the part of `unmetered_pu` from a zero sequence that `trees` has no term for
     zero_sequence_bound_pu: Float32Array | float = 0.0
+    # MV only. The parts of `unmetered_pu` from all capacitors, from those of any one bus, and from
+    # the other power of any one bus.
+    switching_pu: tuple[Float32Array, ...] = ()
 
 
 def build_cell_tier(grid: Grid, planning: Planning) -> Tier:
@@ -148,7 +153,7 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     sequences_pu[:, buses] = positive_pu, folded_pu, *imbalance_pu.T
     sequences_pu[2:, port_buses] = -accumulate_paths(mv, imbalance_pu)[get_connection_buses(mv)].T
     positive_pu, folded_pu, negative_pu, zero_pu = sequences_pu
-    is_exact = (_mark_single_ground(grid) & ~is_mixed).repeat(np.diff(forest.bus_start))
+    is_exact = (mark_single_ground(grid) & ~is_mixed).repeat(np.diff(forest.bus_start))
     is_mixed = is_mixed.repeat(np.diff(forest.bus_start))
     impedance_pu = np.multiply.outer(negative_pu * ~is_mixed, rotation**2)
     impedance_pu += positive_pu[:, None, None]
@@ -157,15 +162,27 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     bounded_pu = folded_pu + zero_pu * ~is_exact
     coupling = Coupling(accumulate_paths(forest, bounded_pu), spread_pu, is_mixed)
     tier = _build_tier(forest, impedance_pu + exact_pu, coupling, IMPORT_VA_PER_W, planning)
-    if phase_count > 1 and forest.fixed_power.any():  # only unbalanced power has a zero sequence
+    parts, bound_pu = [(forest, impedance_pu)], np.zeros((len(forest.parent), 1, 1), np.float32)
+    if phase_count > 1 and forest.fixed_power.any():  # only unbalanced power has other sequences
         balanced, unbalanced = _split_unmetered_power(grid, forest, buses, port_buses)
-        unmetered_pu = _bound_unmetered_power(balanced, impedance_pu)[0]
-        unmetered_pu += _bound_unmetered_power(unbalanced, impedance_pu + exact_pu)[0]
+        balanced_pu = np.multiply.outer(positive_pu, np.ones((3, 3)))
+        parts = [(balanced, balanced_pu), (unbalanced, impedance_pu + exact_pu)]
         _, flow_w, flow_var = _bound_unmetered_power(unbalanced, impedance_pu)
         flow_va = np.hypot(flow_w.sum(axis=2), flow_var.sum(axis=2)).sum(axis=1)
-        bound_pu = np.zeros((len(flow_va), 1, 1), np.float32)
         bound_pu[buses, 0, 0] = (abs(bounded_pu) * flow_va)[buses]
-        tier = tier._replace(unmetered_pu=unmetered_pu + bound_pu, zero_sequence_bound_pu=bound_pu)
+    is_capacitor = np.arange(FIXED_ROW_COUNT) == FIXED_GENERATION_VAR
+    unmetered_pu, *switching_pu = (
+        sum((_bound_unmetered_power(*part, rows, is_single)[0] for part in parts), bound_pu)
+        for rows, is_single in (
+            (_ALL_ROWS, False),
+            (is_capacitor, False),
+            (is_capacitor, True),
+            (~is_capacitor, True),
+        )
+    )
+    tier = tier._replace(
+        unmetered_pu=unmetered_pu, zero_sequence_bound_pu=bound_pu, switching_pu=tuple(switching_pu)
+    )
 
     slots = tier.trees.slots
     slots["effect"][..., IMPORT] /= planning.voltage_min_pu
@@ -175,7 +192,7 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     return tier
 
 
-def _mark_single_ground(grid: Grid) -> BoolArray:
+def mark_single_ground(grid: Grid) -> BoolArray:
     """Mark the MV trees in which no delta winding is below a grounded bus, a cell's included."""
     mv, bus_count = grid.mv, len(grid.mv.parent)
     parents = mv.bus_start[:-1].repeat(np.diff(mv.bus_start)) + mv.parent
@@ -315,11 +332,26 @@ def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Flo
     return np.asarray(accumulate_paths(forest, effect_pu))
 
 
+@kernel
+def _maximise_subtrees(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
+    """Raise each bus's `values`, of shape (rows, buses, P), to those of the buses below it."""
+    for tree in range(len(bus_start) - 1):
+        root = bus_start[tree]
+        for bus in range(bus_start[tree + 1] - 1, root, -1):
+            for row, phase in np.ndindex(len(values), values.shape[2]):
+                above = row, root + parent[bus], phase
+                values[above] = max(values[above], values[row, bus, phase])
+
+
 def _bound_unmetered_power(
-    forest: Forest, impedance_pu: ComplexArray
+    forest: Forest,
+    impedance_pu: ComplexArray,
+    rows: BoolArray = _ALL_ROWS,
+    is_single: bool = False,
 ) -> tuple[Float32Array, Float32Array, Float32Array]:
-    power = _get_unmetered_power(forest)
-    sum_subtrees(forest.bus_start, forest.parent, power)
+    """Count only the marked `rows` of the fixed power and, if `is_single`, only any one bus."""
+    power = _get_unmetered_power(forest) * rows[:, None, None]
+    (_maximise_subtrees if is_single else sum_subtrees)(forest.bus_start, forest.parent, power)
     load_w, load_var, generation_w, generation_var = power
     flow_w, flow_var = np.dstack([generation_w, load_w]), np.dstack([generation_var, load_var])
     effect_pu = np.zeros_like(flow_w)

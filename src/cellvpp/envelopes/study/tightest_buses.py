@@ -43,6 +43,6 @@ def list_tightest_bus_notes(tiers: Tiers, state: TierState) -> list[str]:
 def _compute_no_load_pu(tiers: Tiers) -> tuple[Float32Array, Float32Array]:
     """Return the middle and the half width of each cell's no-load band, of shape (cells, P)."""
     feeder_pu = tiers.feeders.trees.expand_to_buses(tiers.source_pu)
-    feeder_pu = feeder_pu + tiers.compute_tap_rise_pu(feeder_pu)
+    feeder_pu = feeder_pu + tiers.regulation.compute_tap_rise_pu(feeder_pu, 0j * feeder_pu)
     error_pu = np.broadcast_to(tiers.source_error_pu[:, None], feeder_pu.shape)
     return tiers.refer_to_cells(feeder_pu), tiers.refer_to_cells(error_pu)

@@ -206,13 +206,18 @@ class Connections:
             self.warnings.add("unknown power, so its cell's rating is reserved", *names)
 
     def reserve_large_loads(self) -> None:
-        """Count as fixed power each load too large for a home, and what no envelope controls."""
+        """Count as fixed power each load too large for a home, and what no envelope controls.
+
+        The customer's meter measures that load, so leases reserve it only while it is unread.
+        """
+        unmetered_power = self.fixed_power.copy()
         for load in filter(is_too_large, self.loads):
             self.warnings.add(
                 "too large for a home; its load in the file is reserved as uncontrolled load",
                 f"{load.name} ({load.power_va.real / 1000:.0f} kW)",
             )
             self._add_fixed_load(load)
+        self.metered_power += self.fixed_power - unmetered_power
         for device, power_w in self._controlled_devices:
             self._reserve_fixed_var(device, power_w)
         for device, excess_w in self._excess_devices:

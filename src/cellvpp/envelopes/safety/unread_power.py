@@ -1,0 +1,142 @@
+"""The power that no meter reads: unmetered load, generation and capacitors, and silent homes.
+
+Invariant: a reading contains the present effect of that power. So its whole range counts only on
+the paths between readings and a bus, and above that it counts as a change. A source or a regulator
+is within its band, unless the readings below it prove otherwise.
+
+A *correction* has shape (buses, P, 2). It is by how much each side may be worse than the model.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
+from cellvpp.envelopes.safety.evidence import (
+    WEIGHT,
+    collect_evidence,
+    compute_attenuation,
+    spread_evidence,
+    tighten_bounds,
+)
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import Tier, accumulate_paths
+from cellvpp.numerics.arrays import Float32Array, Float64Array
+
+
+class Corrections(NamedTuple):
+    cell_pu: Float32Array
+    feeder_pu: Float32Array
+    without_cell_pu: Float32Array  # of each LV bus, from the readings of the other cells
+
+
+class UnreadPower:
+    """Its effects, for one bound `silent_load_w` on each silent home's load."""
+
+    def __init__(self, tiers: Tiers, silent_load_w: Float32Array) -> None:
+        self._tiers, self.silent_load_w = tiers, silent_load_w
+        # What each branch adds, and the correction with no reading:
+        self.cell_distance_pu, self.cell_prior_pu = tiers.cells.unmetered_pu, tiers.cell_prior_pu
+        self._feeder_distance_pu = tiers.feeders.unmetered_pu
+        self.feeder_prior_pu = tiers.feeder_prior_pu
+        self.cell_path_pu = tiers.cell_unmetered_pu  # the sum of the distances from the MV bus
+        self._phase_difference_pu = tiers.phase_difference_pu
+        self._flow_va = tiers.feeders.unmetered_w + np.complex64(1j) * tiers.feeders.unmetered_var
+        if silent_load_w.any():
+            self._add_silent_homes()
+        self._settled_prior_pu, self._phase_difference_pu = tiers.regulation.apply_bands(
+            self.feeder_prior_pu, self._phase_difference_pu, self._flow_va
+        )
+        self.has_effect = bool(self._feeder_distance_pu.any() or self.cell_distance_pu.any())
+
+    def bound_corrections(self, residual_pu: Float32Array) -> Corrections:
+        """Return corrections that hold if each of the homes' `residual_pu` is true, or NaN."""
+        tiers, trees = self._tiers, self._tiers.cells.trees
+        parents, roots = trees.branches["parent"].copy(), trees.bus_start[:-1]
+        evidence = collect_evidence(trees, residual_pu)
+        cell_pu = spread_evidence(parents, self.cell_distance_pu, evidence).all_pu
+        feeder_pu, others_pu = self._bound_feeders(self._refer_to_ports(evidence[roots]))
+        cell_pu += np.float32(METER_ERROR_PU)
+        inherited_pu = tiers.refer_to_cells(feeder_pu) + self.cell_distance_pu[roots]
+        cell_pu[roots] = _apply_prior(cell_pu[roots], inherited_pu)
+        tighten_bounds(parents, self.cell_distance_pu, cell_pu)
+        others_pu = trees.expand_to_buses(tiers.refer_to_cells(others_pu)) + self.cell_path_pu
+        return Corrections(cell_pu, feeder_pu, others_pu)
+
+    def bound_switching_pu(self, feeder_pu: Float32Array) -> Float32Array:
+        """Return how far one switching of unmetered power moves the MV rows from `feeder_pu`.
+
+        Any one bus may switch. So may all capacitors together, but not beyond the prior, which has
+        them both on and off. Capacitors that the readings show as on thus cannot raise a row again.
+        """
+        together_pu, bank_pu, load_pu = self._switching_pu
+        unused_pu = self._tiers.feeder_prior_pu - feeder_pu
+        return np.asarray(np.maximum(unused_pu.clip(bank_pu, together_pu), load_pu))
+
+    @cached_property
+    def _switching_pu(self) -> list[Float32Array]:
+        """Power that starts moves one side, and the same power moves the other when it ends."""
+        feeders = self._tiers.feeders
+        paths_pu = (accumulate_paths(feeders.forest, each_pu) for each_pu in feeders.switching_pu)
+        return [path_pu.sum(axis=2, keepdims=True) for path_pu in paths_pu]
+
+    def _refer_to_ports(self, evidence: Float64Array) -> Float64Array:
+        """Move the `evidence` of each cell's first bus to its MV bus.
+
+        A cell has at most the weight of one reading, because a wrong tap shifts all of its own.
+        """
+        tiers, weights = self._tiers, evidence[..., WEIGHT, None]
+        distance_pu = self.cell_distance_pu[tiers.cells.trees.bus_start[:-1]]
+        sums_pu = (evidence[..., :WEIGHT] + weights * distance_pu[..., ::-1]).T / tiers.ratio
+        port_evidence = np.zeros((*self.feeder_prior_pu.shape[:2], WEIGHT + 1))
+        factors = compute_attenuation(weights, distance_pu.sum(axis=2, keepdims=True))
+        np.add.at(port_evidence, tiers.port_nodes, factors * np.dstack([sums_pu.T, weights]))
+        return np.asarray(port_evidence / port_evidence[..., WEIGHT, None].clip(1))
+
+    def _bound_feeders(self, evidence: Float64Array) -> tuple[Float32Array, Float32Array]:
+        """Return the MV corrections, and those from outside each bus's subtree."""
+        parents = self._tiers.regulation.zone_trees.branches["parent"].copy()
+        roots = np.flatnonzero(parents == np.arange(len(parents)))
+        bounds = spread_evidence(parents, self._feeder_distance_pu, evidence)
+        all_pu, outside_pu = (bound_pu + np.float32(METER_ERROR_PU) for bound_pu in bounds)
+        other_phase_pu = all_pu.min(axis=1) + self._phase_difference_pu[:, None]
+        np.minimum(all_pu, other_phase_pu[:, None], out=all_pu)
+        all_pu[roots] = _apply_prior(all_pu[roots], self._settled_prior_pu[roots])
+        tighten_bounds(parents, self._feeder_distance_pu, all_pu)
+        return all_pu, np.minimum(outside_pu, np.maximum(self.feeder_prior_pu, all_pu))
+
+    def _add_silent_homes(self) -> None:
+        tiers, load_w = self._tiers, self.silent_load_w
+        port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
+        cell_pu = _bound_branch_effects(tiers.cells, load_w)
+        feeder_pu = _bound_branch_effects(tiers.feeders, port_w)
+        flow_w = bound_load_effect(tiers.feeders.trees, port_w, False)[FLOW]
+        self._flow_va = self._flow_va + flow_w * np.complex64(
+            1 + 1j * tiers.planning.reactive_ratio
+        )
+        self.cell_distance_pu = self.cell_distance_pu + cell_pu
+        self._feeder_distance_pu = self._feeder_distance_pu + feeder_pu
+        self.cell_path_pu = accumulate_paths(tiers.cells.forest, self.cell_distance_pu)
+        path_pu = accumulate_paths(tiers.feeders.forest, feeder_pu)
+        self.feeder_prior_pu = self.feeder_prior_pu + path_pu
+        self._phase_difference_pu = self._phase_difference_pu + path_pu.max(axis=1).sum(axis=1)
+        terminal_pu = tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(self.feeder_prior_pu))
+        self.cell_prior_pu = terminal_pu + self.cell_path_pu
+
+
+def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array:
+    """Lower each side of `bound_pu` to `prior_pu`, unless the other side of a phase refutes it."""
+    is_refuted = (-bound_pu[..., ::-1] > prior_pu).any(axis=1, keepdims=True)
+    worst_pu = np.where(np.isfinite(bound_pu), bound_pu, prior_pu).max(axis=1, keepdims=True)
+    return np.minimum(bound_pu, np.where(is_refuted, np.maximum(prior_pu, worst_pu), prior_pu))
+
+
+def _bound_branch_effects(tier: Tier, load_w: Float32Array) -> Float32Array:
+    path_pu, parents = (
+        bound_load_effect(tier.trees, load_w, False)[VOLTAGE],
+        tier.trees.branches["parent"],
+    )
+    is_below = (parents != np.arange(len(parents)))[:, None, None]
+    return np.asarray((path_pu - path_pu[parents] * is_below).clip(0))
