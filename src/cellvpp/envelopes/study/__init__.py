@@ -9,10 +9,11 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
+from cellvpp.envelopes.curves.default_screen import find_unsafe_curves
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.binding import describe_binding_constraints, describe_full_branches
-from cellvpp.envelopes.plans.offline import Allocation
+from cellvpp.envelopes.plans.offline import Allocation, run_steps
 from cellvpp.envelopes.safety.planned_state import bound_state, cover_tap_changes
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.forecast import LoadForecast, compute_caps_w
@@ -37,6 +38,7 @@ from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W, Int32Array
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0
 MAX_FORECAST_ROW_COUNT: Final = 10_000_000  # times, multiplied by connection points
+UNSAFE_CURVE_WARNING: Final = "unsafe volt-var curve"
 
 # A study takes the source voltage from the file as it is.
 DEFAULT_PLANNING: Final = Planning(source_tolerance_pu=0.0)
@@ -108,11 +110,16 @@ def study_network(
     networks = feeders.arrays.network, cells.arrays.network, feeders.arrays.source_squares
     state = bound_state(tiers, *networks)
     allocation = allocate_study(tiers, cells, state, np.minimum(requests.request_w, cap_w))
+    screen_steps = find_unsafe_curves(tiers, requests.request_w, allocation.limits_w)
+    unsafe_homes = np.flatnonzero(run_steps(screen_steps)).tolist()
+    notes += _list_curve_notes(map(source.grid.get_home_name, unsafe_homes))
     notes += list_tightest_bus_notes(tiers, state.cells)
     withholding = cells.withholding
     notes += list_withholding_notes(withholding, source, planning)
     named = withholding._replace(violations=name_violations(withholding.violations, source))
     envelopes = _list_envelopes(requests, allocation, cap_w, named)
+    for home in unsafe_homes:
+        envelopes[home] = _add_warning(envelopes[home], UNSAFE_CURVE_WARNING)
     is_zero = (allocation.limits_w == 0) & (requests.request_w > 0) & withholding.is_allowed
     notes += _list_zero_limit_notes(compress(envelopes, is_zero.any(axis=0)))
     return Study(envelopes, notes, source, planning)
@@ -162,11 +169,20 @@ def _list_forecast_envelopes(
     envelopes = _list_envelopes(requests, allocation, compute_caps_w(requests.tiers, load_w))
     lowest_w = -load_w.clip(0)
     for home in np.flatnonzero(allocation.limits_w[EXPORT] <= NO_GENERATION_W).tolist():
-        warning = "; ".join(filter(None, [envelopes[home].warning, "no generation"]))
-        envelopes[home] = envelopes[home]._replace(
-            export_limit_kw=int(lowest_w[home]) / 1000, warning=warning
-        )
+        envelope = envelopes[home]._replace(export_limit_kw=int(lowest_w[home]) / 1000)
+        envelopes[home] = _add_warning(envelope, "no generation")
     return envelopes
+
+
+def _add_warning(envelope: Envelope, warning: str) -> Envelope:
+    return envelope._replace(warning="; ".join(filter(None, [envelope.warning, warning])))
+
+
+def _list_curve_notes(unsafe_names: Iterable[str]) -> list[str]:
+    findings = Findings()
+    for name in unsafe_names:
+        findings.add("warning: the limits hold only if its volt-var curve is disabled", name)
+    return findings.format_lines(MAX_NAME_COUNT)
 
 
 def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:

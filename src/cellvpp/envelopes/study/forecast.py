@@ -37,7 +37,8 @@ class LoadForecast:
         notes = [
             f"assumed: load exceeds the forecast by at most {change.load_drift_kw:g} kW at each "
             f"home, plus {change.load_step_kw:g} kW on each feeder. A weak bus reserves only "
-            "part of that; see minimum_headroom_fraction"
+            "part of that; see minimum_headroom_fraction",
+            "assumed: inverters exchange no reactive power, so their volt-var curves are disabled",
         ]
         profiles = self._profiles
         for name in self._names[self._columns < 0].tolist():
