@@ -40,6 +40,17 @@ def test_limit_is_set_by_name_listed_and_lifted(running_cluster, capsys):
     block_until(lambda: not call_api(running_cluster, "GET", "/v1/limits")[1]["limits"], 0.1)
 
 
+def test_emergency_stop_forbids_generation(running_cluster, capsys):
+    options = "--data-dir", running_cluster.data_directory
+    assert run_cli("limit", "set", "fire", "--cell", 0, "--stop-inverters", *options) == 0
+    assert "fire: met\n  emergency stop" in capsys.readouterr().out
+    _, cell = call_api(running_cluster, "GET", "/v1/cells/0")
+    assert run_cli("limit", "lift", "fire", *options) == 0
+
+    generators = [home for home in cell["homes"] if home["register"]["solar_w"]]
+    assert {home["default"]["export_limit_w"] for home in generators} == {-1_000_000}
+
+
 def test_limit_can_list_thousands_of_homes(running_cluster):
     terms = {"homes": list(range(3000)), "export_limit_mw": 100}
     assert call_api(running_cluster, "PUT", "/v1/limits/all", terms)[1]["home_count"] == 3000
@@ -54,6 +65,7 @@ def test_limit_can_list_thousands_of_homes(running_cluster):
         ({"feeders": [3]}, 404, "no feeder 3"),
         ({"homes": [2**31]}, 422, "homes"),
         ({"export_limit_mw": None}, 422, "is required"),
+        ({"export_limit_mw": 1, "stops_inverters": True}, 422, "must be 0"),
         ({"export_limit_mw": -1}, 422, "export_limit_mw"),
         ({"expires_at": "2001-01-01T00:00:00Z"}, 422, "in the past"),
         ({"expires_at": "9999-12-31T23:59:59-10:00"}, 422, "expires_at"),

@@ -298,8 +298,12 @@ class Client:
         export_limit_mw: float | None = None,
         import_limit_mw: float | None = None,
         expires_at: datetime | None = None,
+        stops_inverters: bool = False,
     ) -> LimitView:
-        """Create or replace a limit on the total net power of all the homes that the ids name."""
+        """Create or replace a limit on the total net power of all the homes that the ids name.
+
+        `stops_inverters` makes it an emergency stop, which also ends their self-supply.
+        """
         terms = _validate_input(
             schemas.LimitTerms,
             feeders=list(map(operator.index, feeders)),
@@ -308,6 +312,7 @@ class Client:
             export_limit_mw=None if export_limit_mw is None else float(export_limit_mw),
             import_limit_mw=None if import_limit_mw is None else float(import_limit_mw),
             expires_at=expires_at,
+            stops_inverters=bool(stops_inverters),
         )
         body = msgspec.json.encode(terms)
         return msgspec.json.decode(await self._change_limit("PUT", name, body), type=LimitView)

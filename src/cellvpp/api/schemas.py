@@ -100,11 +100,18 @@ class LimitTerms(Input, frozen=True):
     export_limit_mw: LimitMw | None = None
     import_limit_mw: LimitMw | None = None
     expires_at: Timestamp | None = None
+    stops_inverters: bool = False
 
     def __post_init__(self) -> None:
         if not (self.feeders or self.cells or self.homes):
             raise ValueError("at least one id in `feeders`, `cells` or `homes` is required")
-        if self.export_limit_mw is None and self.import_limit_mw is None:
+        if self.stops_inverters and self.export_limit_mw:
+            raise ValueError("with `stops_inverters`, `export_limit_mw` must be 0 or absent")
+        if (self.export_limit_mw, self.import_limit_mw, self.stops_inverters) == (
+            None,
+            None,
+            False,
+        ):
             raise ValueError("`export_limit_mw` or `import_limit_mw` is required")
 
 

@@ -34,6 +34,9 @@ def set_limit(
     homes: Annotated[list[str] | None, typer.Option("--home", help="An id or a name.")] = None,
     export_mw: Annotated[float | None, typer.Option(help="Their total net export.")] = None,
     import_mw: Annotated[float | None, typer.Option(help="Their total net import.")] = None,
+    stops_inverters: Annotated[
+        bool, typer.Option("--stop-inverters", help="An emergency stop: end all their generation.")
+    ] = False,
     duration_s: Annotated[
         float | None, typer.Option("--duration", help="Seconds until it lifts itself.")
     ] = None,
@@ -42,8 +45,14 @@ def set_limit(
     ] = 60,
 ) -> None:
     """Create or replace a limit. Exit with status 1 if it is in force but not yet met."""
-    if not (feeders or cells or homes) or (export_mw is None and import_mw is None):
-        raise InputError("a limit needs --feeder, --cell or --home, and --export-mw or --import-mw")
+    if not (feeders or cells or homes) or (export_mw, import_mw, stops_inverters) == (
+        None,
+        None,
+        False,
+    ):
+        raise InputError(
+            "a limit needs --feeder, --cell or --home, and --export-mw or --import-mw or --stop-inverters"
+        )
     if duration_s is not None and not 0 < duration_s <= MAX_DURATION_S:
         raise InputError(f"--duration must be above 0 and at most {MAX_DURATION_S} seconds")
 
@@ -56,6 +65,7 @@ def set_limit(
             export_limit_mw=export_mw,
             import_limit_mw=import_mw,
             expires_at=datetime.now(UTC) + timedelta(seconds=duration_s) if duration_s else None,
+            stops_inverters=stops_inverters,
         )
         typer.echo(f"Limit {name} is in force. Homes: {view.home_count:,}.")
         deadline_s = time.monotonic() + min(timeout_s, (duration_s or math.inf) / 2)
@@ -94,6 +104,7 @@ def lift_limit(name: Name, data_directory: DataDirectory) -> None:
 def format_limit(view: LimitView) -> str:
     expiry = f", until {view.expires_at.isoformat(timespec='seconds')}" if view.expires_at else ""
     lines = [f"{view.name}: {'met' if view.is_met else 'NOT MET'}{expiry}"]
+    lines += ["  emergency stop of all inverters"] * view.stops_inverters
     for direction, limit_mw, permitted_mw in (
         ("export", view.export_limit_mw, view.permitted_export_mw),
         ("import", view.import_limit_mw, view.permitted_import_mw),
@@ -113,7 +124,7 @@ def format_limit(view: LimitView) -> str:
     lines.append(f"  acknowledged by {acknowledged_count:,} of {view.home_count:,} homes")
     lines += [
         f"  waiting for {home.name} (id {home.id}{'' if home.is_online else ', offline'})"
-        for home in view.unacknowledged_homes[:LISTED_HOME_COUNT]
+        for home in view.unacknowledged_homes[: None if view.stops_inverters else LISTED_HOME_COUNT]
     ]
     return "\n".join(lines)
 

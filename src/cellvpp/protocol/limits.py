@@ -22,6 +22,7 @@ class OperatorLimit(View, frozen=True, kw_only=True):
     export_limit_mw: float | None = None
     import_limit_mw: float | None = None  # includes uncontrolled load
     expires_at: datetime | None = None
+    stops_inverters: bool = False  # an emergency stop, with an `export_limit_mw` of 0
 
 
 class UnacknowledgedHome(msgspec.Struct, frozen=True):

@@ -51,6 +51,8 @@ async def get_limit(call: Call[LimitParameters, None]) -> Response:
 async def set_limit(call: Call[LimitChangeParameters, LimitTerms]) -> Response:
     """Create or replace a limit on the total net export or import of feeders, cells and homes."""
     limit = OperatorLimit(name=call.parameters.name, **msgspec.structs.asdict(call.body))
+    if limit.stops_inverters:
+        limit = msgspec.structs.replace(limit, export_limit_mw=0.0)
     if limit.expires_at and limit.expires_at <= datetime.now(UTC):
         raise ApiError("invalid_request", f"expires_at = {limit.expires_at} is in the past")
     if limit.expires_at and limit.expires_at > datetime.max.replace(tzinfo=UTC):

@@ -26,15 +26,17 @@ from cellvpp.leases.image import NO_CEILING
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
+    DE_ENERGISED_W,
     EXPORT,
     IMPORT,
+    NO_GENERATION_W,
     UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
     Int64Array,
 )
-from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.protocol.gateway_frames import ENERGISATION_CONTROL, OFFLINE
 from cellvpp.protocol.limits import LimitUsage, NextUsage, OperatorLimit, UnacknowledgedHome
 from cellvpp.protocol.messages import LimitCommand, LimitProgress
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT
@@ -227,7 +229,11 @@ class LimitEnforcer:
             )
             for array_w, cap_w in zip(caps, capped, strict=True):
                 array_w[direction, homes] = np.minimum(array_w[direction, homes], cap_w)
+        is_stopped: BoolArray | bool = True
+        if part.limit.stops_inverters:
+            is_stopped = self._stop_inverters(homes, caps, shard_homes.charges_w)
         self._record_acknowledgements(part, caps, charges_w)
+        part.is_acknowledged &= is_stopped
         pending_homes = homes[~part.is_acknowledged]
         readings_w = telemetry.net_export_w[homes[is_online]]
         readings_w = readings_w[readings_w != UNKNOWN]
@@ -240,6 +246,18 @@ class LimitEnforcer:
             len(readings_w),
             self.loads.count_unread_cells(homes),
         )
+
+    def _stop_inverters(self, homes: Int64Array, caps: Caps, charges_w: Int32Array) -> BoolArray:
+        """Lower `caps` in place, and mark the `homes` whose every lease and default is that low.
+
+        A home that cannot be de-energised may generate nothing.
+        """
+        can_switch = self._telemetry.capabilities[homes] & ENERGISATION_CONTROL > 0
+        ceiling_w = np.where(can_switch, DE_ENERGISED_W, NO_GENERATION_W)
+        ceiling_w[self._model.register.installed_w[EXPORT, homes] == 0] = NO_CEILING
+        for array_w in caps:
+            array_w[EXPORT, homes] = np.minimum(array_w[EXPORT, homes], ceiling_w)
+        return np.asarray(charges_w[EXPORT, homes] <= ceiling_w)
 
     def _compute_import_reserve_w(
         self, version: int, part: _ShardLimit, load_w: int, charges_w: Int32Array

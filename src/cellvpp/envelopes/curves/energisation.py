@@ -103,13 +103,21 @@ class Screen:
     def find_returning(
         self, rating_va: Float32Array, is_off: BoolArray, may_return: BoolArray
     ) -> Generator[None, None, BoolArray]:
-        """Mark the homes that can be energised again: at most the smallest one in each cell."""
-        tiers, is_tried = self._solver.tiers, np.zeros_like(is_off)
-        trees, cell_start = tiers.cells.trees, tiers.grid.mv.connection_start
-        homes = np.flatnonzero(may_return)
+        """Mark the homes that can be energised again: whole cells, or else one in each cell."""
+        is_returning = yield from self._try_returning(rating_va, is_off, may_return)
+        if is_returning.any():
+            return is_returning
+        homes, is_smallest = np.flatnonzero(may_return), np.zeros_like(is_off)
         homes = homes[rating_va[homes].argsort(kind="stable")]
-        cells = trees.connection_start.searchsorted(homes, side="right")
-        is_tried[homes[np.unique(cells, return_index=True)[1]]] = True
+        cells = self._solver.tiers.cells.trees.connection_start.searchsorted(homes, side="right")
+        is_smallest[homes[np.unique(cells, return_index=True)[1]]] = True
+        return (yield from self._try_returning(rating_va, is_off, is_smallest))
+
+    def _try_returning(
+        self, rating_va: Float32Array, is_off: BoolArray, is_tried: BoolArray
+    ) -> Generator[None, None, BoolArray]:
+        tiers = self._solver.tiers
+        trees, cell_start = tiers.cells.trees, tiers.grid.mv.connection_start
         before, after = (
             (yield from self._settle_constraints(rating_va * ~is_off)),
             (yield from self._settle_constraints(rating_va * (is_tried | ~is_off))),

@@ -25,6 +25,7 @@ export function describeTerms(limit) {
   const terms = DIRECTIONS.map((direction) => [direction, limit[`${direction}_limit_mw`]])
     .filter(([, limitMw]) => limitMw != null)
     .map(([direction, limitMw]) => `total ${direction} at most ${formatMw(limitMw)}`);
+  if (limit.stops_inverters) terms.unshift("all inverters stopped");
   if (limit.expires_at) terms.push(`until ${formatDateTime(limit.expires_at)}`);
   return terms.join(", ");
 }
