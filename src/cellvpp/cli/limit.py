@@ -51,7 +51,8 @@ def set_limit(
         False,
     ):
         raise InputError(
-            "a limit needs --feeder, --cell or --home, and --export-mw or --import-mw or --stop-inverters"
+            "a limit needs --feeder, --cell or --home, "
+            "and --export-mw or --import-mw or --stop-inverters"
         )
     if duration_s is not None and not 0 < duration_s <= MAX_DURATION_S:
         raise InputError(f"--duration must be above 0 and at most {MAX_DURATION_S} seconds")
