@@ -62,7 +62,7 @@ def override_loads(homes, change_load):
 
 
 @cache
-def play_cut_cells(target_mw=-1, **options):
+def play_cut_cells(target_mw=-1, duration_s=64, **options):
     """The cut cells are clear or dark, and their homes reboot or do not, one interval later."""
     cloud = CloudEdge(at_s=FAULT_S + 4, solar_systems=1, ramp_s=0, irradiance=0)
 
@@ -74,7 +74,7 @@ def play_cut_cells(target_mw=-1, **options):
     with patch.object(field_events, "select_area", lambda _, *others: select_cells(CUT, *others)):
         return [
             play_history(
-                create_scenario({0: target_mw}, 64, CUT, *events, **options),
+                create_scenario({0: target_mw}, duration_s, CUT, *events, **options),
                 partial(reboot, has_reboot),
             )
             for has_reboot in (False, True)
@@ -85,7 +85,7 @@ def play_cut_cells(target_mw=-1, **options):
 @cache
 def play_polled_restarts():
     """As `play_cut_cells`, with mostly polled homes. Those report nothing until they poll."""
-    return play_cut_cells(-0.3, field=FieldSettings(polled_fraction=0.7, poll_interval_s=32))
+    return play_cut_cells(-0.3, 40, field=FieldSettings(polled_fraction=0.7, poll_interval_s=32))
 
 
 @cache

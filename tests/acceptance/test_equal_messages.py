@@ -17,6 +17,7 @@ from tests.known_issues import mark_known_issue
 
 FAMILIES = {
     "cut-cells": histories.play_cut_cells,
+    "polled-restarts": histories.play_polled_restarts,
     "lost-acknowledgement": histories.play_lost_acknowledgement,
     "partitioned-shard": histories.play_partitioned_shard,
     "offline-loads": histories.play_offline_loads,
@@ -39,6 +40,7 @@ def parametrize_families(names=FAMILIES, **marks):
         pytest.param("cut-cells", (0, 1), "true_baseline_mw", id="weather-in-the-baseline"),
         pytest.param("cut-cells", (0, 1), "true_shortfall_mw", id="weather-in-the-shortfall"),
         pytest.param("cut-cells", (0, 2), "true_mw", id="reboot-or-lost-link"),
+        pytest.param("polled-restarts", (0, 2), "true_mw", id="polled-reboot-or-lost-link"),
         pytest.param("lost-acknowledgement", (0, 1), "true_mw", id="lost-acknowledgement"),
         pytest.param("partitioned-shard", (0, 1), "true_mw", id="dead-or-partitioned"),
         pytest.param("offline-loads", (0, 1), "true_mw", id="offline-loads"),
@@ -67,7 +69,7 @@ def test_shortfall_is_not_understated_in_any_history(family):
 
 
 @parametrize_families(
-    ["cut-cells", "lost-acknowledgement", "partitioned-shard", "offline-loads"],
+    ["cut-cells", "polled-restarts", "lost-acknowledgement", "partitioned-shard", "offline-loads"],
     cut_cells=WIDE_RANGE,
     lost_acknowledgement=WIDE_RANGE,
     partitioned_shard=WIDE_RANGE,

@@ -143,7 +143,9 @@ def test_reboots_are_expected_only_if_some_direct_homes_prove_theirs(event, is_e
     cluster = start_run({0: 0}, 100, event).cluster
     cluster.run_for(event.end_s + 8)
     restarts = cluster.list_heads(CELL_GROUP)[-1].envelopes.offering.record.restarts
-    assert restarts.restart_probability == pytest.approx(float(is_expected), abs=0.1)
+    expected, highest = restarts.compute_restart_probabilities()
+    assert expected == pytest.approx(float(is_expected), abs=0.1)
+    assert highest == pytest.approx(float(is_expected), abs=0.2)
 
 
 def test_reboot_of_all_direct_homes_of_a_gateway_says_nothing_of_polled_ones():
@@ -154,7 +156,7 @@ def test_reboot_of_all_direct_homes_of_a_gateway_says_nothing_of_polled_ones():
     cluster.run_for(12)
     restarts = cluster.list_heads(CELL_GROUP)[-1].envelopes.offering.record.restarts
     assert restarts.columns[1].min() > 0.9  # the range allows for it
-    assert restarts.restart_probability == 0
+    assert restarts.compute_restart_probabilities() == (0, 1)
 
 
 def test_range_holds_the_correction_of_an_absolute_target_near_the_baseline():

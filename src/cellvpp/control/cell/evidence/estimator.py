@@ -53,8 +53,6 @@ class HomeEstimator:
     ) -> None:
         self._record, self._telemetry = record, telemetry
         self._is_polled, self._timing = is_polled, timing
-        has_direct_homes = telemetry.expand_to_homes(telemetry.count_homes(~is_polled) > 0)
-        self._is_observer = is_polled != has_direct_homes
 
     def complete_offers(self, offers: Offers, now_s: float) -> Forecast:
         """Add the unreachable homes to `offers`, which cover the others.
@@ -105,7 +103,7 @@ class HomeEstimator:
                 range_w * is_recent, telemetry.table.home_start
             )
         offers.sun_range_w[:] = weather.compute_sun_range_w(self._record.evidence.readings)
-        is_unobserved = (self._count_online() == 0)[:, None]
+        is_unobserved = (self._record.observer_counts == 0)[:, None]
         offers.unobserved_range_w[:] = offers.sun_range_w * is_unobserved
         offers.unobserved_baseline_w[:] = compute_baseline_range_w(offers) * is_unobserved
         self._add_unread_loads(offers)
@@ -225,7 +223,7 @@ class HomeEstimator:
         By the rule of succession, 1 / (1 + n) of it is common if n cells of the feeder are
         observed.
         """
-        cell_start, is_observed = self._record.cell_start, self._count_online() > 0
+        cell_start, is_observed = self._record.cell_start, self._record.observer_counts > 0
         counts = sum_by_parent(is_observed.astype(np.int64), cell_start).repeat(np.diff(cell_start))
         if not (is_pooled := ~is_observed & (counts > 0)).any():
             return
@@ -235,11 +233,6 @@ class HomeEstimator:
         total_w = span_w.sum(axis=0)
         combined_w = combine_spans_w((span_w**2).sum(axis=0), total_w)
         estimate.common_w[:] -= span_w * (1 - combined_w / total_w.clip(1))
-
-    def _count_online(self) -> Int64Array:
-        """A gateway repeats a cut-off polled home's report, so only direct neighbours count."""
-        is_online = (self._record.evidence.readings.status != OFFLINE) & self._is_observer
-        return self._telemetry.count_homes(is_online).astype(np.int64)
 
     def _find_recent(self, now_s: float) -> BoolArray:
         """Mark the homes whose baseline may still differ from their default."""
@@ -258,7 +251,7 @@ class HomeEstimator:
         homes = np.flatnonzero(is_listed & self._find_recent(now_s))
         cells, status = telemetry.find_cells(homes), readings.status[homes]
         is_offering, weights = record.is_offering[homes], 1.0 - is_reachable[homes]
-        online_counts = self._count_online()
+        online_counts = self._record.observer_counts
         # An online home can accept a lease at any time, even if it has refused the last one.
         return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
         if len(polled := np.flatnonzero(self._is_polled[homes])):

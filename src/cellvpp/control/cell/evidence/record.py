@@ -55,6 +55,10 @@ class EvidenceRecord:
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )
+        # A gateway repeats a cut-off polled home's report, so direct homes observe the weather.
+        has_direct_homes = telemetry.count_homes(~model.register.is_polled) > 0
+        self._is_observer = model.register.is_polled != telemetry.expand_to_homes(has_direct_homes)
+        self.observer_counts = np.zeros(len(telemetry.home_counts), np.int64)  # of the online ones
         self.link_delay_s = 0.0  # the mean, one way
         self._usual_churn = _USUAL_CHURN * len(telemetry.status)
         self.round_s = -np.inf
@@ -99,6 +103,7 @@ class EvidenceRecord:
         arrays.store_leases(state, times, self.evidence)
         if has_polled_homes:
             self._record_polled_expiries(state, expiry_s)
+        self.observer_counts[:] = telemetry.count_homes((status != OFFLINE) & self._is_observer)
         self.weather.record_readings(self.evidence.readings)
         self.is_offering, self.round_s = state.limits.is_offering, now_s
         return state.limits

@@ -1,7 +1,8 @@
 """Infers the restarts of polled homes, which no telemetry shows before their next poll.
 
 Invariant: if direct homes lose their leases together, the same fraction of their polled neighbours
-may have. That is *expected* only as far as the direct homes prove to have restarted.
+may have. That is *expected* as far as the direct homes prove to have restarted, and no longer
+possible as far as they prove not to have.
 """
 
 from typing import Final
@@ -34,10 +35,15 @@ class RestartEvents:
         self._event_s, self._fractions, self._return_counts, self._restart_counts = self.columns
         self._event_s[:] = -np.inf
 
-    @property
-    def restart_probability(self) -> float:
-        """The probability that a home in the event has restarted. One restart is no event."""
-        return float(max(self._restart_counts.sum() - 1, 0) / max(self._return_counts.sum(), 1))
+    def compute_restart_probabilities(self) -> tuple[float, float]:
+        """Return the expected and the highest probability that a home in the event has restarted.
+
+        One restart is no event.
+        """
+        return_count, restart_count = self._return_counts.sum(), self._restart_counts.sum()
+        expected = max(restart_count - 1, 0) / max(return_count, 1)
+        left_count = max(self._fractions @ self._telemetry.count_homes(self._is_direct), 1)
+        return expected, max(1 - (return_count - restart_count) / left_count, expected)
 
     def record_statuses(
         self, evidence: Evidence, has_reading: BoolArray, status: UInt8Array, now_s: float
@@ -69,7 +75,7 @@ class RestartEvents:
             for gateway in telemetry.gateways.values():
                 statuses = status[gateway.homes][self._is_direct[gateway.homes]]
                 if np.count_nonzero(statuses == LEASED) < _MIN_LEASED_FRACTION * len(statuses):
-                    has_restarted[gateway.homes] = False
+                    has_returned[gateway.homes] = has_restarted[gateway.homes] = False
             self._return_counts += telemetry.count_homes(has_returned)
             self._restart_counts += telemetry.count_homes(has_restarted)
 

@@ -102,18 +102,19 @@ class PolledEstimator:
         self._lapse_change_w = (flexibility.lapse_change_w[homes] * is_leased).astype(np.float64)
         offers.polled_lapse_change_w[:] = devices.sum_by_cell(self._lapse_change_w)
         probabilities = self._record.restarts.compute_probabilities(self._record.evidence, now_s)
-        self._expected_reboots = (
-            probabilities * is_leased * self._record.restarts.restart_probability
-        )
-        self._reboot_probabilities = np.where(is_leased, probabilities, 1)
+        expected, highest = self._record.restarts.compute_restart_probabilities()
+        self._expected_reboots = probabilities * is_leased * expected
+        self._reboot_probabilities = np.where(is_leased, probabilities * highest, 1)
         self._record_fetches()
+        is_overdue = self._polls_s > self._fetched_s + 1.5 * self._class.renewal_s
+        self.responses.record_gaps(is_overdue | (self._reboot_probabilities > 0), now_s)
         self.responses.update_gains(1 - unresponsive_count / max(self._direct_device_count, 1))
         if self._telemetry.fetched_blocks is None:
             return
         read_s = self._telemetry.compute_reading_times_s()[homes]
         held = self._held_terms.clip_period(self._fetched_s, np.inf)
         terms = join_terms(self._previous_terms, held)
-        self.responses.record_readings(self._reported, terms, np.where(is_leased, read_s, np.nan))
+        self.responses.record_readings(self._reported, terms, read_s)
         self._update_device_changes()
 
     def find_block_holders(self) -> BoolArray:
@@ -307,9 +308,12 @@ class PolledEstimator:
         estimate.expected_w[:] += sum_by_cell(expected_w)
         estimate.common_w[:] += self._sum_spans_w(change_w * probabilities - expected_w)
         estimate.common_w[:] += self._sum_spans_w(-expected_w)
-        # Its sun and its charger may have changed since its reading.
-        reach_w = self._record.evidence.leases.lapse_range_w[:, homes]
-        reach_w = (reach_w - split_by_side(self._lapse_change_w).T).clip(0)
+        # Its sun and its charger may have changed since its reading, as for an offline home.
+        range_w = self._record.evidence.leases.lapse_range_w[:, homes]
+        reach_w = (range_w - split_by_side(self._lapse_change_w).T).clip(0)
+        common_w = reach_w / (1 + self._record.observer_counts[self.devices.cells])
+        estimate.common_w[:] += np.column_stack([*map(sum_by_cell, common_w * probabilities)])
+        reach_w = reach_w - common_w * probabilities
         ends_w = (split_by_side(change_w).T * (1 - probabilities) + reach_w) * (probabilities > 0)
         estimate.independent_w[:] += np.column_stack([*map(sum_by_cell, ends_w)])
         # A squared span stands for four times a variance.

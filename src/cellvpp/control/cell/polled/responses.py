@@ -21,6 +21,7 @@ class ResponseMonitor:
     def __init__(self, devices: PolledDevices, lease_class: LeaseClass) -> None:
         self._devices, self._interval_s = devices, lease_class.renewal_s
         self._responses = np.full(len(devices.homes), np.nan)  # 1 or 0 once verified
+        self._gap_s = np.full(len(devices.homes), -np.inf)  # when it last may have lacked its terms
         self._main_kinds = np.where(devices.indices[BATTERY] >= 0, BATTERY, SOLAR)
         self.direct_gains = np.ones(KIND_COUNT)  # of the closed loop, without listed devices
         self.gains = np.ones(len(devices.homes))  # the expected fraction of a change that it makes
@@ -28,6 +29,10 @@ class ResponseMonitor:
     @property
     def is_verified(self) -> BoolArray:
         return np.asarray(np.isfinite(self._responses))
+
+    def record_gaps(self, may_lack_terms: BoolArray, now_s: float) -> None:
+        """A reading says nothing of a home that may have lapsed or restarted just before it."""
+        self._gap_s[may_lack_terms] = now_s
 
     def record_readings(
         self, reported: PolledPowers, terms: BlockTerms, read_s: Float64Array
@@ -40,6 +45,7 @@ class ResponseMonitor:
         )
         asked_w = np.minimum(np.abs(first_w), last_w * np.sign(first_w))
         is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
+        is_usable &= self._gap_s < read_s - self._interval_s / 2
         made_w = (measured_w.sum(axis=0) - reported.compute_power_w()) * np.sign(first_w)
         np.copyto(self._responses, made_w > asked_w / 2, where=is_usable)
 
