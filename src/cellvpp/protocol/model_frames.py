@@ -6,7 +6,8 @@
     FileFrame   ----------->               a `FileRequest`
                 <----------- FileFrame     a `FileChunk`
 
-Other gateways take a `HomeRegister` at once, so they have nothing to prepare.
+Other gateways take a `HomeRegister` at once, so they have nothing to prepare. They may send a
+`ShardQuery`, because no head polls a gateway that the active model does not use.
 """
 
 import msgspec
@@ -35,5 +36,16 @@ class FileFrame(msgspec.Struct, frozen=True, tag=True):
     message: FileRequest | FileChunk
 
 
-GatewayModelFrame = ModelStatus | FileFrame
+class ShardQuery(msgspec.Struct, frozen=True, tag=True):
+    """Asks any node for a `ShardList`."""
+
+
+class ShardList(msgspec.Struct, frozen=True, tag=True):
+    """The shards in which the asking gateway has homes, in the newest version that a node knows."""
+
+    model_version: int
+    shards: list[int]
+
+
+GatewayModelFrame = ModelStatus | FileFrame | ShardQuery
 NodeModelFrame = ModelOffer | FileFrame

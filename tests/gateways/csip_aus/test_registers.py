@@ -2,6 +2,9 @@ import pytest
 
 from cellvpp.gateways.csip_aus.access import ClientAccess
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.homes import HomeTable
+from cellvpp.gateways.csip_aus.uplink import Uplink
+from cellvpp.protocol.model_frames import ShardList
 from checks.harness.csip_aus import CLIENT, OTHER_CLIENT, Gateway, create_register, encode_device
 
 DEVICE = "C" * 40
@@ -74,3 +77,29 @@ def test_registered_client_of_a_home_in_no_register_is_served_a_default_without_
     base = gateway.get_default().DERControlBase_
     assert [base.opModExpLimW.value, base.opModImpLimW.value, base.opModGenLimW.value] == [0] * 3
     assert not gateway.list_controls()
+
+
+@pytest.mark.parametrize(
+    ("version", "shard_ids", "expected_w"),
+    [(60_000_000, [], 0), (60_000_000, [0], 1500), (0, [], 1500)],
+)
+def test_gateway_that_a_later_model_does_not_use_lowers_its_defaults(
+    tmp_path, version, shard_ids, expected_w
+):
+    gateway = Gateway(tmp_path)
+    gateway.send_lease(1, export_w=4000, default_export_w=1500)
+    gateway.now_s += 12
+
+    gateway.uplink.receive_shard_list(ShardList(version, shard_ids), gateway.now_s)
+
+    assert gateway.get_default().DERControlBase_.opModExpLimW.value == expected_w
+
+
+def test_restarted_gateway_without_a_home_starts_to_serve():
+    homes = HomeTable()
+    uplink = Uplink(homes, boot_id=1)
+
+    uplink.receive_shard_list(ShardList(2, [0]), 0.0)
+    assert not homes.has_terms
+    uplink.receive_shard_list(ShardList(2, []), 0.0)
+    assert homes.has_terms

@@ -114,7 +114,7 @@ class HomeTable:
     """A home keeps its row across shards and model versions."""
 
     def __init__(self) -> None:
-        self.terms = LeaseClass()  # of the active model, once `has_terms`
+        self.terms = LeaseClass()  # of the active model, once `has_terms`, if it has such homes
         self.has_terms = False
         self.rows = _INITIAL_ROW[:0]
         self.index_by_name: dict[str, int] = {}  # polled homes only

@@ -21,6 +21,7 @@ from cellvpp.gateways.csip_aus.server import HttpServer
 from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.uplink import Uplink
 from cellvpp.protocol.gateway_frames import HeadFrame, HomeRegister
+from cellvpp.protocol.model_frames import ShardList, ShardQuery
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import defer_info_records
 from cellvpp.runtime.process.tuning import tune_interpreter
@@ -29,6 +30,7 @@ from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
 
 METER_CHECK_INTERVAL_S: Final = 0.05
 CLIENT_TABLE_CHECK_INTERVAL_S: Final = 1.0
+SHARD_QUERY_INTERVAL_S: Final = 4.0
 FIRST_LEASE_TIMEOUT_S: Final = 20.0
 WARNING_INTERVAL_S: Final = 60.0
 
@@ -49,7 +51,7 @@ class NodeConnections:
         self._transport = Transport(
             endpoint._replace(dial_addresses=addresses),
             self,
-            {"node": HeadFrame | NodeAddress},
+            {"node": HeadFrame | NodeAddress | ShardList},
             {"node": is_bulk_frame},
         )
 
@@ -57,6 +59,7 @@ class NodeConnections:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._transport.run())
             tasks.create_task(self._announced_nodes.store_changes())
+            tasks.create_task(self._query_shards())
             while True:
                 await asyncio.sleep(METER_CHECK_INTERVAL_S)
                 for node_id, frame in self._uplink.pop_due_readings(read_monotonic_s()):
@@ -66,6 +69,8 @@ class NodeConnections:
         if isinstance(message, NodeAddress):
             self._transport.dial_node(message)
             self._announced_nodes.add_node(message)
+        elif isinstance(message, ShardList):
+            self._uplink.receive_shard_list(message, read_monotonic_s())
         elif replies := self._uplink.receive_frame(peer.id, message, read_monotonic_s()):
             self._transport.send_messages(peer, replies)
         elif isinstance(message, HomeRegister):
@@ -76,6 +81,12 @@ class NodeConnections:
 
     def handle_disconnect(self, peer: Peer) -> None:
         """Leases expire by time alone."""
+
+    async def _query_shards(self) -> None:
+        while True:
+            await asyncio.sleep(SHARD_QUERY_INTERVAL_S)
+            for peer in self._transport.list_peers():
+                self._transport.send_messages(peer, [ShardQuery()])
 
 
 async def serve_gateway(

@@ -21,6 +21,7 @@ from cellvpp.protocol.gateway_frames import (
     Setpoints,
     check_lengths,
 )
+from cellvpp.protocol.model_frames import ShardList
 
 # Shards activate a model at different times. A home that moves keeps its name in between.
 _OLD_REGISTER_TIMEOUT_S: Final = 8.0
@@ -76,6 +77,12 @@ class Uplink:
             return self._answer_setpoints(node_id, frame, register, now_s)
         self._accept_envelopes(frame, register)
         return []
+
+    def receive_shard_list(self, frame: ShardList, now_s: float) -> None:
+        """If no head will poll this gateway, no ledger charges its clients' defaults any more."""
+        if not frame.shards:
+            self._remove_old_registers(frame.model_version, now_s)
+            self._homes.has_terms = True
 
     def pop_due_readings(self, now_s: float) -> list[tuple[int, FieldFrame]]:
         """Return each `MeterReading` that is due, with the id of its node."""

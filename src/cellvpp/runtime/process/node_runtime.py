@@ -24,7 +24,13 @@ from cellvpp.model.topology import DISPATCHER_GROUP, Topology
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.protocol.history import HistoryMessage, HistoryPacket
 from cellvpp.protocol.messages import FileRequest, NodeMessage, is_bulk
-from cellvpp.protocol.model_frames import FileFrame, GatewayModelFrame, ModelStatus
+from cellvpp.protocol.model_frames import (
+    FileFrame,
+    GatewayModelFrame,
+    ModelStatus,
+    ShardList,
+    ShardQuery,
+)
 from cellvpp.protocol.operator_log import CopyMessage
 from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
 from cellvpp.protocol.views import NodeStatus, Status
@@ -288,9 +294,13 @@ class NodeRuntime(Driver):
             await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
 
     def _answer_model_frame(self, peer: Peer, frame: GatewayModelFrame) -> None:
-        if peer.id not in self.node.settings.simulated_gateway_ids:
+        if isinstance(frame, ShardQuery):
+            index = self.node.settings.topology.index
+            shard_ids = [shard.id for shard in index.shards if peer.id in shard.gateway_ids]
+            self._send_messages(peer, [ShardList(index.version, shard_ids)])
+        elif peer.id not in self.node.settings.simulated_gateway_ids:
             raise ProtocolError(f"{peer.name} is not simulated, so it may not read the model")
-        if isinstance(frame, ModelStatus):
+        elif isinstance(frame, ModelStatus):
             offer = self.node.activator.answer_gateway(peer.id, frame, self.clock())
             self._send_messages(peer, [offer])
         elif isinstance(frame.message, FileRequest) and (
