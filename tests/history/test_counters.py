@@ -171,3 +171,27 @@ def test_spool_of_0_5_0_is_summed_together_with_new_samples(tmp_path):
         files.create_file("samples/0", *span_s, content, "sample")
     rows = sum_samples(tmp_path, samples[20:])
     assert rows.select("net_export_wh", "observed_s").rows() == 3 * [(300, 300)]
+
+
+def test_energy_before_an_offline_reset_is_unobserved_in_either_history(tmp_path):
+    """No reading shows what a home used between its last one and its reset."""
+    idle_w, loaded_w = np.full((2, 1000), 3600)
+    loaded_w[420:480] = -7200
+    histories = []
+    for power_w in idle_w, loaded_w:
+        options = {"offline_s": range(410, 510, 10)}
+        before = create_samples(power_w, **options)
+        after = create_samples(
+            power_w, initial_ws=-power_w[:500].sum(), epoch=lambda _: 8, **options
+        )
+        histories.append(before[:45] + after[45:])
+    assert ENCODER.encode(histories[0]) == ENCODER.encode(histories[1])
+    assert (sum_periods_wh(idle_w)[1], sum_periods_wh(loaded_w)[1]) == (300, 120)
+
+    rows = sum_samples(tmp_path, histories[0])
+
+    assert rows.select("observed_s", "net_export_wh", "backfill_net_export_wh").rows() == [
+        (300, 300, 0),
+        (200, 200, 0),
+        (300, 300, 0),
+    ]
