@@ -21,6 +21,7 @@ from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
 from cellvpp.numerics.arrays import KIND_COUNT
+from cellvpp.numerics.least_squares import solve_interval_least_squares
 from cellvpp.numerics.narrowing import compile_narrowing_kernels
 from cellvpp.protocol import gateway_frames as protocol
 from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
@@ -64,12 +65,13 @@ def compile_kernels(phase_count: int) -> None:
                     node.receive_from_gateway(gateway_id, answer, now_s)
             if output.has_background_work:
                 node.run_background(now_s)
-    # Only the closed loop compares device readings with setpoints.
+    # Only the closed loop compares device readings with setpoints, and shapes pulses.
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
     no_homes, table = np.zeros(0, np.bool_), DeviceTable(start, start, empty)
     readings = DeviceReadings(empty, empty, empty, empty, no_homes, no_homes)
     ComplianceMonitor(table).record_readings(readings, np.zeros(KIND_COUNT, np.bool_))
     compile_transfer_kernel()
+    solve_interval_least_squares(np.ones((1, 1)), np.ones(1), np.ones(1), np.zeros(1))
 
 
 def _answer_frame(

@@ -17,13 +17,13 @@ from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking.division import Command
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.log_clock import Instant
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.share_link import Deadlines, create_deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
-from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
 from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
@@ -42,6 +42,7 @@ from cellvpp.protocol.messages import Outcome, Shares
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval, so that the reading precedes the next
 _ANSWER_POINT: Final = 0.8  # of `retry_s`, so that an outcome precedes the dispatcher's retry
+_PULSE_DELAY_S: Final = 0.25  # by which homes end a pulse late on average, at a control step
 
 
 @dataclass
@@ -63,6 +64,7 @@ class ActiveDispatch:
     revision: int = 0
     goal_w: int = 0
     sent_s: float = 0.0
+    pulse_s: float = 0.0
     is_final: dict[int, bool | None] = field(default_factory=dict)  # by gateway; None if silent
     is_committing: bool = False  # the next revision
     is_outcome_due: bool = True
@@ -212,24 +214,24 @@ class DispatchLoop:
         due_s = self._compute_due_s(
             message.terms, context.now_s + context.timing.dispatch_interval_s
         )
-        band_w = self._tracker.plan_commands(total_w, message.present, due_s)
+        command = self._tracker.plan_command(total_w, message.present, due_s, deadlines.expiry_s)
         time, duration_s = context.create_log_time(), deadlines.expiry_s - context.now_s
         terms = CommandTerms(
-            time, duration_s, message.present, total_w, 0, message.terms.correction
+            time, duration_s, message.present, total_w, 0, message.terms.correction, command.pulse
         )
         entry = AcceptedShares(
             message.sequence,
             message.present,
             share_w,
             terms=message.terms,
-            band_w=band_w,
+            band_w=command.band_w,
             has_prompt_answers=self._tracker.has_prompt_answers,
             command=terms,
         )
 
         def send_shares() -> None:
             self._start_dispatch(
-                self._create_dispatch(entry, terms, context.now_s, deadlines), band_w
+                self._create_dispatch(entry, terms, context.now_s, deadlines), command
             )
 
         context.commit(entry, send_shares)
@@ -243,16 +245,18 @@ class DispatchLoop:
             return
         active = self._create_dispatch(shares, logged[-1][0], started_s, deadlines)
         due_s = self._compute_due_s(shares.terms, active.end_s)
-        band_w = self._tracker.plan_commands(active.goal_w, active.addressed, due_s)
+        command = self._tracker.plan_command(
+            active.goal_w, active.addressed, due_s, deadlines.expiry_s
+        )
 
         def send_shares() -> None:
             message, self._deferred_shares, self._is_resuming = self._deferred_shares, None, False
-            self._start_dispatch(active, band_w)
+            self._start_dispatch(active, command)
             if message:
                 self.handle_shares(message)
 
         self._is_resuming = True
-        self._context.commit(self._create_revision(active, 0, band_w, deadlines), send_shares)
+        self._context.commit(self._create_revision(active, 0, command, deadlines), send_shares)
 
     def _create_dispatch(
         self, shares: AcceptedShares, terms: CommandTerms, started_s: float, deadlines: Deadlines
@@ -271,23 +275,24 @@ class DispatchLoop:
         active.goal_w = self._compute_goal_w(active)
         return active
 
-    def _start_dispatch(self, active: ActiveDispatch, band_w: Int32Array) -> None:
+    def _start_dispatch(self, active: ActiveDispatch, command: Command) -> None:
         if self._context.now_s > active.deadlines.start_s:
             return
         if self.active and not self._tracker.is_learning:
             self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
         self.active, active.started_s = active, self._context.now_s
-        self._send_commands(active, band_w)
+        self._send_commands(active, command)
 
     def _create_revision(
-        self, active: ActiveDispatch, revision: int, band_w: Int32Array, deadlines: Deadlines
+        self, active: ActiveDispatch, revision: int, command: Command, deadlines: Deadlines
     ) -> AcceptedRevision:
         terms = CommandTerms(
             self._context.create_log_time(),
             deadlines.expiry_s - self._context.now_s,
             *(active.addressed, active.share_w, active.stranded_w, active.correction),
+            command.pulse,
         )
-        return AcceptedRevision(active.shares.sequence, revision, band_w, terms)
+        return AcceptedRevision(active.shares.sequence, revision, command.band_w, terms)
 
     def _convert_logged_expiry(self) -> Instant:
         """Return the expiry of the newest logged command."""
@@ -307,7 +312,7 @@ class DispatchLoop:
         self._tracker.record_share(active.share_w)
         interval_s = context.timing.dispatch_interval_s
         due_s = self._compute_due_s(message.terms, context.now_s + interval_s)
-        band_w = self._tracker.plan_commands(goal_w, active.addressed, due_s)
+        command = self._tracker.plan_command(goal_w, active.addressed, due_s, deadlines.expiry_s)
 
         def send_revision() -> None:
             active.revision, active.is_committing = entry.revision, False
@@ -319,11 +324,11 @@ class DispatchLoop:
                 0,
                 True,
             )
-            self._send_commands(active, band_w)
+            self._send_commands(active, command)
             self._apply_correction(message)
 
         active.is_committing = True
-        entry = self._create_revision(active, active.revision + 1, band_w, deadlines)
+        entry = self._create_revision(active, active.revision + 1, command, deadlines)
         context.commit(entry, send_revision)
 
     def _may_revise(self, active: ActiveDispatch) -> bool:
@@ -367,8 +372,8 @@ class DispatchLoop:
             return
         tracker, goal_w = self._tracker, self._compute_goal_w(active)
         due_s = self._compute_due_s(active.shares.terms, active.end_s)
-        band_w = tracker.plan_commands(goal_w, active.addressed, due_s)
-        change_w = clipped_w + tracker.compute_step_w(band_w)
+        command = tracker.plan_command(goal_w, active.addressed, due_s, active.deadlines.expiry_s)
+        change_w = clipped_w + tracker.compute_step_w(command)
         if not is_material_change(change_w, goal_w, len(self._shard.homes)):
             return
         inputs = active.correction, self._offering.offered_s
@@ -376,24 +381,23 @@ class DispatchLoop:
         def send_revision() -> None:
             active.revision, active.goal_w, active.is_committing = entry.revision, goal_w, False
             self._request_outcome(active)
-            self._send_commands(active, band_w)
+            self._send_commands(active, command)
             if inputs != (active.correction, self._offering.offered_s):
                 self.handle_new_offers()
 
         active.is_committing = True
-        entry = self._create_revision(active, active.revision + 1, band_w, active.deadlines)
+        entry = self._create_revision(active, active.revision + 1, command, active.deadlines)
         self._context.commit(entry, send_revision)
 
-    def _send_commands(self, active: ActiveDispatch, band_w: Int32Array) -> None:
+    def _send_commands(self, active: ActiveDispatch, command: Command) -> None:
         context, tracker, expiry_s = self._context, self._tracker, active.deadlines.expiry_s
-        self._offering.replace_setpoints(band_w, active.addressed, expiry_s, tracker.is_learning)
+        self._offering.replace_setpoints(command, active.addressed, expiry_s, tracker.is_learning)
         self._offering.record.record_setpoints_id(active.lease_id, active.addressed)
         active.sent_s, requests = context.now_s, self._telemetry.list_requests()
         active.is_final = {gateway.id: None for gateway, _ in requests if gateway.is_responsive}
+        active.pulse_s = command.pulse.duration_s - _PULSE_DELAY_S if command.pulse else 0.0
         self._send_frames(active, active.addressed, active.revision)
-        # Feedback compares each cell's reading with its own command.
-        band_w = locate_charging(self._telemetry.table, band_w, self._offering.setpoints_w)
-        tracker.record_command(band_w, active.addressed, expiry_s)
+        tracker.record_command(command, active.addressed, expiry_s)
         self._send_outcome(active)
 
     def _send_frames(
@@ -407,6 +411,7 @@ class DispatchLoop:
         deadline_s = active.sent_s + timing.report_cutoff_s - timing.retry_s / 2
         if active is not self.active or revision != active.revision or context.now_s >= deadline_s:
             return
+        pulse_w = self._offering.pulse_w
         for gateway, request in self._telemetry.list_requests():
             if active.is_final.get(gateway.id, True) is None:
                 if context.now_s > active.sent_s:
@@ -420,6 +425,8 @@ class DispatchLoop:
                     addressed[gateway.cells].view(np.uint8),
                     self._offering.setpoints_w[gateway.devices],
                     revision,
+                    pulse_w=None if pulse_w is None else pulse_w[gateway.devices],
+                    pulse_s=active.pulse_s,
                 )
                 context.send_to_gateway(gateway.id, frame)
                 if retry_count == 2 and not context.is_shed(Priority.REPLANNING):

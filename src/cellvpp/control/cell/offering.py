@@ -11,6 +11,7 @@ from cellvpp.control.cell.polled.issuer import BlockIssuer
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
+from cellvpp.control.cell.tracking.division import Command, divide_pulse
 from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.shedding import Priority
@@ -21,6 +22,7 @@ from cellvpp.market.offers import create_offers, sum_spans
 from cellvpp.market.setpoints import divide_bands
 from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Float32Array, Int32Array
 from cellvpp.protocol.forecast import create_forecast
+from cellvpp.protocol.gateway_frames import PULSE_CONTROL
 
 
 class CellOffering:
@@ -56,17 +58,24 @@ class CellOffering:
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # in force
+        self.pulse_w: Int32Array | None = None  # what devices follow before `setpoints_w`
         self._setpoint_expiry_s = np.inf
 
     @property
     def is_offering(self) -> BoolArray:
         return np.asarray(self.record.is_offering)
 
+    @property
+    def has_pulses(self) -> BoolArray:
+        """Mark the homes that follow pulses."""
+        return np.asarray(self._telemetry.capabilities & PULSE_CONTROL > 0)
+
     def update_offers(self, leases: SentLeases) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         telemetry, flexibility, now_s = self._telemetry, self.flexibility, self._context.now_s
         if now_s >= self._setpoint_expiry_s:
             self.setpoints_w, self._setpoint_expiry_s = np.zeros_like(self.setpoints_w), np.inf
+            self.pulse_w = None
         if self.offered_s == -np.inf:
             self.memory.restore_evidence(leases)
         limits, offers = self.record.record_round(leases), create_offers(len(telemetry.home_counts))
@@ -105,15 +114,20 @@ class CellOffering:
         setpoints_w: Int32Array = self.setpoints_w[devices] * has_setpoints
         return setpoints_w + self.polled.device_changes_w[devices] if self.polled else setpoints_w
 
+    def list_least_setpoints_w(self) -> Int32Array:
+        """Return the change that both the pulse and the held setpoints ask of each device."""
+        held_w, pulse_w = self.setpoints_w, self.pulse_w
+        return held_w if pulse_w is None else held_w.clip(pulse_w.clip(max=0), pulse_w.clip(0))
+
     def withdraw_unresponsive(self) -> None:
         powers = self._telemetry.powers
         self.offers = self.compliance.withdraw_offers(powers, self.flexibility, self.offers)
 
     def replace_setpoints(
-        self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float, has_real_chargers: bool
+        self, command: Command, is_addressed: BoolArray, expiry_s: float, has_real_chargers: bool
     ) -> None:
-        """Divide the commands `band_w`, of shape (cells, kinds), among the devices."""
-        table, flexibility = self._telemetry.table, self.flexibility
+        """Divide `command` among the devices."""
+        table, flexibility, band_w = self._telemetry.table, self.flexibility, command.band_w
         setpoints_w = divide_bands(
             band_w, self.offers.available_w, table.band_start, flexibility.device_w
         )
@@ -121,6 +135,14 @@ class CellOffering:
             setpoints_w = rotate_setpoints(table, setpoints_w, flexibility, self.offered_s)
         self.compliance.add_test_setpoints(setpoints_w)
         self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
+        self.pulse_w = None
+        if command.pulse:
+            excess_w = command.pulse.band_w - band_w
+            self.pulse_w = divide_pulse(
+                table, excess_w, setpoints_w, flexibility.device_w, self.has_pulses
+            )
+            # The range of a home that does not answer then covers both commands.
+            self.record.record_setpoints(self.pulse_w, is_addressed, expiry_s)
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
 
     def _estimate_withheld_offers(self) -> None:

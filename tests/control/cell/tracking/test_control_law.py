@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.control.cell.tracking.control_law import ControlLaw
+from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.cell.tracking.readings import ShardReading
 
@@ -15,8 +15,11 @@ def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
     law, zeros = ControlLaw(observer, HOME_COUNT), np.zeros(1)
     for now_s in range(200):
         law.record_share(SHARE_W, now_s)
-        band_w = law.compute_commands_w(SHARE_W, AVAILABLE_W, now_s, now_s + 4)[None]
-        assert abs(band_w.sum()) <= 2 * SHARE_W + 20 * HOME_COUNT
+        times = FrameTimes(now_s, now_s + 4, now_s + 12)
+        commands = law.compute_commands(SHARE_W, AVAILABLE_W, np.ones(3), times)
+        for kind_w in (commands.held_w, commands.pulse_w):
+            assert abs(kind_w.sum()) <= 2 * SHARE_W + 20 * HOME_COUNT
+        band_w = commands.held_w[None]
         observer.commands.record_command(band_w, now_s)
         change_w = meter_gain * band_w
         total_w = change_w.sum(axis=1)

@@ -11,6 +11,7 @@ from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.dispatcher.test_reporting import start_small_cluster
@@ -83,10 +84,12 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.005)
 
 
-def test_steady_target_is_short_while_setpoints_expire_on_slow_links():
+@pytest.mark.parametrize(("pulse_fraction", "lowest_mw"), [(0, -0.95), (1, -0.98)])
+def test_steady_target_is_short_while_setpoints_expire_on_slow_links(pulse_fraction, lowest_mw):
     """A home with its own controller counts their validity from a request that it sent earlier."""
     grid = GridSpec(homes=1200, cells=6, feeders=1, ev_chargers=1200)
-    cluster = VirtualCluster(Scenario(grid=grid, events=[FieldLink(at_s=0, delay_s=4.5)]))
+    field, events = FieldSettings(pulse_fraction=pulse_fraction), [FieldLink(at_s=0, delay_s=4.5)]
+    cluster = VirtualCluster(Scenario(grid=grid, field=field, events=events))
     cluster.wait_until_ready()
     cluster.run_for(30)
     cluster.start_scenario()
@@ -96,7 +99,7 @@ def test_steady_target_is_short_while_setpoints_expire_on_slow_links():
         end_s = cluster.loop.now_s + 3.95
         report = cluster.post_target(-1.0)
         cluster.run_for(end_s - cluster.loop.now_s)
-    assert -0.95 < measure_change_mw(cluster) < report.delivered_mw < -0.7
+    assert lowest_mw < measure_change_mw(cluster) < report.delivered_mw < -0.7
 
 
 @mark_known_issue("a late home may hold no setpoints, and the bound on such homes is loose")

@@ -2,33 +2,55 @@
 
 import numpy as np
 
-from cellvpp.control.cell.tracking.response import KNOTS_S
+from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve
 from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
+from cellvpp.protocol.entries import Pulse
 
 
 class CommandHistory:
-    """Steps in each band's command, oldest first. Steps that have settled are merged."""
+    """Steps in each band's command, oldest first. Steps that have settled are merged.
+
+    The end of a pulse is a step in the future, which a newer command removes.
+    """
 
     def __init__(self, cell_count: int) -> None:
         self.sent_s = np.zeros(0)
         self.steps_w = np.zeros((0, cell_count, KIND_COUNT))
-        self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps
-        self._expiry_s = np.inf  # of the newest command
+        self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps: the held commands
+        self.expiry_s = np.inf  # of the newest command
 
-    def record_command(self, band_w: Int32Array, now_s: float, expiry_s: float = np.inf) -> None:
+    def record_command(
+        self, band_w: Int32Array, now_s: float, expiry_s: float = np.inf, pulse: Pulse | None = None
+    ) -> None:
         self.record_expiry(now_s)
-        self._append_step(band_w, now_s)
-        self._expiry_s = expiry_s
+        self._append_step(pulse.band_w if pulse else band_w, now_s)
+        if pulse:
+            self._append_step(band_w, min(now_s + pulse.duration_s, max(expiry_s, now_s)))
+        self.expiry_s = expiry_s
 
     def record_expiry(self, now_s: float) -> None:
         """Add the step to zero, if the newest command has expired by `now_s`."""
-        if self._expiry_s <= now_s and self.band_w.any():
-            self._append_step(np.zeros_like(self.band_w), max(self._expiry_s, self.sent_s[-1]))
+        if self.expiry_s <= now_s and self.band_w.any():
+            self._append_step(np.zeros_like(self.band_w), max(self.expiry_s, self.sent_s[-1]))
 
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
         weights = np.ones(len(self.band_w)) if is_counted is None else is_counted.astype(np.float64)
         return weights @ self.steps_w
+
+    def sum_commands_w(self, time_s: float) -> Float64Array:
+        """Return each kind's command at `time_s`, which is a pulse while that lasts."""
+        return np.asarray((self.sent_s <= time_s) @ self.sum_steps_w())
+
+    def predict_kinds_w(
+        self, curve: ResponseCurve, times_s: Float64Array, end_s: float = np.inf
+    ) -> Float64Array:
+        """Return each kind's power at `times_s` (times, kinds), if all commands end at `end_s`."""
+        is_sent = self.sent_s <= end_s
+        steps_w = self.sum_steps_w()[is_sent]
+        fractions = curve.compute_fractions(times_s[:, None] - self.sent_s[is_sent, None])
+        ended_w = curve.compute_fractions(times_s - end_s) * steps_w.sum(axis=0)
+        return np.asarray(np.einsum("tsk,sk->tk", fractions, steps_w) - ended_w)
 
     def compute_range_w(self, from_s: float) -> Float64Array:
         """Return each cell's largest command since `from_s`, up and down: (cells, 2)."""
@@ -51,7 +73,9 @@ class CommandHistory:
 
     def _append_step(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
         first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
-        steps_w = np.concatenate([self.steps_w[first:], [band_w - self.band_w]])
+        stop = int(np.searchsorted(self.sent_s, now_s, side="right"))
+        present_w = self.band_w - self.steps_w[stop:].sum(axis=0)
+        steps_w = np.concatenate([self.steps_w[first:stop], [band_w - present_w]])
         steps_w[0] += self.steps_w[:first].sum(axis=0)
-        self.sent_s, self.steps_w = np.append(self.sent_s[first:], now_s), steps_w
+        self.sent_s, self.steps_w = np.append(self.sent_s[first:stop], now_s), steps_w
         self.band_w = band_w.astype(np.float64)

@@ -1,53 +1,50 @@
-"""Splits a shard's share by speed: slow kinds take their part of it, and batteries the rest.
+"""Turns a shard's share into the goal of its next frame. `shaping.py` chooses the commands.
 
-Solar and batteries each get the command that brings the predicted power to its goal at their own
-horizon. Chargers get their goal without overdrive, which would switch them more often.
-
-Any command may be the last that the devices receive. So the *held* power, which they reach if the
-commands stay until they expire, is between zero and the share, even if that delays the share.
+Once they have settled, the kinds divide the share in merit order. Until then, batteries cover what
+the slow kinds have yet to deliver, and solar is overdriven if batteries cannot. While the share
+grows, the slow kinds start early, so that batteries keep some room.
 """
 
 from collections import deque
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.control.cell.tracking.observer import PlantObserver
-from cellvpp.market.clearing import compute_tolerance_w
+from cellvpp.control.cell.tracking.shaping import Goal, KindCommands, shape_commands
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, compute_tolerance_w
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
-from cellvpp.protocol.timing import Timing
 
-_SLOW_KINDS: Final = [EV_CHARGER, SOLAR]
-# By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
+# By kind, the part of a step that is achieved at its horizon.
 _HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])
 _SHARE_WINDOW_S: Final = 120.0  # about one swing of a regulation signal
 # Feedback is bounded by this fraction of the largest share in the window, plus a power per home.
 _MAX_FEEDBACK_FRACTION: Final = 0.35
 _MAX_FEEDBACK_HOME_W: Final = 20.0
 _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever the meters say
-# Charging headroom covers the share's mean movement in this many horizons of solar.
-_HEADROOM_HORIZON_COUNT: Final = 4.0
-_MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
+# The errors of a prediction grow with the overdrive, so solar's is at most this part of that bound.
+_MAX_SOLAR_OVERDRIVE: Final = 0.2
+_SETTLING_S: Final = 40.0  # after which a share's commands have no effect
+_HOME_DEVIATION: Final = 1.0  # of the fraction of its part of a step that one home has achieved
+_DEVIATION_AGES_S: Final = np.array([0.0, 6])  # after the due time
 _PROBE_HOME_W: Final = 8.0  # above the meters' noise, and near the tolerance if it is offset badly
 _PROBE_DURATION_S: Final = 30.0  # twice the slowest response
-_RELEASE_DELAY_S: Final = (
-    4.0  # the mean dead time of solar, for which it follows an expired command
-)
-_EXCHANGE_ITERATION_COUNT: Final = 4  # each leaves the ratio of solar's response to the batteries'
+
+
+class FrameTimes(NamedTuple):
+    sent_s: float
+    due_s: float  # when the power should be the share
+    expiry_s: float
 
 
 class ControlLaw:
     """Reads the observer, and keeps only the recent shares and the end of the probe."""
 
-    def __init__(
-        self,
-        observer: PlantObserver,
-        home_count: int,
-        validity_s: float = Timing().target_validity_s,
-    ) -> None:
+    def __init__(self, observer: PlantObserver, home_count: int) -> None:
         self._observer, self._home_count = observer, home_count
-        self._hold_s = validity_s + _RELEASE_DELAY_S
+        # The response of a few devices is no smooth curve.
+        self._sampling_deviation = _HOME_DEVIATION / max(home_count, 1) ** 0.5
         self.recent_shares: deque[tuple[float, float]] = deque()  # (time_s, share_w)
         self.probe_end_s = -np.inf  # set it to infinity to start a probe
 
@@ -56,81 +53,66 @@ class ControlLaw:
         while self.recent_shares[0][0] < now_s - _SHARE_WINDOW_S:
             self.recent_shares.popleft()
 
-    def compute_commands_w(
-        self, share_w: float, available_w: Int64Array, now_s: float, due_s: float
-    ) -> Float64Array:
-        """Return a command per kind, inside `available_w` (2, kinds), for `share_w` at `due_s`."""
-        observer = self._observer
-        horizons_s = observer.model.compute_rise_times_s(_HORIZON_FRACTIONS)
+    def compute_commands(
+        self,
+        share_w: float,
+        available_w: Int64Array,
+        pulse_fractions: Float64Array,
+        times: FrameTimes,
+    ) -> KindCommands:
+        """Return commands for `share_w`, inside `available_w` (2, kinds).
+
+        `pulse_fractions` (kinds,) are the parts of those offers that follow pulses.
+        """
+        model, history, now_s = self._observer.model, self._observer.commands, times.sent_s
+        horizons_s = model.compute_rise_times_s(_HORIZON_FRACTIONS)
         goal_w = share_w - self._compute_feedback_w(share_w, now_s)
-        headroom_w = self._compute_headroom_w(horizons_s, available_w)
         probe_w = self._compute_probe_w(share_w, available_w, now_s)
-        goals_w = _split_goal(goal_w, available_w * observer.model.gains, headroom_w)
-        horizons_s = np.maximum(horizons_s, due_s - now_s)
-        fractions = observer.model.compute_fractions(horizons_s)  # (horizons, kinds)
-        previous_w = observer.commands.band_w.sum(axis=0)
-        commands_w: Float64Array = previous_w.copy()
-        commands_w[EV_CHARGER] = goals_w[EV_CHARGER] / observer.model.gains[EV_CHARGER]
-        for kind in (SOLAR, BATTERY):
-            predicted_w = observer.predict_kinds_w(now_s + horizons_s[kind])
-            predicted_w += fractions[kind] * (commands_w - previous_w)
-            if kind == BATTERY:
-                if now_s < due_s < now_s + horizons_s[kind]:
-                    # Offsetting what the slow kinds add after `due_s` would miss the share then.
-                    predicted_w[_SLOW_KINDS] = observer.predict_kinds_w(due_s)[_SLOW_KINDS]
-                error_w = goal_w - predicted_w.sum()
-            elif goals_w[SOLAR] < probe_w:
-                error_w = (goals_w - predicted_w)[_SLOW_KINDS].sum()
-            else:
-                error_w = probe_w - predicted_w[SOLAR]
-            step_w = error_w / max(fractions[kind, kind], _HORIZON_FRACTIONS[kind] / 2)
-            commands_w[kind] = np.clip(
-                previous_w[kind] + step_w, -available_w[DOWN, kind], available_w[UP, kind]
-            )
-        bound_w = _MAX_COMMAND_RATIO * (self._find_largest_share_w(share_w) + headroom_w - probe_w)
+        lead_w = self._predict_growth_w(share_w, horizons_s[SOLAR] - horizons_s[BATTERY])
+        goals_w = _split_goal(goal_w, available_w * model.gains, lead_w, probe_w)
+        bound_w = _MAX_COMMAND_RATIO * (self._find_largest_share_w(share_w) - probe_w)
         bound_w += _MAX_FEEDBACK_HOME_W * self._home_count
-        limits_w = np.array([-available_w[DOWN], available_w[UP]]).clip(-bound_w, bound_w)
-        commands_w = commands_w.clip(*limits_w)
-        # Solar is not curtailed beyond its goal to offset batteries, and it keeps the probe.
-        solar_w = commands_w[SOLAR], goals_w[SOLAR] / observer.model.gains[SOLAR], probe_w
-        limits_w[:, SOLAR] = np.clip([min(solar_w), max(solar_w[0], probe_w)], *limits_w[:, SOLAR])
+        limits_w = np.array([available_w[UP], -available_w[DOWN]]).clip(-bound_w, bound_w)
+        steady_w = (goals_w / model.gains).clip(limits_w[DOWN], limits_w[UP])
+        overdrive_w = _MAX_SOLAR_OVERDRIVE * bound_w
+        limits_w[DOWN, SOLAR] = max(limits_w[DOWN, SOLAR], steady_w[SOLAR] - overdrive_w)
+        if model.is_instant:
+            return KindCommands(steady_w, steady_w, 0.0)
+        curve = model.create_curve()
+        # The command that, if it stays, brings solar to its goal at its horizon.
+        ended_w = history.predict_kinds_w(curve, now_s + horizons_s[None], now_s)[0, SOLAR]
+        fraction = curve.compute_fractions(horizons_s)[SOLAR]
+        solar_w = (goals_w[SOLAR] - ended_w) / max(fraction, _HORIZON_FRACTIONS[SOLAR] / 2)
         # The range includes half of a target's tolerance, and the probe.
         margin_w = float(compute_tolerance_w(share_w, self._home_count)) / 2
-        range_w = np.array([min(share_w, 0) - margin_w + probe_w, max(share_w, 0) + margin_w])
-        range_w += goal_w - share_w
-        return self._limit_held_power(commands_w, range_w, limits_w, fractions[BATTERY], now_s)
+        margins_w = np.array([probe_w - margin_w, margin_w]) + goal_w - share_w
+        recent_w = [each for time_s, each in self.recent_shares if time_s > now_s - _SETTLING_S]
+        recent_range_w = _span_powers(share_w, *recent_w)
+        due_s = max(times.due_s - now_s, horizons_s[BATTERY])
+        deviations = model.compute_fraction_deviations(due_s + _DEVIATION_AGES_S)
+        goal = Goal(
+            power_w=float(steady_w @ model.gains),
+            due_s=due_s,
+            period_s=max(due_s, CORRECTION_PERIOD_S),
+            expiry_s=max(times.expiry_s - now_s, 0),
+            range_w=margins_w + _span_powers(share_w),
+            outer_range_w=np.where(recent_range_w, margins_w + recent_range_w, [-np.inf, np.inf]),
+            steady_w=steady_w,
+            solar_w=float(np.clip(solar_w, limits_w[DOWN, SOLAR], limits_w[UP, SOLAR])),
+            limits_w=limits_w,
+            deviations=np.hypot(deviations.max(axis=0), self._sampling_deviation),
+            pulse_fractions=pulse_fractions,
+        )
+        return shape_commands(history, curve, goal, now_s)
 
-    def _limit_held_power(
-        self,
-        commands_w: Float64Array,
-        range_w: Float64Array,
-        limits_w: Float64Array,
-        fractions: Float64Array,
-        now_s: float,
-    ) -> Float64Array:
-        """Change `commands_w`, within `limits_w` (2, kinds), until the held power is in `range_w`.
-
-        Batteries first replace solar, which keeps the power at the batteries' horizon. `fractions`
-        (kinds,) is the response at that horizon.
-        """
-        observer, limited_w = self._observer, commands_w.copy()
-        (gains,) = observer.model.compute_fractions(np.array([self._hold_s]))
-        offset_w = observer.predict_kinds_w(now_s + self._hold_s).sum()
-        offset_w -= gains @ observer.commands.band_w.sum(axis=0)
-
-        def remove_excess(kind: int) -> None:
-            held_w = offset_w + gains @ limited_w
-            step_w = (np.clip(held_w, *range_w) - held_w) / gains[kind]
-            limited_w[kind] = np.clip(limited_w[kind] + step_w, *limits_w[:, kind])
-
-        ratio = fractions[SOLAR] / max(fractions[BATTERY], _HORIZON_FRACTIONS[BATTERY] / 2)
-        for _ in range(_EXCHANGE_ITERATION_COUNT):
-            remove_excess(SOLAR)
-            battery_w = commands_w[BATTERY] - ratio * (limited_w - commands_w)[SOLAR]
-            limited_w[BATTERY] = np.clip(battery_w, *limits_w[:, BATTERY])
-        for kind in (SOLAR, BATTERY, EV_CHARGER):
-            remove_excess(kind)
-        return limited_w
+    def _predict_growth_w(self, share_w: float, lag_s: float) -> float:
+        """Extrapolate the shares over `lag_s`, if their last two steps were away from zero."""
+        if len(self.recent_shares) < 3:
+            return 0.0
+        steps_s, steps_w = np.diff(np.array(self.recent_shares)[-3:].T)
+        slopes_w_per_s = steps_w / steps_s.clip(CORRECTION_PERIOD_S)
+        growth_w = max(lag_s, 0) * np.clip(0, slopes_w_per_s.min(), slopes_w_per_s.max())
+        return float(np.clip(growth_w, min(share_w, 0), max(share_w, 0)))
 
     def _find_largest_share_w(self, share_w: float) -> float:
         return max([abs(share_w), *(abs(recent_w) for _, recent_w in self.recent_shares)])
@@ -149,23 +131,23 @@ class ControlLaw:
         bound_w += _MAX_FEEDBACK_HOME_W * self._home_count
         return min(max(self._observer.compute_residual_w(now_s), -bound_w), bound_w)
 
-    def _compute_headroom_w(self, horizons_s: Float64Array, available_w: Int64Array) -> float:
-        """Charging headroom costs curtailment, so a constant share gets none."""
-        if len(self.recent_shares) < 2:
-            return 0.0
-        times_s, shares_w = np.array(self.recent_shares).T
-        speed_w_per_s = np.abs(np.diff(shares_w)).sum() / max(np.ptp(times_s), 1)
-        lag_s = max(horizons_s[SOLAR] - horizons_s[BATTERY], 0)
-        limit_w = min(
-            _MAX_HEADROOM_FRACTION * available_w[DOWN, SOLAR], available_w[:, BATTERY].sum() / 2
-        )
-        return float(min(_HEADROOM_HORIZON_COUNT * lag_s * speed_w_per_s, limit_w))
+
+def _span_powers(*powers_w: float) -> Float64Array:
+    return np.array([min(0, *powers_w), max(0, *powers_w)])
 
 
-def _split_goal(goal_w: float, achievable_w: Float64Array, headroom_w: float) -> Float64Array:
-    """Split `goal_w` in merit order, with batteries `headroom_w` above their lowest power."""
-    lowest_w, goals_w = -achievable_w[DOWN], np.zeros(achievable_w.shape[1])
-    lowest_w[BATTERY] += headroom_w
-    for kind in range(len(goals_w)):
-        goals_w[kind] = min(max(goal_w - goals_w.sum(), lowest_w[kind]), achievable_w[UP, kind])
+def _split_goal(
+    goal_w: float, achievable_w: Float64Array, lead_w: float, probe_w: float
+) -> Float64Array:
+    """Give the slow kinds their parts of `goal_w + lead_w` in merit order, and batteries the rest.
+
+    Solar gets at least the curtailment `probe_w`.
+    """
+    goals_w = np.zeros(achievable_w.shape[1])
+    for kind in (BATTERY, EV_CHARGER, SOLAR):
+        remaining_w = goal_w + lead_w - goals_w.sum()
+        goals_w[kind] = min(max(remaining_w, -achievable_w[DOWN, kind]), achievable_w[UP, kind])
+    if probe_w:
+        goals_w[SOLAR] = min(goals_w[SOLAR], probe_w)
+    goals_w[BATTERY] = goal_w - goals_w[EV_CHARGER] - goals_w[SOLAR]
     return goals_w

@@ -46,7 +46,8 @@ class TrackerMemory:
         sent_s = -math.inf
         for terms, band_w in state.commands:
             sent_s = max(context.convert_log_time(terms.logged_at).expected_s, sent_s)
-            observer.commands.record_command(band_w, sent_s, sent_s + terms.duration_s)
+            expiry_s = sent_s + terms.duration_s
+            observer.commands.record_command(band_w, sent_s, expiry_s, terms.pulse)
         if state.tracking:
             self._restore_state(state.tracking)
 

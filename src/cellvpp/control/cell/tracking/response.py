@@ -9,7 +9,7 @@ Each *candidate* curve has a Kalman filter for its gain, and a weight from its p
 first readings select the candidates, which gives the end of a response before any has shown it.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -30,6 +30,7 @@ NORMAL_QUANTILE: Final = 3.29  # two-sided, for the 99.9% of a report's range
 # Only mean delays are known. Those of the homes are assumed to be uniform within 70% of the mean.
 _DELAY_FACTORS: Final = np.linspace(0.35, 1.65, 13)
 _RISE_TIMES_S: Final = np.arange(0, 30, 0.25)
+_CURVE_AGES_S: Final = np.array([*np.arange(0, 8, 0.25), *range(8, 32), 36, 40, 44, 60, 70.0])
 # The first candidates are instant.
 _HALF_RISE_TIMES_S, _STEEPNESSES = (
     grid.reshape(-1, 1)
@@ -56,6 +57,20 @@ def compute_knot_weights(
     return np.asarray(np.maximum(1 - np.abs(positions[:, :, None] - indices), 0).mean(axis=1))
 
 
+class ResponseCurve(NamedTuple):
+    """A response with its link delays, on a grid that is cheap to evaluate many times."""
+
+    fractions: Float64Array  # (kinds, ages) at `_CURVE_AGES_S`
+
+    def compute_fractions(self, age_s: Float64Array) -> Float64Array:
+        """Return the achieved fraction of commands of `age_s`, whose last axis has the kinds."""
+        columns = [
+            np.interp(age_s[..., kind], _CURVE_AGES_S, values, left=0)
+            for kind, values in enumerate(self.fractions)
+        ]
+        return np.stack(columns, axis=-1)
+
+
 class ResponseModel:
     """`values`, of shape (kinds, knots), is the weighted mean of the candidates."""
 
@@ -66,6 +81,10 @@ class ResponseModel:
     @property
     def gains(self) -> Float64Array:
         return self.values[:, -1]
+
+    @property
+    def is_instant(self) -> bool:
+        return not self.link_delay_s and bool((self.values == 1).all())
 
     def assume_unknown_response(self) -> None:
         self._reset_candidates(_PRIOR, 1 - _GAIN_DEVIATION)
@@ -101,6 +120,9 @@ class ResponseModel:
         """Return the achieved fraction of commands of `age_s`, in shape (commands, kinds)."""
         return compute_knot_weights(age_s, self.link_delay_s) @ self.values.T
 
+    def create_curve(self) -> ResponseCurve:
+        return ResponseCurve(np.ascontiguousarray(self.compute_fractions(_CURVE_AGES_S).T))
+
     def compute_rise_times_s(self, fractions: Float64Array | float) -> Float64Array:
         """Return the time in which each kind achieves its element of `fractions` of its gain."""
         is_below = self.compute_fractions(_RISE_TIMES_S[:-1]) < fractions * self.gains
@@ -112,6 +134,11 @@ class ResponseModel:
         power_w, mean_w = _CURVES @ regressors_w.T, (self.values * regressors_w).sum(axis=1)
         variances = (self._gains * power_w - mean_w) ** 2 + self._variances * power_w**2
         return np.asarray((self._weights * variances).sum(axis=0) ** 0.5)
+
+    def compute_fraction_deviations(self, age_s: Float64Array) -> Float64Array:
+        """Return the standard deviations of `compute_fractions`."""
+        weights = compute_knot_weights(age_s, self.link_delay_s)[:, None].repeat(KIND_COUNT, axis=1)
+        return np.array([self.compute_deviations_w(each) for each in weights])
 
     def compute_spreads_w(self, regressors_w: Float64Array) -> Float64Array:
         """Return the bound on the candidates' disagreement about each kind's power."""

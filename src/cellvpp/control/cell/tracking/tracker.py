@@ -21,7 +21,8 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking import doubt
 from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceReadings
-from cellvpp.control.cell.tracking.control_law import ControlLaw
+from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
+from cellvpp.control.cell.tracking.division import Command, compute_pulse_fractions, divide_commands
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
 from cellvpp.control.cell.tracking.late_homes import (
     MAX_LINK_DELAY_S,
@@ -40,6 +41,7 @@ from cellvpp.control.cell.tracking.readings import (
 )
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.offers import DOWN, UP, split_by_side, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -50,7 +52,6 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
-    Int64Array,
 )
 from cellvpp.protocol.entries import OpenLoop
 from cellvpp.protocol.forecast import Estimate
@@ -80,9 +81,9 @@ class Tracker:
         home_counts = telemetry.home_counts.astype(np.int64)
         self._has_polled_homes = telemetry.count_homes(model.register.is_polled) > 0
         self.observer = PlantObserver(len(home_counts))
-        self._law = ControlLaw(
-            self.observer, len(model.shard.homes), context.timing.target_validity_s
-        )
+        self._law = ControlLaw(self.observer, len(model.shard.homes))
+        self._share_w = 0  # of the newest plan
+        self._pulse_fractions = np.zeros((len(home_counts), KIND_COUNT))  # of the offers
         self._trend = BaselineTrend(home_counts)
         self._memory = TrackerMemory(context, state, self.observer, self._law, offering.compliance)
         self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
@@ -141,21 +142,28 @@ class Tracker:
     def record_share(self, share_w: int) -> None:
         self._law.record_share(share_w, self._context.now_s)
 
-    def plan_commands(self, share_w: int, addressed: BoolArray, due_s: float) -> Int32Array:
-        """Return commands (cells, kinds) for `share_w`, pro rata among the `addressed` cells."""
-        self.observer.commands.record_expiry(self._context.now_s)
-        available_w = self._offering.offers.available_w * addressed[:, None, None]
-        total_w = available_w.sum(axis=0)
-        commands_w = self._law.compute_commands_w(share_w, total_w, self._context.now_s, due_s)
-        self._planned_s = self._context.now_s
-        return _divide_commands(commands_w, available_w)
+    def plan_command(
+        self, share_w: int, addressed: BoolArray, due_s: float, expiry_s: float
+    ) -> Command:
+        """Return the command for `share_w`, pro rata among the `addressed` cells."""
+        self._planned_s = now_s = self._context.now_s
+        self._share_w = share_w
+        self.observer.commands.record_expiry(now_s)
+        return self._compute_command(share_w, addressed, FrameTimes(now_s, due_s, expiry_s))
 
-    def compute_step_w(self, band_w: Int32Array) -> int:
-        """Return by how much `band_w` changes the kinds' commands."""
-        return int(np.abs((band_w - self.observer.commands.band_w).sum(axis=0)).sum())
+    def compute_step_w(self, command: Command) -> int:
+        """Return by how much `command` changes the kinds' present or held commands."""
+        history, first_w = self.observer.commands, (command.pulse or command).band_w
+        present_w = first_w.sum(axis=0) - history.sum_commands_w(self._context.now_s)
+        held_w = (command.band_w - history.band_w).sum(axis=0)
+        return int(max(np.abs(present_w).sum(), np.abs(held_w).sum()))
 
-    def record_command(self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float) -> None:
-        self.observer.commands.record_command(band_w, self._context.now_s, expiry_s)
+    def record_command(self, command: Command, is_addressed: BoolArray, expiry_s: float) -> None:
+        # Feedback compares each cell's reading with its own command.
+        band_w = locate_charging(self._telemetry.table, command.band_w, self._offering.setpoints_w)
+        if pulse := command.pulse:
+            pulse = pulse._replace(band_w=pulse.band_w + band_w - command.band_w)
+        self.observer.commands.record_command(band_w, self._context.now_s, expiry_s, pulse)
         self._is_addressed = is_addressed
         if self.is_learning:
             self._memory.commit_state()
@@ -165,6 +173,9 @@ class Tracker:
         if not self.is_learning:
             return
         offering, now_s = self._offering, self._context.now_s
+        self._pulse_fractions = compute_pulse_fractions(
+            self._telemetry.table, offering.flexibility.device_w, offering.has_pulses
+        )
         previous_counts = self._totals.offering_count
         self._sum_telemetry()
         if now_s <= self._metered_s + CORRECTION_PERIOD_S:
@@ -177,7 +188,7 @@ class Tracker:
         self._compared_s = now_s
         ignored_w = offering.compliance.record_readings(
             DeviceReadings(
-                offering.setpoints_w,
+                offering.list_least_setpoints_w(),
                 self._telemetry.measured_w,
                 offering.flexibility.device_baseline_w,
                 self._telemetry.powers.preferred_w,
@@ -234,6 +245,8 @@ class Tracker:
             self.observer.commands = copy(commands)
             if moving_goal_w is not None:
                 self._assume_corrections(moving_goal_w, end_s)
+            else:
+                self._assume_feedback(estimate, fractions, end_s)
             self._predict_response(estimate, answers, fractions, end_s, moving_goal_w is not None)
             self.observer.commands = commands
             self._add_late_homes(estimate, answers, end_s)
@@ -342,14 +355,36 @@ class Tracker:
 
     def _assume_corrections(self, goal_w: int, end_s: float) -> None:
         """Add to the observer's commands those that will follow the baseline until `end_s`."""
-        available_w = self._offering.offers.available_w * self._is_addressed[:, None, None]
-        planned_s = max(self._planned_s, self._context.now_s - CORRECTION_PERIOD_S)
+        expiry_s, planned_s = self.observer.commands.expiry_s, self._planned_s
+        planned_s = max(planned_s, self._context.now_s - CORRECTION_PERIOD_S)
         ramp = self._trend.predict_ramp(planned_s + self._compute_response_s())
         last_s, period_s = end_s - CORRECTION_PERIOD_S / 2, CORRECTION_PERIOD_S
         for time_s in np.arange(last_s, self._context.now_s, -period_s)[::-1].tolist():
             moved_w = goal_w - ramp.predict_step_w(time_s - planned_s)
-            kind_w = self._law.compute_commands_w(moved_w, available_w.sum(axis=0), time_s, time_s)
-            self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
+            times = FrameTimes(time_s, time_s, expiry_s)
+            band_w, pulse = self._compute_command(moved_w, self._is_addressed, times)
+            self.observer.commands.record_command(band_w, time_s, max(expiry_s, end_s), pulse)
+
+    def _assume_feedback(self, estimate: Estimate, fractions: Float64Array, end_s: float) -> None:
+        """Add the correction that follows a reading. The bias covers its loss."""
+        observer, interval_s = self.observer, self._context.timing.dispatch_interval_s
+        time_s = end_s - interval_s + 1.5 * CORRECTION_PERIOD_S
+        if self._context.now_s < time_s < (expiry_s := observer.commands.expiry_s):
+            uncorrected_w = observer.predict_bands_w(end_s)
+            times = FrameTimes(time_s, end_s, expiry_s)
+            band_w, pulse = self._compute_command(self._share_w, self._is_addressed, times)
+            observer.commands.record_command(band_w, time_s, expiry_s, pulse)
+            lost_w = (uncorrected_w - observer.predict_bands_w(end_s)).sum(axis=1)
+            estimate.bias_w[:] += split_by_side(lost_w * fractions)
+
+    def _compute_command(self, share_w: float, addressed: BoolArray, times: FrameTimes) -> Command:
+        available_w = self._offering.offers.available_w * addressed[:, None, None]
+        ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
+        kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
+        commands = self._law.compute_commands(
+            share_w, available_w.sum(axis=0), kind_fractions, times
+        )
+        return divide_commands(commands, available_w, fractions, len(self._shard.homes))
 
     def _update_estimates(self, reading: ShardReading) -> None:
         self.observer.commands.record_expiry(self._context.now_s)
@@ -438,11 +473,3 @@ class Tracker:
             sum_spans(telemetry.compute_expected_load_w() * offering.is_offering, home_start),
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
-
-
-def _divide_commands(commands_w: Float64Array, available_w: Int64Array) -> Int32Array:
-    total_w = available_w.sum(axis=0)
-    bands = np.where(commands_w > 0, UP, DOWN), np.arange(KIND_COUNT)
-    fractions = commands_w / np.maximum(total_w[bands], 1)
-    totals_w = np.rint(available_w[:, *bands].cumsum(axis=0) * fractions)  # so that no watt is lost
-    return np.ascontiguousarray(np.diff(totals_w, axis=0, prepend=0), np.int32)
