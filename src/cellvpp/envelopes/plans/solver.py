@@ -46,7 +46,10 @@ POLICIES: Final = ("proportional", "equal", "max-total")
 _EQUAL: Final = 1  # every claim pays the highest price of its cell and direction
 _MAX_TOTAL: Final = 2  # weights follow the allocation, which converges to the LP's optimum
 
-_FLEXIBILITY_WEIGHT: Final = 1 / 16  # relative to a need; twice that under `max-total`
+# The weight of flexibility relative to a need, and twice that under `max-total`. Idle batteries
+# outnumber active chargers, so at equal weights they would take a third of a feeder's import.
+_FLEXIBILITY_WEIGHT: Final = 1 / 16
+_IMPORT_FLEXIBILITY_WEIGHT: Final = 1 / 256
 # A home pays this much of the price of its voltage effect through the MV tree. At the full price,
 # the weakest cell takes a quarter of its feeder's upward offer. See journal/joint-plans.md.
 _SHARED_PRICE_FRACTION: Final = 0.05
@@ -422,7 +425,7 @@ def _price_slots(problem: _Problem) -> None:
 
 @inner_kernel
 def _respond_to_prices(claims: RecordArray, slot_prices: Float32Array, policy: int) -> None:
-    flexibility = np.float32(_FLEXIBILITY_WEIGHT * (1 + (policy == _MAX_TOTAL)))
+    factor = 1 + (policy == _MAX_TOTAL)
     export_price = import_price = np.float32(1e-20)
     for claim in claims[: len(claims) * (policy == _EQUAL)]:
         price = _get_prices(claim, slot_prices)[1]
@@ -430,7 +433,8 @@ def _respond_to_prices(claims: RecordArray, slot_prices: Float32Array, policy: i
         import_price = max(import_price, price * (claim.direction == IMPORT))
     for claim in claims:
         least = import_price if claim.direction else export_price
-        weights = create_vector((flexibility, np.float32(1))) * claim.weight
+        flexibility = _IMPORT_FLEXIBILITY_WEIGHT if claim.direction else _FLEXIBILITY_WEIGHT
+        weights = create_vector((np.float32(factor * flexibility), np.float32(1))) * claim.weight
         bought_w = weights / select_larger(_get_prices(claim, slot_prices), least)
         power_w = select_smaller(bought_w + claim.need_w, claim.span_w)
         needed_w = select_smaller(power_w, bought_w[1])
