@@ -1,0 +1,66 @@
+"""Rounds on three phases, while a box row is exceeded by limits that polled homes still hold."""
+
+import numpy as np
+import pytest
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.numerics.arrays import EXPORT
+from cellvpp.simulator.field_settings import FieldSettings
+from tests.control.cell.leasing.plant import CELL_GROUP, Plant
+
+GRID = GridSpec(homes=400, cells=2, feeders=1, phases=3)
+POLL_INTERVAL_S = 100
+
+
+@pytest.fixture
+def plant():
+    field = FieldSettings(polled_fraction=0.8, poll_interval_s=POLL_INTERVAL_S)
+    planning = Planning(minimum_headroom_fraction=1.0, thermal_limits=False)
+    return Plant(3, GRID, field=field, planning=planning)
+
+
+def get_loop(plant):
+    return plant.cluster.list_heads(CELL_GROUP)[-1].envelopes
+
+
+def sum_export_w(limits_w, is_selected):
+    return limits_w[EXPORT, is_selected].clip(0).sum()
+
+
+def test_direct_homes_keep_their_planned_export_while_only_a_corner_is_exceeded(plant):
+    is_direct = plant.shard.homes.polled.is_direct
+    plant.cluster.run_for(2 * POLL_INTERVAL_S)
+    previous_w = plant.get_limits_w()
+    plant.network.source_step_pu += 0.006
+
+    assert plant.run_for(20) == 0
+
+    planned_w = get_loop(plant).planner.desired_w
+    assert sum_export_w(planned_w, ~is_direct) < 0.97 * sum_export_w(previous_w, ~is_direct)
+    expected_w = sum_export_w(np.minimum(planned_w, previous_w), is_direct)
+    assert sum_export_w(plant.get_limits_w(), is_direct) > 0.95 * expected_w
+
+
+def test_direct_homes_end_a_true_overvoltage_before_polled_homes_fetch(plant):
+    plant.cluster.run_for(2 * POLL_INTERVAL_S)
+    plant.step_source_to(1.104)
+
+    assert 0 < plant.run_for(20) <= 12
+
+
+@pytest.mark.parametrize(("step_pu", "least", "most"), [(0.006, 0.4, 1), (0.03, 0, 0)])
+def test_polled_homes_fetch_growth_that_was_checked_unless_the_voltage_is_at_risk(
+    plant, step_pu, least, most
+):
+    plant.network.source_step_pu += 0.03
+    plant.cluster.run_for(2 * POLL_INTERVAL_S)
+    plant.network.source_step_pu -= 0.03
+    plant.cluster.run_for(60)
+    previous_w = plant.get_limits_w()
+    plant.network.source_step_pu += step_pu
+    plant.cluster.run_for(16)
+
+    is_polled = plant.shard.homes.polled.is_polled
+    growth_w = get_loop(plant).issuer.ledger.limits - np.maximum(previous_w, plant.get_limits_w())
+    assert least <= sum_export_w(growth_w, is_polled) / sum_export_w(previous_w, is_polled) <= most
