@@ -55,9 +55,11 @@ class JointRows:
         cells: CellRows,
         requests: Requests,
         rating_factor: Float32Array,
-        extra_pu: Float32Array,
+        extra_pu: Float32Array | None = None,
     ) -> None:
         self.cells, tiers, defaults_w = cells, cells.tiers, requests.defaults_w
+        if extra_pu is None:
+            extra_pu = np.zeros((len(tiers.ratio), cells.trees.phase_count, 2), np.float32)
         self._selected = cells.trees.list_trees()
         budget_w = np.ceil(tiers.sum_ports(defaults_w, cells.reach))
         floor = Grant(cells.sum_limits(defaults_w), budget_w, 0 * extra_pu)
