@@ -23,6 +23,7 @@ from cellvpp.grid.importers.network import (
 from cellvpp.grid.importers.phases import align_phases
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.importers.refusal import build_refusal
+from cellvpp.grid.importers.regulator_banks import join_regulator_banks
 
 _MAX_DEVICE_W: Final = 1e12
 SKIP_HINT: Final = (
@@ -35,9 +36,12 @@ def validate_network(
     network: Network, nominal_voltage_v: float, skip_invalid_cells: bool
 ) -> tuple[RadialNetwork, set[int]]:
     """Return the traced network and the root buses of the cells to skip, or raise `InputError`."""
-    defects = [*network.defects, *_find_invalid_values(network), *_find_invalid_powers(network)]
+    defects = [*_find_invalid_values(network), *_find_invalid_powers(network)]
     network.branches = [_replace_invalid_values(branch) for branch in network.branches]
     radial = RadialNetwork(network)
+    if join_regulator_banks(network, radial):
+        radial = RadialNetwork(network)
+    defects = [*network.defects, *defects]
     traced_defects = [
         *radial.defects,
         *_find_unsupplied_elements(network, radial),
