@@ -203,10 +203,13 @@ class FaultPlayer:
 
     async def _cut_node_link(self) -> Phase:
         """The dispatcher's head and one other node still reach each other through a third."""
+        async with self._record_timeout("heads keep moving"):
+            await self._wait_for_stable_heads()
+            await self.wait_until_healthy()
         head, other = self._nodes[:2]
         links = list_links([("node", head)], [other])
         phase = await self._block_links(links, f"cut node {head} from node {other}", LINK_CUT_S)
-        phase.is_tolerated = True
+        phase.is_tolerated = phase.has_stable_heads = True
         return phase
 
     async def _disconnect_cell_head(self) -> Phase:

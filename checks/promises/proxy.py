@@ -190,7 +190,11 @@ class Proxy:
         return frame
 
     def _record_replication(self, receiver: int, payload: bytes) -> LogAcknowledgement | None:
-        match msgspec.msgpack.decode(payload):
+        message = msgspec.msgpack.decode(payload)
+        match message:
+            case ["Relayed", [*_, destination], inner] if destination == receiver:
+                message = inner
+        match message:
             case ["Append", group, _, _, previous_index, entries, *_]:
                 for index, (term, command, *_) in enumerate(entries, start=previous_index + 1):
                     if command and isinstance(command, bytes):

@@ -103,7 +103,7 @@ def check_readings_arrive(record: Record) -> Results:
 
 
 def check_heads_are_stable(record: Record) -> Results:
-    """No head moves while a gateway is down for every node."""
+    """No head moves while a gateway is down for every node, or a link between two nodes is."""
     for phase in record.phases:
         if phase.has_stable_heads:
             epochs = {

@@ -7,12 +7,12 @@ import msgspec
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.consensus.membership import Membership
-from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
+from cellvpp.consensus.messages import Append, AppendRejected, Heartbeat, InstallChunk, TimeoutNow
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.protocol.messages import PrepareCommand, Summary
+from cellvpp.protocol.messages import PrepareCommand, Relayed, Summary
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
@@ -26,7 +26,7 @@ COUNTER_NAMES: Final = (
     *("gateway cut off", "gateway keeps reconnecting", "gateway sends invalid telemetry"),
     *("post from a second client", "late retry of a post"),
     *("append rejected", "leadership transferred", "replica moved to another node"),
-    "sealed group re-formed",
+    *("sealed group re-formed", "message relayed"),
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
     *("lease shortened by its grant", "residual above its grant", "lease lapsed"),
@@ -54,6 +54,7 @@ class CoverageCounter:
         add_observer(PrepareCommand, self._count_departures)
         add_observer(Append, self._count_append)
         add_observer(InstallChunk, self._count_snapshot)
+        add_observer(Relayed, self._count_relayed)
         add_observer(AppendRejected, lambda _: counters.update(["append rejected"]))
         add_observer(TimeoutNow, lambda _: counters.update(["leadership transferred"]))
 
@@ -76,6 +77,9 @@ class CoverageCounter:
             match entry.payload:
                 case Membership(is_unanimous=True, is_sealed=True):
                     self._counters["sealed group re-formed"] += 1
+
+    def _count_relayed(self, packet: Packet) -> None:
+        self._counters["message relayed"] += not isinstance(packet.message.message, Heartbeat)
 
     def _count_departures(self, packet: Packet) -> None:
         self._counters["home fenced to change shard"] += len(packet.message.departures.ids)
