@@ -92,8 +92,7 @@ def drop_client_polls(record: Record) -> None:
 def activate_model_early(record: Record) -> None:
     for frame in record.list_frames("Poll"):
         frame.fields["model_version"] += frame.sent_s > record.phases[0].started_s
-    if record.settings.has_curves:  # limits that allow for them may fit both models
-        raise_voltages(record)
+    raise_voltages(record)  # limits with a reserve may fit both models
 
 
 def report_limit_met_early(record: Record) -> None:

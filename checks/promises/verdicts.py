@@ -10,6 +10,7 @@ from checks.promises import (
     csip_checks,
     envelope_checks,
     estimate_checks,
+    final_value_checks,
     history_checks,
     pulse_checks,
     report_checks,
@@ -31,6 +32,7 @@ IDEAL_FIELD_CHECKS = {
     report_checks.check_zero_targets,
 }
 REALISTIC_FIELD_CHECKS = {
+    final_value_checks.check_final_accuracy,  # racing desks leave intervals shorter than a step
     true_power_checks.check_reports_match_true_power,
     true_power_checks.check_net_export_ranges,
     true_power_checks.check_true_shortfall,
