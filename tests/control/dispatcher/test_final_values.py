@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from cellvpp.control.dispatcher.final_values import _measure_spans
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import ChangePoint
@@ -137,3 +138,13 @@ def test_slow_messages_between_nodes_do_not_shift_the_intervals(message_type):
     run.cluster.network.drop_rules.append(delay_packet)
     true_mw, final_mw, _, _ = run.finish_run()
     assert delayed and abs(final_mw - true_mw).max() < 0.01
+
+
+@pytest.mark.parametrize("shift_s", [-0.45, 0.45])
+def test_range_holds_a_misdated_step_in_the_middle_of_an_interval(shift_s):
+    """The power steps from 14 kW to -20 kW at 2 s, and the series has that step `shift_s` later."""
+    edges_s = np.arange(-2, 6.1, 0.5) + shift_s
+    power_w = np.where(edges_s[:-1] < 2 + shift_s - 0.1, 14_000, -20_000)
+    spans = np.array([edges_s[:-1], edges_s[1:], 0 * power_w, power_w, power_w, power_w])
+    measured = _measure_spans(spans, 0.0, 4.0, 24)
+    assert measured.low_w < -3000 < measured.high_w < measured.low_w + 10_000

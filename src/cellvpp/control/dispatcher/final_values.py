@@ -30,6 +30,7 @@ from cellvpp.protocol.views import Report
 
 _TIMEOUT_S: Final = 14.0  # after an interval's end; it covers a failover and two polls
 _TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
+_SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sample a second
 _MAX_DELAY_S: Final = 10.0  # of a `ChangeSeries`
 _MIN_INTERVAL_S: Final = 0.1
 _MAX_INHERITED_COUNT: Final = 64
@@ -137,16 +138,24 @@ class FinalValues:
 def _measure_spans(
     spans: Float64Array, start_s: float, end_s: float, home_count: int
 ) -> _Measurement:
-    """Average one shard's `spans`. Their power may have stepped anywhere near an interval's end."""
+    """Average one shard's `spans`. Their power may have stepped anywhere near an interval's end.
+
+    The steps between its ends may be misdated too, in proportion to their total variation.
+    """
     weights = np.diff(spans[[_START, _END]].clip(start_s, end_s), axis=0)[0] / (end_s - start_s)
     if not weights.any():
         return _Measurement(0.0, 0.0, 0.0, 0.0, 0.0)
     mean_w, low_w, high_w = spans[_MEAN:] @ weights
-    doubt_w = CONFIRMING_GAIN_ERROR * abs(mean_w)
+    shift_w = 0.0
     for time_s in (start_s, end_s):
         error_s = _TIME_ERROR_S + abs(spans[[_START, _END]] - time_s).min()
         is_near = (spans[_START] <= time_s + 2 * error_s) & (spans[_END] >= time_s - 2 * error_s)
-        doubt_w += np.ptp(spans[_MEAN, is_near]) * min(error_s / (end_s - start_s), 1)
+        shift_w += np.ptp(spans[_MEAN, is_near]) * min(error_s / (end_s - start_s), 1)
+    margin_s = 2 * _TIME_ERROR_S
+    is_inner = (spans[_END] > start_s + margin_s) & (spans[_START] < end_s - margin_s)
+    variation_w = np.abs(np.diff(spans[_MEAN, is_inner])).sum()
+    doubt_w = math.hypot(shift_w, variation_w * min(_SAMPLING_ERROR_S / (end_s - start_s), 1))
+    doubt_w += CONFIRMING_GAIN_ERROR * np.abs(spans[_MEAN]) @ weights
     last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()
     known_count = (home_count - spans[_UNKNOWN_COUNT]) @ weights
     return _Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, known_count)
