@@ -28,9 +28,11 @@ def check_report_arithmetic(record: Record) -> Results:
         causes_mw = report["shortfall_by_cause_mw"].values()
         lowest_mw, highest_mw = report["expected_range_mw"]
         shortfall_mw, overshoot_mw = _compute_deviation_mw(report)
-        # The common doubt raises the shortfall, at most to that of the range's end.
+        # Doubt beyond the precision raises the shortfall, at most to that of the range's end.
         sign = np.sign(report["target_mw"])
         worst_mw = sign * (report["target_mw"] - (lowest_mw if sign > 0 else highest_mw))
+        if (target_mw := report["target_net_export_mw"]) is not None:
+            worst_mw = max(abs(end_mw - target_mw) for end_mw in report["net_export_range_mw"])
         is_consistent = (
             min(*causes_mw, report["overshoot_mw"]) >= 0
             and abs(sum(causes_mw) - report["shortfall_mw"]) < ROUNDING_MW

@@ -10,7 +10,6 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
 
 
 def play_target(target_mw, duration_s, *events, model="realistic", phases=None):
@@ -54,7 +53,6 @@ def test_export_continues_after_a_cut_that_is_shorter_than_every_lease():
     assert true_mw[3:].min() >= 0.9 * true_mw[2]
 
 
-@mark_known_issue("an absolute target's shortfall takes the larger side of unobserved weather")
 def test_shortfall_of_an_absolute_target_stays_within_the_range():
     scenario = Scenario(
         grid=GridSpec(homes=1800, cells=9, feeders=3),
@@ -64,8 +62,10 @@ def test_shortfall_of_an_absolute_target_stays_within_the_range():
         events=(CutCells(at_s=8, cells=4),),
     )
     reports = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end().stored_reports
+    assert reports[-1].unavailable_cell_count == 4
     for report in reports:
-        end_mw = report.expected_range_mw[report.target_mw < 0]
-        worst_mw = max(np.sign(report.target_mw) * (report.target_mw - end_mw), 0)
+        worst_mw = abs(np.array(report.net_export_range_mw) - 2).max()
         counted_mw = abs(report.target_mw - report.delivered_mw - report.fallback_mw)
+        precision_mw = max(0.02 * abs(report.expected_mw), 1800 * 13.34e-6)
         assert report.shortfall_mw <= max(worst_mw, counted_mw) + 0.01
+        assert report.shortfall_mw + report.overshoot_mw >= worst_mw - precision_mw - 1e-5

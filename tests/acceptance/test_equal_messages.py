@@ -60,9 +60,7 @@ def test_range_holds_every_true_change(family):
     assert list_uncovered_intervals(FAMILIES[family]()) == []
 
 
-@parametrize_families(
-    offline_loads=mark_known_issue("the shortfall does not follow from the range"),
-)
+@parametrize_families()
 def test_shortfall_is_not_understated_in_any_history(family):
     for history in FAMILIES[family]():
         assert np.flatnonzero(history.series["understated_shortfall"]).tolist() == []

@@ -43,14 +43,12 @@ def test_range_allows_for_unresponsive_devices_between_zero_targets():
         assert low_mw - 0.005 <= outcome.true_mw <= high_mw + 0.005
 
 
-@mark_known_issue("the shortfall omits doubt below its precision")
 def test_report_allows_for_unresponsive_devices_between_zero_targets():
     """With a steady target, the reports are accurate from the third."""
     outcomes = play_targets([-0.4, 0] * 4, unresponsive_fraction=0.15)
     assert list_inaccuracies(outcomes[2:]) == []
 
 
-@mark_known_issue("a shard with instant devices does not extrapolate its falling offers")
 def test_shortfall_is_not_understated_during_the_ramp_of_a_cloud():
     cloud = CloudEdge(at_s=13, solar_systems=1400, ramp_s=30)
     outcomes = play_targets([-8] * 11, cloud, grid=GridSpec(homes=1800, cells=9, feeders=3))

@@ -340,7 +340,7 @@ MUTANTS = {
     ),
     "shortfall-credits-unobserved-lapses": Mutant(
         "market.shortfall",
-        "round(doubt_w) - excess_w",
+        "round(near_w) - excess_w",
         "-excess_w",
         "control/dispatcher/test_reporting.py::test_shortfall_covers_a_cloud_over_lapsed_cells",
     ),
@@ -351,8 +351,8 @@ MUTANTS = {
         BEHAVIOUR_TESTS + "test_meters_correct_power_that_homes_acknowledge_and_do_not_deliver",
     ),
     "range-has-no-common-doubt": Mutant(
-        "control.dispatcher.reporting",
-        "np.maximum(common_w, added_w)",
+        "control.dispatcher.ranges",
+        "np.maximum(estimate.common_w, added_w)",
         "np.minimum(0, added_w)",
         BEHAVIOUR_TESTS
         + "test_range_holds_the_true_power_of_cut_cells_and_is_narrow_before_the_cut",

@@ -1,4 +1,11 @@
-"""P4: how much of a target is cleared, and how far a dispatch fell short of it or passed it."""
+"""P4: how much of a target is cleared, and how far a dispatch fell short of it or passed it.
+
+Invariant: while the true power is inside a report's range, its shortfall exceeds the reported one
+by at most the *precision*. With powers measured towards the target:
+
+    counted   = min(expected, near end of the range + precision)
+    shortfall = max(target - counted, target - delivered - fallback, 0)
+"""
 
 from collections.abc import Mapping
 from typing import Final, NamedTuple
@@ -13,7 +20,7 @@ from cellvpp.numerics.arrays import Float64Array
 # By Hoeffding's inequality, a sum of independent terms is further than this times the root of
 # their squared spans from its mean with a probability of at most 0.1%.
 _SPAN_FACTOR: Final = 1.95
-# The stated precision of `delivered_mw` and `shortfall_mw`: 40 MW for 3,000,000 homes.
+# The precision of a small power: 40 MW for 3,000,000 homes.
 HOME_PRECISION_W: Final = 40 / 3
 
 
@@ -55,23 +62,40 @@ def combine_spans_w(squared_spans_w2: ArrayLike, ends_w: ArrayLike = np.inf) -> 
     return np.asarray(np.minimum(ends_w, _SPAN_FACTOR * np.sqrt(squared_spans_w2)))
 
 
-def compute_excess_doubt_w(doubt_w: Float64Array, power_w: int, home_count: int) -> Float64Array:
-    """Return the part of `doubt_w` that exceeds the precision of a report of `power_w`."""
-    return (doubt_w - HOME_PRECISION_W * home_count - RELATIVE_TOLERANCE * abs(power_w)).clip(0)
+def compute_discounts_w(power_w: int, doubt_w: Float64Array, home_count: int) -> Float64Array:
+    """Return the part of `doubt_w`, up and down, that exceeds the precision of `power_w`."""
+    precision_w = max(HOME_PRECISION_W * home_count, RELATIVE_TOLERANCE * abs(power_w))
+    return (doubt_w - precision_w).clip(0)
+
+
+def compute_delivered_w(
+    target_w: int, power_w: int, discounts_w: Float64Array, late_w: Float64Array, is_exact: bool
+) -> int:
+    """Discount `power_w` against the target. Only earlier setpoints, `late_w`, can reverse it.
+
+    A power that opposes the target can grow only if the field is not exact.
+    """
+    side, sign = (DOWN, 1) if target_w > 0 else (UP, -1)
+    limit_w = max(sign * power_w, 0) + late_w[side] if is_exact or sign * power_w >= 0 else np.inf
+    return power_w - sign * round(min(discounts_w[side], limit_w)) * (target_w != 0)
 
 
 def compute_deviation(
-    target_w: int, counted_w: int, expected_w: int, doubts_w: Float64Array
+    target_w: int, reachable_w: int, expected_w: int, discounts_w: Float64Array, is_absolute: bool
 ) -> Deviation:
-    """`counted_w` is the delivered power plus the fallback: it omits unreachable setpoints.
+    """`reachable_w` is the delivered power plus the fallback: it omits unreachable setpoints.
 
-    The shortfall is at least that of `expected_w` with the one of `doubts_w` against the target.
+    A net export can miss on either side, so its shortfall also has the discount of the far side.
     """
-    if target_w == 0:
+    if target_w == 0 and not is_absolute:
         return Deviation(0, abs(expected_w))
-    sign, doubt_w = (1, doubts_w[DOWN]) if target_w > 0 else (-1, doubts_w[UP])
+    sign, near_w, far_w = (1, *discounts_w[[DOWN, UP]])
+    if (target_w or expected_w) < 0:
+        sign, near_w, far_w = -1, far_w, near_w
     excess_w = sign * (expected_w - target_w)
-    shortfall_w = max(sign * (target_w - counted_w), round(doubt_w) - excess_w, 0)
+    shortfall_w = max(sign * (target_w - reachable_w), round(near_w) - excess_w, 0)
+    if is_absolute:
+        shortfall_w = max(shortfall_w, round(far_w) + min(excess_w, 0))
     return Deviation(shortfall_w, max(excess_w, 0))
 
 

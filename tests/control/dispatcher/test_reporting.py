@@ -4,6 +4,7 @@ import pytest
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import DOWN
+from cellvpp.market.shortfall import HOME_PRECISION_W
 from cellvpp.numerics.arrays import EXPORT, SOLAR
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import DerateFeeder
@@ -34,7 +35,8 @@ def test_shortfall_includes_the_opposing_setpoints_of_cells_that_were_just_cut_o
     for _ in range(2):
         cluster.run_for(2)
         report = cluster.post_target(0.3)
-        assert report.shortfall_mw == pytest.approx(0.3 - report.expected_range_mw[0], abs=0.02)
+        counted_mw = report.expected_range_mw[0] + 1800 * HOME_PRECISION_W / 1e6
+        assert report.shortfall_mw == pytest.approx(0.3 - counted_mw, abs=1e-5)
         assert report.shortfall_mw > 0.3 - report.delivered_mw + 0.1
 
 

@@ -2,7 +2,7 @@
 
 Invariant: each true value at the interval's end is inside its range, unless an event starts that no
 message has shown yet. Errors with independent causes add in quadrature. Those of homes that move
-together add in full.
+together add in full. The shortfall has no doubt of its own.
 """
 
 from typing import Final, NamedTuple
@@ -28,7 +28,6 @@ _DEVICE_W: Final = 5000  # one inverter, whose offer can end without any earlier
 _STEP_PROBABILITY: Final = 0.02  # of a step of one load, from its offer to the interval's end
 _HOME_NOISE_W: Final = 1000.0  # 99.9% of the sum of those steps, per root of the number of homes
 _UNKNOWN_HOME_W: Final = 2000.0  # by which the mean home without a baseline differs from the others
-_SWING_FACTOR: Final = 2.0  # an acceleration moves a power by this many swings in an interval
 # Of the baseline's error, the part that arises after the last correction that meters can inform.
 _METERED_LAG: Final = 0.35
 _CORRECTION_LAG: Final = 0.25  # in rounds, from a home's reading to the correction that uses it
@@ -50,15 +49,17 @@ class Doubts(NamedTuple):
 
     change_w: Float64Array
     baseline_w: Float64Array
-    net_export_w: Float64Array  # valid for an absolute target
+    target_w: Float64Array  # of the power that the target names: the change, or the net export
+    direct_w: Float64Array  # the part of `change_w` by which `Prediction.direct_w` is often wrong
 
 
 class _Drift(NamedTuple):
     """The doubt about the baseline of the homes that report it, up and down."""
 
-    seen_w: Float64Array  # from its present movement
-    total_w: Float64Array  # also from a movement that starts as recent ones did
+    unmetered_w: Float64Array  # from the movement of feeders without meter readings
+    total_w: Float64Array  # of all feeders, also from a movement that starts as recent ones did
     lag_w: Float64Array  # the part of that which arises too late for a correction
+    cloud_w: Float64Array  # the part of `total_w` from a cloud that has not started
 
 
 def compute_doubts(
@@ -77,11 +78,12 @@ def compute_doubts(
     saturation_w = combine_spans_w(estimate.saturation_w2)
     fall_w = np.minimum(swings_w[:BASELINE] + _DEVICE_W, saturation_w)
     fall_w += np.minimum(movement_w[:BASELINE, DOWN], movement_w[SUN].max())
-    clipping_w = estimate_clipping_w(totals, prediction.direct_w, fall_w)
-    # As in Bernstein's inequality, a sum of rare steps also needs room for one whole step.
-    noise_w = np.minimum(_STEP_PROBABILITY**0.5 * saturation_w + _DEVICE_W, saturation_w)
-    direct_w = np.hypot(estimate.bias_w, np.maximum(noise_w, clipping_w))
-    own_w = np.hypot(direct_w, combine_spans_w(estimate.squared_spans_w2, estimate.independent_w))
+    clipping_w = _estimate_clipping_w(totals, prediction.direct_w, fall_w)
+    noise_w = _STEP_PROBABILITY**0.5 * saturation_w + HOME_TOLERANCE_W * market.home_count
+    # Spare offers replace what steps of load clip, so they only delay that power.
+    direct_w = estimate.error_w + clipping_w
+    own_w = np.hypot(estimate.bias_w, clipping_w.clip(min(noise_w, saturation_w)))
+    own_w = np.hypot(own_w, combine_spans_w(estimate.squared_spans_w2, estimate.independent_w))
     own_w += split_by_side(-prediction.pending_w)[0]
     # Corrections use the offers that appear within the interval, as far as the target needs them.
     added_w = _estimate_lost_offers_w(market, offers, unavailable_counts > 0)
@@ -97,7 +99,8 @@ def compute_doubts(
     baseline_w += totals.unobserved_baseline_w + failed @ weather_w
     baseline_w += _UNKNOWN_HOME_W * totals.unknown_home_count
     if not prediction.is_absolute:
-        return Doubts(change_w := own_w + common_w + estimate.hidden_w, baseline_w, change_w)
+        change_w = own_w + common_w + estimate.hidden_w
+        return Doubts(change_w, baseline_w, change_w, direct_w)
 
     # Weather that no home observes moves the net export either way, even without a lapse.
     unobserved_w = totals.unobserved_range_w + failed @ offers.sun_range_w
@@ -106,10 +109,14 @@ def compute_doubts(
     unknown_count = offers.unknown_home_count @ ~offers.unobserved_range_w.any(axis=1)
     uncorrected_w = _estimate_uncorrected_w(totals, prediction, drift.total_w)
     net_export_w = np.hypot(own_w, np.maximum(drift.lag_w, uncorrected_w)) + common_w
+    # A cloud that has not started is no reason for a shortfall, so it stays within the precision.
+    cloud_w = drift.cloud_w.clip(max=HOME_PRECISION_W * market.home_count)
+    net_export_w = np.maximum(net_export_w, cloud_w)
     net_export_w += totals.unread_range_w + _UNKNOWN_HOME_W * unknown_count
-    corrections_w = drift.total_w[::-1].clip(max=totals.available_w.sum())
-    change_w = np.hypot(own_w, corrections_w) + common_w + estimate.hidden_w
-    return Doubts(change_w, baseline_w, net_export_w)
+    # Corrections oppose the baseline's movement.
+    unmetered_w, total_w = np.array(drift[:2])[:, ::-1].clip(max=totals.available_w.sum())
+    change_w = np.hypot(own_w, total_w) + common_w + estimate.hidden_w
+    return Doubts(change_w, baseline_w, net_export_w, direct_w + unmetered_w)
 
 
 def _compute_drift(
@@ -124,25 +131,24 @@ def _compute_drift(
 
     `weather_w` is the most that any weather can move the baseline, up and down.
     """
-    lags = np.where(is_metered, _METERED_LAG, (leads - _CORRECTION_LAG / 2) % 1 + _CORRECTION_LAG)
-    lag = lags @ market.offers.home_counts / market.home_count
+    lags = ((leads - _CORRECTION_LAG / 2) % 1 + _CORRECTION_LAG) * ~is_metered
+    fractions = market.offers.home_counts / market.home_count
     moved_w, lagged_w = (
-        market.trend.bound_movement_w(rounds * ~is_metered)[BASELINE] for rounds in (leads, lags)
+        market.trend.bound_movement_w(rounds)[BASELINE] for rounds in (leads * ~is_metered, lags)
     )
     noise_w = _HOME_NOISE_W * market.home_count**0.5
-    own_w = np.hypot(_SWING_FACTOR * swings_w[BASELINE], noise_w)
-    cloud_w = np.minimum(_SWING_FACTOR * swings_w[SUN], weather_w)
-    seen_w, onset_w = moved_w + estimate.trend_w, np.maximum(own_w, cloud_w)
-    # A cloud that has not started is no reason for a shortfall, so it stays within the precision.
-    cloud_w = np.minimum(lag / _SWING_FACTOR * cloud_w, HOME_PRECISION_W * market.home_count)
-    lag_w = np.maximum(lag * np.hypot(swings_w[BASELINE], noise_w), cloud_w)
-    lag_w = np.hypot(lagged_w + _METERED_LAG * estimate.trend_w, lag_w)
-    # A smaller movement causes no correction.
-    lag_w = lag_w.clip(HOME_TOLERANCE_W * market.home_count)
-    return _Drift(seen_w, np.maximum(np.hypot(seen_w, onset_w), lag_w), lag_w)
+    # An acceleration goes unseen for one round with meter readings, and for up to two without.
+    swings_w = swings_w * (1 + fractions @ ~is_metered)
+    cloud_w = np.minimum(swings_w[SUN], weather_w)
+    onset_w = np.maximum(np.hypot(swings_w[BASELINE], noise_w), cloud_w)
+    unseen_w = fractions @ lags * np.hypot(swings_w[BASELINE] / 2, noise_w)
+    lag_w = np.hypot(lagged_w + _METERED_LAG * estimate.trend_w, unseen_w)
+    lag_w = lag_w.clip(HOME_TOLERANCE_W * market.home_count)  # less causes no correction
+    total_w = np.hypot(moved_w + estimate.trend_w, onset_w)
+    return _Drift(moved_w, np.maximum(total_w, lag_w), lag_w, cloud_w)
 
 
-def estimate_clipping_w(totals: Offers, direct_w: int, fall_w: Float64Array) -> Float64Array:
+def _estimate_clipping_w(totals: Offers, direct_w: int, fall_w: Float64Array) -> Float64Array:
     """Return what `direct_w` loses if offers fall by `fall_w`, and no spare ones remain."""
     side = UP if direct_w > 0 else DOWN
     spare_w = max(totals.available_w[side].sum() - abs(direct_w), 0)

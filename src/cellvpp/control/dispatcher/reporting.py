@@ -1,24 +1,23 @@
-"""Builds the report of a dispatch: its range, and its shortfall by cause."""
+"""Builds the report of a dispatch: its estimates, and its shortfall by cause."""
 
 import numpy as np
 
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
-from cellvpp.control.dispatcher.ranges import Prediction, compute_doubts, estimate_clipping_w
+from cellvpp.control.dispatcher.ranges import Prediction, compute_doubts
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import is_material_change
 from cellvpp.market.endurance import compute_exhaustion_s
-from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, split_by_side, sum_rows
+from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, sum_rows
 from cellvpp.market.setpoints import split_shares
 from cellvpp.market.shortfall import (
     attribute_shortfall,
-    combine_spans_w,
+    compute_delivered_w,
     compute_deviation,
-    compute_excess_doubt_w,
+    compute_discounts_w,
 )
 from cellvpp.numerics.arrays import Float64Array
-from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
 
@@ -39,47 +38,39 @@ def build_report(
     pending_w *= is_material_change(pending_w, goal_w, market.home_count)
     baseline_w = final.baseline_w + market.predict_drift_w(execution.end_s)
     target_w = final.target_w
-    if request.net_export_mw is not None:
+    if is_absolute := request.net_export_mw is not None:
         target_w -= baseline_w - final.baseline_w
 
     expected_w = round(float(estimate.expected_w)) + pending_w
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
-    direct_w = _add_change_w(round(float(estimate.delivered_w)), pending_w, target_w, estimate)
-    saturation_w = combine_spans_w(estimate.saturation_w2)
-    fall_w = market.trend.compute_swings_w(context.now_s)[:2] + 5000
-    error_w = estimate.error_w + estimate_clipping_w(
-        sum_rows(offers), direct_w, fall_w.clip(max=saturation_w)
-    )
-    other_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
-    other_w += split_by_side(-pending_w)[0]
-    discount_w, excess_w = compute_excess_doubt_w(
-        np.array([error_w, error_w + other_w]), expected_w, market.home_count
-    )
-    # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
-    discount_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)
-    if direct_w * target_w >= 0:  # only earlier setpoints can reverse the direction
-        discount_w = discount_w.clip(max=abs(direct_w) + estimate.late_w)
-    direct_w += round(discount_w[UP] * (target_w < 0) - discount_w[DOWN] * (target_w > 0))
-    delivered_w = direct_w + polled_w
-    deviation = compute_deviation(
-        target_w, delivered_w + fallback_w, expected_w, estimate.common_w + excess_w
-    )
-    if request.net_export_mw is not None:
-        unobserved_w = (offers.unobserved_range_w + offers.unread_range_w).sum(axis=0)
-        shortfall_w = max(deviation.shortfall_w, int(unobserved_w.max()))
-        deviation = deviation._replace(shortfall_w=shortfall_w)
-    causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
-
+    direct_w = round(float(estimate.delivered_w))
+    is_exact = not market.find_metered_feeders().any()
+    if not is_exact and pending_w * target_w < 0:
+        direct_w += pending_w
+    else:  # an exact field's power stays between 0 and its setpoints
+        direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
     missing_count = offers.unavailable_cell_count + execution.delivery.failed_cell_count
     cell_counts = market.offers.cell_counts
     unavailable_count = np.where(
         execution.has_answered, missing_count.clip(0, cell_counts), cell_counts
     )
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
-    is_absolute = request.net_export_mw is not None
+
     prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
     doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
-    net_export_range_mw = _create_range_mw(baseline_w + expected_w, doubts.net_export_w)
+    discounts_w, direct_discounts_w = compute_discounts_w(
+        expected_w, np.array([doubts.target_w, doubts.direct_w]), market.home_count
+    )
+    # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
+    direct_discounts_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)
+    delivered_w = polled_w + compute_delivered_w(
+        target_w, direct_w, direct_discounts_w, estimate.late_w, is_exact
+    )
+    deviation = compute_deviation(
+        target_w, delivered_w + fallback_w, expected_w, discounts_w, is_absolute
+    )
+    causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
+    net_export_range_mw = _create_range_mw(baseline_w + expected_w, doubts.target_w)
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     assumed_w = plan.offset_w + int(execution.share_w @ ~execution.has_answered)
     return Report(
@@ -118,13 +109,6 @@ def build_report(
         polled_mw=convert_to_mega(polled_w),
         capped_mw=convert_to_mega(offers.committed_w.sum()),
     )
-
-
-def _add_change_w(direct_w: int, change_w: int, target_w: int, estimate: Estimate) -> int:
-    """Add an expected `change_w`. An exact field's power stays between 0 and its setpoints."""
-    if estimate.error_w.any() and change_w * target_w < 0:
-        return direct_w + change_w
-    return sorted([0, direct_w + change_w, direct_w])[1]
 
 
 def _create_range_mw(power_w: int, doubt_w: Float64Array) -> tuple[float, float]:

@@ -17,7 +17,7 @@ BASELINE: Final = 2
 SUN: Final = 3  # the available solar power of the online homes
 _COLUMN_COUNT: Final = 4
 # The time constants of the swings. Limits settle within a few rounds, but clouds come in series.
-_SWING_MEMORIES_S: Final = np.array([60.0, 60.0, 15.0, 600.0])
+_SWING_MEMORIES_S: Final = np.array([60.0, 60.0, 8.0, 600.0])
 
 
 class OfferTrend:

@@ -16,7 +16,6 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.dispatcher.test_reporting import start_small_cluster
 from tests.control.estimation.test_estimates import measure_change_mw
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP
 
 
@@ -102,7 +101,6 @@ def test_steady_target_is_short_while_setpoints_expire_on_slow_links(pulse_fract
     assert lowest_mw < measure_change_mw(cluster) < report.delivered_mw < -0.7
 
 
-@mark_known_issue("a late home may hold no setpoints, and the bound on such homes is loose")
 def test_steady_target_over_slow_links_has_no_shortfall():
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=4.5)])
     for _ in range(6):
