@@ -30,4 +30,4 @@ A shard with a held reading spreads its residuals twice more in each sample.
 
 ## Not built
 
-The other half of the rule, that an unconfirmed reading leaves other cells' limits alone, is open. A model change prepares with current readings only.
+The other half of the rule is in [doubtful-readings.md](doubtful-readings.md). A model change prepares with current readings only.

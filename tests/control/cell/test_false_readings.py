@@ -9,7 +9,6 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.cell.test_validation import alter_frames, set_values
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID
 
 
@@ -27,7 +26,6 @@ def sum_other_limits_w(field, **values):
     return limits_w[:, first_home:].clip(0).sum(axis=1)
 
 
-@mark_known_issue("a reading that the home's connection could carry is believed")
 @pytest.mark.parametrize(
     "values",
     [{"load_w": 100_000, "net_export_w": -100_000}, {"net_export_var": 100_000}],
@@ -39,7 +37,6 @@ def test_false_power_inside_its_bound_spares_the_other_cells(values):
     assert (sum_other_limits_w(field, **values) > 0.5 * sum_other_limits_w(field)).all()
 
 
-@mark_known_issue("an outlier counts until two other homes of its cell have polled")
 def test_false_voltage_of_one_polled_home_spares_the_other_cells():
     field = FieldSettings(polled_fraction=1, poll_interval_s=300)
 

@@ -20,7 +20,8 @@ def test_only_a_changed_reading_contradicts_an_outlier(middle_pu, is_used):
         voltage_pu[0], voltage_pu[1:5] = 1.12 if step else 1.04, others_pu
         run_steps(estimator.estimate_state(readings._replace(voltage_pu=voltage_pu)))
 
-    assert np.isfinite(estimator.residual_pu[0]) == is_used
+    assert (estimator.compute_unconfirmed_gaps_pu()[0, 0] > 0.07) == is_used
+    assert np.isnan(estimator.residual_pu[0])
 
 
 @pytest.mark.parametrize("missed_step", [None, 1, 2, 3])

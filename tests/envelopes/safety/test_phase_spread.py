@@ -7,6 +7,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import estimate_state, run_steps
 from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unconfirmed import UnconfirmedReadings
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.envelopes.safety.test_voltage_band import LIGHT_LOAD_W, build_coupled_feeder
 
@@ -48,7 +49,7 @@ def test_single_phase_homes_do_not_hide_the_voltage_of_another_phase(side, volta
 
 
 def estimate_polled_rooms_pu(highest_pu, lowest_pu, is_repolled=True):
-    """Return the room of both tiers after three samples of the same voltages."""
+    """Return the room that a round has in both tiers, after three samples of the same voltages."""
     tiers = Tiers(build_coupled_feeder(), Planning())
     estimator = StateEstimator(tiers)
     for time_s in (0, 10, 20):
@@ -59,6 +60,8 @@ def estimate_polled_rooms_pu(highest_pu, lowest_pu, is_repolled=True):
             read_s=np.full(90, time_s * is_repolled),
         )
         state = run_steps(estimator.estimate_state(readings, now_s=time_s))
+    gap_pu = estimator.compute_unconfirmed_gaps_pu()
+    state = UnconfirmedReadings(tiers).restrict_state(state, gap_pu) or state
     return state.cells.voltage_room_pu, state.feeders.voltage_room_pu
 
 

@@ -99,11 +99,14 @@ def test_each_limit_returns_exactly_after_a_source_step():
 
 
 def test_cell_whose_readings_freeze_causes_no_excursion_and_spares_its_neighbours():
-    plant = Plant()
-    plant.run_for(4, 5.0)
+    plant, reference = Plant(), Plant()  # whose readings freeze with none of them high
     other_homes = slice(plant.grid.lv.connection_start[1], None)
-    other_limits_w = plant.get_limits_w()[:, other_homes]
-    plant.network.false_readings_mpu = dict.fromkeys(range(other_homes.start), 1060) | {5: 1230}
+    for each in (plant, reference):
+        each.run_for(4, 5.0)
+        each.network.false_readings_mpu = dict.fromkeys(range(other_homes.start), 1060)
+    plant.network.false_readings_mpu[5] = 1230
+    reference.run_for(4, 5.0)
+    other_limits_w = reference.get_limits_w()[:, other_homes]
 
     assert plant.run_for(40, 5.0) == 0
     assert plant.get_limits_w()[EXPORT, 5] <= plant.shard.homes.leases.state.default_w[EXPORT, 5]
@@ -115,10 +118,10 @@ def play_high_reading_among_frozen_ones():
     plant = Plant()
     plant.run_for(4, 5.0)
     other_homes = slice(plant.grid.lv.connection_start[1], None)
-    other_w = plant.get_limits_w()[:, other_homes].sum()
     assert any(home.confirmed_w for home in plant.cluster.send_request(GetCell(0), CellView).homes)
     plant.network.false_readings_mpu = dict.fromkeys(range(other_homes.start), 1060)
     plant.run_for(4, 5.0)
+    other_w = plant.get_limits_w()[:, other_homes].sum()
     plant.network.false_readings_mpu[5] = 1230
     assert plant.run_for(12, 5.0) == 0
     return plant, lambda: plant.get_limits_w()[:, other_homes].sum() / other_w
@@ -131,15 +134,34 @@ def test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell():
     assert not any(home.confirmed_w for home in cell.homes)
     assert any("maximum voltage" in home.binding_constraint for home in cell.homes)
     assert plant.run_for(4, 5.0) == 0
-    assert compute_other_ratio() > 0.7  # they stop for only one round
+    assert compute_other_ratio() >= 0.99
     assert plant.run_for(4, 5.0) == 0
     assert compute_other_ratio() >= 0.99
 
 
-@mark_known_issue("the whole feeder relieves a reading until it proves to be frozen too")
 def test_high_reading_among_frozen_ones_spares_the_other_cells():
     _, compute_other_ratio = play_high_reading_among_frozen_ones()
     assert compute_other_ratio() >= 0.99
+
+
+def test_unconfirmed_reading_stops_its_feeders_growth_until_it_is_contradicted():
+    plant, compute_other_ratio = play_high_reading_among_frozen_ones()
+    plant.run_for(12, 5.0)
+    assert compute_other_ratio() <= 1  # although its cell's room is unused
+
+    plant.network.false_readings_mpu = {5: 1230}
+    plant.run_for(20, 5.0)
+
+    assert plant.get_limits_w()[EXPORT, :5].max() > 0
+
+
+def test_outlier_that_its_own_samples_confirm_lowers_the_other_cells():
+    plant, compute_other_ratio = play_high_reading_among_frozen_ones()
+    for reading_mpu in range(1231, 1236):
+        plant.network.false_readings_mpu[5] = reading_mpu
+        plant.run_for(4, 5.0)
+
+    assert compute_other_ratio() < 0.5
 
 
 @pytest.mark.parametrize("voltage_ratio", [1.01, 1.03, 1.04])
