@@ -145,6 +145,22 @@ class MeteredBaseline(HeadMessage, frozen=True):
     acceleration_w_per_s2: float = 0.0
 
 
+class ShareReceipt(HeadMessage, frozen=True):
+    """A shard's gateways have the setpoints of `correction`, so it holds no earlier share."""
+
+    shard: int
+    sequence: int
+    correction: int
+    share_w: int
+    goal_w: int  # of its setpoints, which an immaterial correction does not change
+
+
+class ShareQuery(HeadMessage, frozen=True):
+    """A new dispatcher head asks a cell head for its `ShareReceipt`."""
+
+    sequence: int
+
+
 class HeadToken(HeadMessage, frozen=True):
     """A token of the head of `child_group` that is newer than that of its last summary."""
 
@@ -327,7 +343,9 @@ ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
 BlockMessage = BlockRequest | BlockOrder
-DispatchMessage = Shares | Outcome | Metering | MeteredBaseline | ChangeSeries
+DispatchMessage = (
+    Shares | ShareReceipt | ShareQuery | Outcome | Metering | MeteredBaseline | ChangeSeries
+)
 RoleMessage = (
     ChangeMessage | LimitMessage | DispatchMessage | BlockMessage | Summary | Grants | SampleReceipt
 )

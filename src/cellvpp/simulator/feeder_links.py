@@ -21,6 +21,7 @@ from cellvpp.protocol.messages import (
     MeteredBaseline,
     RoleMessage,
     SampleReceipt,
+    ShareQuery,
 )
 from cellvpp.simulator.field_events import CutCells, select_cells
 
@@ -63,6 +64,7 @@ class FeederLinkFilter:
                 | BlockMessage
                 | MeteredBaseline
                 | ChangeSeries
+                | ShareQuery
                 | SampleReceipt,
             )
             or message.group == DISPATCHER_GROUP

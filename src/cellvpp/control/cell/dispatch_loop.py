@@ -27,7 +27,7 @@ from cellvpp.leases.terms import LeaseId
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
 from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
-from cellvpp.model.topology import Shard
+from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
 from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CommandTerms
 from cellvpp.protocol.forecast import create_delivery
@@ -38,7 +38,7 @@ from cellvpp.protocol.gateway_frames import (
     MeterReading,
     Setpoints,
 )
-from cellvpp.protocol.messages import Outcome, Shares
+from cellvpp.protocol.messages import Outcome, ShareQuery, ShareReceipt, Shares
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval, so that the reading precedes the next
 _ANSWER_POINT: Final = 0.8  # of `retry_s`, so that an outcome precedes the dispatcher's retry
@@ -68,6 +68,7 @@ class ActiveDispatch:
     is_final: dict[int, bool | None] = field(default_factory=dict)  # by gateway; None if silent
     is_committing: bool = False  # the next revision
     is_outcome_due: bool = True
+    is_receipt_due: bool = False
 
 
 class DispatchLoop:
@@ -118,6 +119,11 @@ class DispatchLoop:
             self._deferred_shares = message
             self._resume_dispatch(accepted, self._context.now_s, deadlines)
 
+    def handle_query(self, message: ShareQuery) -> None:
+        if (active := self.active) and active.shares.sequence == message.sequence:
+            active.is_receipt_due = True
+            self._send_receipt(active)
+
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
         active, tracker = self.active, self._tracker
         if not active or frame.lease_id != active.lease_id or gateway.id not in active.is_final:
@@ -131,6 +137,7 @@ class DispatchLoop:
         expiry_s = active.deadlines.expiry_s
         self._offering.record.record_answers(gateway, frame.confirmed_w, may_answer, expiry_s)
         self._send_outcome(active)
+        self._send_receipt(active)
         if frame.is_final and self._offering.record.record_missed_setpoints(gateway):
             self._offering.memory.commit_homes()
 
@@ -272,7 +279,7 @@ class DispatchLoop:
             deadlines,
             *(terms.correction, terms.addressed, terms.share_w, terms.stranded_w),
         )
-        active.goal_w = self._compute_goal_w(active)
+        active.goal_w, active.is_receipt_due = self._compute_goal_w(active), terms.correction > 0
         return active
 
     def _start_dispatch(self, active: ActiveDispatch, command: Command) -> None:
@@ -342,7 +349,9 @@ class DispatchLoop:
             active.share_w = int(message.share_w @ message.present)
             active.stranded_w = self._offering.estimator.sum_stranded_w(active.deadlines.expiry_s)
             self._expect_shares(message.terms)
+            active.is_receipt_due = True
             self._correct_setpoints(active)
+            self._send_receipt(active)
 
     def _expect_shares(self, terms: PlanTerms) -> None:
         timing = self._context.timing
@@ -436,6 +445,17 @@ class DispatchLoop:
                 context.compute_backoff_s(0),
                 lambda: self._send_frames(active, addressed, revision, retry_count + 1),
             )
+
+    def _send_receipt(self, active: ActiveDispatch) -> None:
+        """Send any due receipt, once every responsive gateway has answered the newest frame."""
+        is_awaited = any(
+            active.is_final.get(gateway.id, True) is None and gateway.is_responsive
+            for gateway in self._telemetry.gateways.values()
+        )
+        if active.is_receipt_due and not (is_awaited or active.is_committing):
+            active.is_receipt_due = False
+            header = DISPATCHER_GROUP, self._shard.id, active.shares.sequence, active.correction
+            self._context.send_to_head(ShareReceipt(*header, active.share_w, active.goal_w))
 
     def _request_outcome(self, active: ActiveDispatch) -> None:
         """Until the cutoff, the report may still be waiting for another shard."""

@@ -53,6 +53,7 @@ from cellvpp.protocol.messages import (
     PrepareCommand,
     RoleMessage,
     SampleReceipt,
+    ShareQuery,
     Shares,
 )
 from cellvpp.protocol.requests import (
@@ -140,6 +141,8 @@ class CellHead:
         match message:
             case Shares():
                 self.dispatch.handle_shares(message)
+            case ShareQuery():
+                self.dispatch.handle_query(message)
             case PrepareCommand() | AbortCommand():
                 self.envelopes.preparation.handle_command(message)
             case LimitCommand():

@@ -29,6 +29,7 @@ from cellvpp.protocol.messages import (
     Outcome,
     RoleMessage,
     ShardProgress,
+    ShareReceipt,
     Summary,
 )
 from cellvpp.protocol.requests import (
@@ -92,6 +93,8 @@ class DispatcherHead:
                 self._schedules.clock.handle_reading(message)
             case BlockRequest():
                 self._parts.handle_request(message)
+            case ShareReceipt() if corrector := self.sequencer.corrector:
+                corrector.handle_receipt(message)
             case MeteredBaseline():
                 self.market.store_baseline(message)
             case Metering() | ChangeSeries():
