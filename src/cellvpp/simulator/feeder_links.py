@@ -22,6 +22,7 @@ from cellvpp.protocol.messages import (
     RoleMessage,
     SampleReceipt,
     ShareQuery,
+    ShareReceipt,
 )
 from cellvpp.simulator.field_events import CutCells, select_cells
 
@@ -65,6 +66,7 @@ class FeederLinkFilter:
                 | MeteredBaseline
                 | ChangeSeries
                 | ShareQuery
+                | ShareReceipt
                 | SampleReceipt,
             )
             or message.group == DISPATCHER_GROUP

@@ -142,7 +142,8 @@ class Corrector:
 def _divide_step(step_w: int, room_w: Int64Array) -> Int64Array:
     """Divide `step_w` pro rata to the positive elements of `room_w`."""
     totals_w = room_w.clip(0).cumsum()
-    return np.diff(np.rint(totals_w * (step_w / max(totals_w[-1], 1))), prepend=0).astype(np.int64)
+    totals_w = np.rint(totals_w * (step_w / max(totals_w[-1], 1)))  # so that no watt is lost
+    return np.asarray(np.diff(totals_w, prepend=0), np.int64)
 
 
 def resume_corrections(context: HeadContext, market: Market, plan: Plan | None) -> Corrector | None:

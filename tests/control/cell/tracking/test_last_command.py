@@ -26,11 +26,13 @@ def predict_path_w(observer, now_s):
     return np.array([observer.predict_kinds_w(now_s + age_s).sum() for age_s in AGES_S])
 
 
-def play_shares(shares_w, solar_w, pulse_fraction):
+def play_shares(shares_w, solar_w, pulse_fraction, is_learnt=True):
     """Yield each frame's predicted path, its power if it outlasts its expiry, and its commands."""
     observer = PlantObserver(1)
     half_rise_s = np.array([[1.2], [6], [7]])
     observer.model.restore_values(0.9 / (1 + (half_rise_s / KNOTS_S.clip(1e-3)) ** 3))
+    if not is_learnt:
+        observer.model.assume_unknown_response()
     observer.model.link_delay_s = 1.0
     law = ControlLaw(observer, HOME_COUNT)
     available_w = np.array([[900_000, 100_000, 0], [400_000, 100_000, solar_w]])
@@ -51,6 +53,17 @@ def compute_range_w(shares_w):
     margin_w = (0.01 if np.ptp(shares_w) == 0 else 0.02) * np.abs(shares_w).max()
     margin_w += 2 * HOME_COUNT
     return min(*shares_w, 0) - margin_w, max(*shares_w, 0) + margin_w
+
+
+@pytest.mark.parametrize("pulse_fraction", [0, 1])
+@pytest.mark.parametrize("solar_w", [0, 3_000_000])
+@pytest.mark.parametrize("seed", range(3))
+def test_held_power_is_between_zero_and_the_share(seed, solar_w, pulse_fraction):
+    shares_w = np.random.default_rng(seed).choice([-2e6, -3e5, 0, 6e5], 15).repeat(3)
+    frames = play_shares(shares_w, solar_w, pulse_fraction, is_learnt=False)
+    for share_w, (_, held_w, _) in zip(shares_w, frames, strict=True):
+        margin_w = 0.01 * abs(share_w) + HOME_COUNT + 1
+        assert min(share_w, 0) - margin_w <= held_w <= max(share_w, 0) + margin_w
 
 
 @pytest.mark.parametrize("pulse_fraction", [0, 0.5, 1])

@@ -41,8 +41,8 @@ _TAIL_WEIGHT: Final = 0.03  # likewise, after that
 _SOLAR_WEIGHT: Final = 0.03
 _EFFORT_WEIGHTS: Final = np.array([0.1, 0.01])  # of a command's distance from the steady one
 _ERROR_WEIGHT: Final = 3.0
-_RANGE_WEIGHT: Final = 100.0
-_LIMIT_WEIGHT: Final = 1000.0
+_RANGE_WEIGHT: Final = 1e3
+_LIMIT_WEIGHT: Final = 1e4
 
 _Values = Float64Array | float
 
