@@ -3,6 +3,7 @@ import csv
 import pytest
 
 from checks.harness.processes import run_cli
+from tests.envelopes.cable import CABLE_SCRIPT
 from tests.grid.support import EXAMPLE_DIRECTORY, copy_example
 
 
@@ -82,3 +83,23 @@ def test_bad_input_exits_with_2_and_writes_nothing(tmp_path, capsys, options, me
 
     assert message in capsys.readouterr().err
     assert list(tmp_path.iterdir()) == [network]
+
+
+def test_fitted_load_bound_replaces_the_default_one(tmp_path, capsys):
+    (tmp_path / "meters.csv").write_text("time_s,typical_kw\n0,0.25\n1800,0.5\n")
+    options = "--fit-load --loads meters.csv --column typical_kw=load_kw"
+
+    assert run_envelopes(EXAMPLE_DIRECTORY, options) == 0
+
+    output = capsys.readouterr().out
+    assert "load_kw = 0.5, load_diversity_kw = 0, load_appliance_kw = 7.4" in output
+    assert "n homes draw up to 0.5 n + 7.4 kW" in output
+    assert len(read_rows(tmp_path / "envelopes.csv")) == 30
+
+
+def test_load_bound_is_fitted_to_the_loads_of_an_opendss_file(tmp_path, capsys):
+    (tmp_path / "cable.dss").write_text(CABLE_SCRIPT.replace("kw=1 pf=0.95", "kw=0.25 pf=1"))
+
+    assert run_envelopes("cable.dss", "--fit-load") == 0
+    assert "n homes draw up to 0.25 n + 7.4 kW" in capsys.readouterr().out
+    assert run_envelopes("cable.dss", "--fit-load --load-kw 1") != 0

@@ -24,6 +24,7 @@ from cellvpp.envelopes.study import (
     forecast_network,
     study_network,
 )
+from cellvpp.envelopes.study.load_fit import fit_network_load
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import list_network_files
 from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
@@ -96,6 +97,12 @@ def run_command(
         float | None,
         typer.Option(help="Uncontrolled load per home. Default: a bound with diversity."),
     ] = None,
+    fit_load: Annotated[
+        bool,
+        typer.Option(
+            "--fit-load", help="Fit the load bound to --loads, or else to the file's own loads."
+        ),
+    ] = False,
     power_factor: Annotated[
         float | None, typer.Option(help="Of uncontrolled load, lagging. Default: 0.95.")
     ] = None,
@@ -135,7 +142,9 @@ def run_command(
     gc.set_threshold(100_000)
     options = {
         "load_kw": load_kw,
-        "load_diversity_kw": None if load_kw is None else 0.0,
+        **dict.fromkeys(
+            ("load_diversity_kw", "load_appliance_kw"), None if load_kw is None else 0.0
+        ),
         "power_factor": power_factor,
         "source_voltage_pu": source_voltage_pu,
         "nominal_voltage_v": nominal_voltage_v,
@@ -144,7 +153,9 @@ def run_command(
     }
     outputs = [path for path in (output, sensitivities) if path]
     _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning, loads])])
-    if loads and sensitivities:
+    if fit_load and load_kw is not None:
+        raise InputError("--fit-load and --load-kw both set the load bound; use only one of them")
+    if loads and sensitivities and not fit_load:
         raise InputError("--sensitivities does not depend on --loads; use only one of them")
     table_options = _convert_table_options(
         columns=_split_pairs("--column", column),
@@ -166,13 +177,20 @@ def run_command(
         "reduce_load_bound": not keep_load_bound,
     }
     with Console(stderr=True).status("Computing envelopes; the first run compiles kernels"):
-        if loads:
+        lines: list[str] = []
+        if fit_load:
+            names = "planning", "open_branches", "skip_invalid_cells"
+            fit_arguments = {name: arguments[name] for name in names}
+            arguments["planning"], lines = fit_network_load(
+                network, loads, table_options=table_options, **fit_arguments
+            )
+        if loads and not fit_load:
             forecast = forecast_network(network, loads, table_options=table_options, **arguments)
             lines = _write_forecast(forecast, output)
         else:
-            lines = _write_study(study_network(network, **arguments), output, sensitivities)
+            lines += _write_study(study_network(network, **arguments), output, sensitivities)
     typer.echo("\n".join(lines))
-    has_planning = planning is not None or any(value is not None for value in options.values())
+    has_planning = fit_load or any(value is not None for value in (planning, *options.values()))
     flags = [f"--open-branch={name}" for name in open_branch or ()]
     flags += ["--skip-invalid-cells"] * skip_invalid_cells
     _print_next_step(network, outputs, flags, has_planning)

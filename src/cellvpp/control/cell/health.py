@@ -50,7 +50,11 @@ def assess_cells(
     if lowest_mpu is not highest_mpu:
         lowest_pu = compute_voltage_extremes_pu(home_start, telemetry.status, lowest_mpu)
         voltage_pu[:, 0] = lowest_pu[:, 0]
-    bound_kw = float(planning.load_kw), float(planning.load_diversity_kw)
+    bound_kw = (
+        float(planning.load_kw),
+        float(planning.load_diversity_kw),
+        float(planning.load_appliance_kw),
+    )
     has_excess_load = find_excess_load(
         model.arrays.network, (start, stop), telemetry.status, telemetry.load_w, bound_kw
     )

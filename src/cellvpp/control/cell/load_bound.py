@@ -17,11 +17,11 @@ def find_excess_load(
     cell_range: tuple[int, int],
     status: UInt8Array,
     load_w: Int32Array,
-    bound_kw: tuple[float, float],
+    bound_kw: tuple[float, float, float],
 ) -> BoolArray:
     """Mark the cells where the online homes below a branch, on any set of phases, are over.
 
-    `bound_kw` is (`load_kw`, `load_diversity_kw`) of `Planning`.
+    `bound_kw` is (`load_kw`, `load_diversity_kw`, `load_appliance_kw`) of `Planning`.
     """
     set_count = network.branches[0].resistance_pu.shape[1]
     is_over = np.zeros(cell_range[1] - cell_range[0], np.bool_)
@@ -49,5 +49,5 @@ def find_excess_load(
                     total_w += below_w[bus, subset] * is_subset
                     home_count += below_count[bus, subset] * is_subset
                 bound_w = 1000 * (bound_kw[0] * home_count + bound_kw[1] * math.sqrt(home_count))
-                is_over[index] |= total_w > bound_w
+                is_over[index] |= total_w > bound_w + 1000 * bound_kw[2]
     return is_over

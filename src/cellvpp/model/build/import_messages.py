@@ -15,7 +15,7 @@ from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.load_assumptions import LoadAssumption, assume_load
 
 _BOUND_HINT: Final = (
-    "State a measured bound with --load-kw "
+    "State a measured bound with --fit-load or --load-kw "
     "(planning.load_kw and planning.load_diversity_kw in a scenario)"
 )
 _LARGE_LOAD_HINT: Final = "Check the load bound, and any load or device too large for a home"

@@ -1,12 +1,13 @@
 """What to assume about the uncontrolled load of an imported network's homes."""
 
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
 from cellvpp.envelopes.planning import ChangeBound, Planning
 
-_DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
+_get_bound_kw: Final = attrgetter("load_kw", "load_diversity_kw", "load_appliance_kw")
 _MEAN_LOAD_KW: Final = 0.5
 
 
@@ -24,6 +25,7 @@ class LoadAssumption(NamedTuple):
         return (
             f"n homes draw up to {planning.load_kw:g} n"
             + (f" + {diversity_kw:g} sqrt(n)" if diversity_kw else "")
+            + (f" + {planning.load_appliance_kw:g}" if planning.load_appliance_kw else "")
             + f" kW at power factor {planning.power_factor:g}, "
             + f"{'or up to' if self.covers_file_loads else 'whatever'} their load in the file"
         )
@@ -31,7 +33,7 @@ class LoadAssumption(NamedTuple):
 
 def assume_load(planning: Planning) -> LoadAssumption:
     """A bound other than the default is the user's statement, which replaces the file's loads."""
-    is_default = (planning.load_kw, planning.load_diversity_kw) == _DEFAULT_BOUND_KW
+    is_default = _get_bound_kw(planning) == _get_bound_kw(Planning())
     return LoadAssumption(planning, covers_file_loads=is_default)
 
 
@@ -41,6 +43,7 @@ def assume_mean_load(planning: Planning) -> LoadAssumption:
         planning,
         load_kw=min(planning.load_kw, _MEAN_LOAD_KW),
         load_diversity_kw=0.0,
+        load_appliance_kw=0.0,
         direct_change=ChangeBound(0.0, 0.0, 0.0),
         voltage_min_pu=min(planning.voltage_min_pu, 0.85),
         voltage_max_pu=1.2,
