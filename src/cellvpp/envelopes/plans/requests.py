@@ -11,6 +11,9 @@ from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.vectorisation import get_span
 
 _MAX_DEFAULT_CHANGE_W: Final = 1000  # a limit for no power is far below any other
+# Relative to a need. Idle batteries outnumber active chargers, so import has far less.
+_FLEXIBILITY_WEIGHTS: Final = 1 / 16, 1 / 1024
+_MAX_FLEXIBILITY_WEIGHT: Final = 1 / 4
 
 
 class Requests(NamedTuple):
@@ -22,6 +25,14 @@ class Requests(NamedTuple):
     request_w: Int32Array  # the largest limit that is of use
     minimum_w: Int32Array  # the least limit above the default that is of use
     weights: Float32Array
+    direct_share: float = 1.0  # of the homes with a device
+
+    @property
+    def flexibility(self) -> Float32Array:
+        """The weights of flexibility. It wins no export back from polled homes in time."""
+        export_weight, import_weight = _FLEXIBILITY_WEIGHTS
+        export_weight /= max(self.direct_share, export_weight / _MAX_FLEXIBILITY_WEIGHT)
+        return np.array([export_weight, import_weight], np.float32)
 
     def create_claims(self, reach: Reach, floors_w: Int32Array) -> Claims:
         """Return what homes ask for above the limits `floors_w`."""
@@ -31,7 +42,7 @@ class Requests(NamedTuple):
             for limit_w in (self.request_w, self.minimum_w)
         )
         need_w = np.subtract(self.need_w, floor_w, dtype=np.float32).clip(0, span_w)
-        return Claims(need_w, span_w, minimum_w, self.weights, floor_w)
+        return Claims(need_w, span_w, minimum_w, self.weights, floor_w, self.flexibility)
 
 
 def raise_to_zero_power(reach: Reach, limits_w: Int32Array) -> Int32Array:

@@ -46,10 +46,7 @@ POLICIES: Final = ("proportional", "equal", "max-total")
 _EQUAL: Final = 1  # every claim pays the highest price of its cell and direction
 _MAX_TOTAL: Final = 2  # weights follow the allocation, which converges to the LP's optimum
 
-# The weight of flexibility relative to a need, and twice that under `max-total`. Idle batteries
-# outnumber active chargers, so at equal weights they would take a third of a feeder's import.
-_FLEXIBILITY_WEIGHT: Final = 1 / 16
-_IMPORT_FLEXIBILITY_WEIGHT: Final = 1 / 256
+_LEAST_WEIGHT: Final = 1 / 16  # of a claim without a need, and of a side, in bounds on spending
 # A home pays this much of the price of its voltage effect through the MV tree. At the full price,
 # the weakest cell takes a quarter of its feeder's upward offer. See journal/joint-plans.md.
 _SHARED_PRICE_FRACTION: Final = 0.05
@@ -69,7 +66,7 @@ _SLOTS_PER_SLICE: Final = 100_000  # times iterations; a few milliseconds
 _CLAIM: Final = np.dtype(
     [(name, np.uint32) for name in ("connection", "direction", "base_index", "last_index")]
     + [(name, np.float32) for name in ("need_w", "span_w", "minimum_w", "base_w", "base_share")]
-    + [(name, np.float32) for name in ("weight", "power_w")]
+    + [(name, np.float32) for name in ("weight", "flexibility", "power_w")]
 )
 # The state of a row. Its scale is 1 / room, or 0 if no powers can exceed it. Its spend is its price
 # times its room. Its gain grows until its error changes sign.
@@ -87,6 +84,7 @@ class Claims(NamedTuple):
     minimum_w: Float32Array  # below which power is of no use
     weights: Float32Array
     floor_w: Float32Array  # the power that the others count from
+    flexibility: Float32Array  # (2,) its weight relative to a need; `max-total` doubles it
 
 
 class Rows(NamedTuple):
@@ -233,6 +231,7 @@ def _list_claims(trees: Trees, layout: Layout, claims: Claims, work: _Workspace)
         claim.need_w, claim.minimum_w = claims.need_w[node], claims.minimum_w[node]
         claim.power_w = claim.span_w = claims.span_w[node]
         claim.weight, claim.base_w = claims.weights[node], np.inf
+        claim.flexibility = claims.flexibility[direction]
         first_index = (trees.connection_slot[connection] - layout.first_slot) * COLUMN_COUNT
         claim.base_index = first_index + (IMPORT if direction else trees.base_column[connection])
         claim.last_index, claim.base_share = claim.base_index, 1
@@ -300,7 +299,7 @@ def _start_rows(problem: _Problem) -> int:
     """Return the number of rows that some powers up to the evaluated ones exceed."""
     rows, weight = problem.work.rows, 0.0
     for claim in problem.claims:
-        weight += claim.weight * (1.0 if claim.need_w > 0 else _FLEXIBILITY_WEIGHT)
+        weight += claim.weight * (1.0 if claim.need_w > 0 else _LEAST_WEIGHT)
     counts = zeros = create_bus_zeros(problem.cells)
     for bus in range(problem.bus_count):
         for kind in range(3):
@@ -366,7 +365,7 @@ def _adjust_prices(problem: _Problem, may_fall: bool) -> tuple[float, float]:
     for bus in range(problem.bus_count):
         for kind in range(3):
             spends += load_vector(rows, (bus, kind, _SPEND), zeros)
-    side_spends, largest_ratio = sum_sides(spends) + _FLEXIBILITY_WEIGHT, 0.0
+    side_spends, largest_ratio = sum_sides(spends) + _LEAST_WEIGHT, 0.0
     side_revivals = side_spends * (_REVIVAL_SHARE / np.sqrt(row_count * problem.layout.cell_count))
     revival = blend_pairs(zeros + side_revivals[0], side_revivals[1])
     for bus in range(problem.bus_count):
@@ -433,8 +432,9 @@ def _respond_to_prices(claims: RecordArray, slot_prices: Float32Array, policy: i
         import_price = max(import_price, price * (claim.direction == IMPORT))
     for claim in claims:
         least = import_price if claim.direction else export_price
-        flexibility = _IMPORT_FLEXIBILITY_WEIGHT if claim.direction else _FLEXIBILITY_WEIGHT
-        weights = create_vector((np.float32(factor * flexibility), np.float32(1))) * claim.weight
+        weights = (
+            create_vector((np.float32(factor * claim.flexibility), np.float32(1))) * claim.weight
+        )
         bought_w = weights / select_larger(_get_prices(claim, slot_prices), least)
         power_w = select_smaller(bought_w + claim.need_w, claim.span_w)
         needed_w = select_smaller(power_w, bought_w[1])

@@ -63,7 +63,7 @@ def test_source_step_is_relieved_with_wrong_records_and_slow_devices(
 @pytest.mark.parametrize(
     ("phase_count", "measured_state", "start_time", "max_offset_pu"),
     [
-        pytest.param(1, True, "12:00", 0.01, marks=EXCESS_RELIEF),
+        (1, True, "12:00", 0.01),
         (3, False, "12:00", 0.01),
         (3, True, "12:00", 0.03),
         pytest.param(1, True, "19:00", 0.01, marks=EXCESS_RELIEF),

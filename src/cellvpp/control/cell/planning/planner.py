@@ -41,6 +41,8 @@ class EnvelopePlanner:
     ) -> None:
         self._context, self._issuer = context, issuer
         self._least_w = model.register.minimum_charging_w
+        is_polled = model.register.is_polled[model.register.installed_w.any(axis=0)]
+        self._direct_share = 1 - float(is_polled.sum()) / max(len(is_polled), 1)
         phase_count = context.topology.index.phase_count
         self._curtailment = CurtailmentMemory(
             telemetry, model.register.solar_w, state.curtailment, context.now_s, phase_count
@@ -75,6 +77,7 @@ class EnvelopePlanner:
             request_w,
             minimum_w,
             self._curtailment.weights,
+            self._direct_share,
         )
 
     def plan_cells(self, rows: CellRows, requests: Requests) -> Task:
