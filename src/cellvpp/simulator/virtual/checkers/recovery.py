@@ -148,7 +148,8 @@ def _list_tracking_posts(
     uncontrollable_w: Mapping[int, int],
 ) -> Iterator[int]:
     intervals, timing = list_true_intervals(records), records.timing
-    delay_s = timing.polled.renewal_s + timing.renewal_s if timing.polled else 0
+    # One poll reports a change, and the next fetches the terms for it.
+    delay_s = 2 * timing.polled.renewal_s + timing.renewal_s if timing.polled else 0
     delay_count = math.ceil(delay_s / records.interval_s)
     for position, interval in enumerate(intervals):
         index = interval.post.index
