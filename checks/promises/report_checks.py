@@ -122,7 +122,6 @@ def check_metered_power(record: Record) -> Results:
 
 def check_setpoints_fit_target(record: Record) -> Results:
     """P4: setpoints and their corrections never pass a target by more than opposing lapses."""
-    home_count = record.count_elements("status")
     frames, list_shards = defaultdict(list), cache(lambda: list(iterate_shards(record)))
     for frame in record.list_frames("Setpoints"):
         frames[frame["lease_id"][1]].append(frame)
@@ -131,9 +130,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
         if not (target_mw and sent):
             continue
         sign, issued_s = int(np.sign(target_mw)), record.get_issue_time_s(report)
-        tolerance_w = 1e6 * compute_tolerance_mw(target_mw, home_count)
-        totals = _list_totals_in_force(sent, [phase.started_s for phase in record.phases])
-        total_w = max(sign * total_w - is_split * tolerance_w for total_w, is_split in totals)
+        total_w = max(sign * total_w for total_w in _list_totals_in_force_w(sent))
         # Reports give the lapses at the start and the end of the interval. Any later are bounded.
         fallbacks_mw = [previous["fallback_mw"], report["fallback_mw"], report["unconfirmed_mw"]]
         opposing_mw = max(0, *(-sign * fallback_mw for fallback_mw in fallbacks_mw))
@@ -144,7 +141,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
                 / 1e6
             )
         if any(fallbacks_mw):  # the weather moves a lapse between two corrections
-            opposing_mw += compute_tolerance_mw(opposing_mw, home_count)
+            opposing_mw += compute_tolerance_mw(opposing_mw, record.count_elements("status"))
         yield (
             total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
             f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
@@ -202,23 +199,14 @@ def check_target_expiry(record: Record) -> Results:
             )
 
 
-def _list_totals_in_force(
-    frames: list[Frame], fault_starts_s: list[float]
-) -> list[tuple[int, bool]]:
-    """Return the sum of one dispatch's setpoints after each correction, and whether it is split.
-
-    A fault that starts during a correction can keep it from some shards. Sums are split until each
-    has been sent setpoints again, and may pass the target by the tracking tolerance.
-    """
-    newest, totals, split_s = {}, [], -np.inf
+def _list_totals_in_force_w(frames: list[Frame]) -> list[int]:
+    """Return the sum of one dispatch's setpoints after each correction has reached all shards."""
+    newest_w, totals_w = {}, []
     for frame, following in pairwise([*frames, None]):
-        newest[frame.link] = frame
-        if totals and any(abs(frame.sent_s - each) < REORDERING_S / 2 for each in fault_starts_s):
-            split_s = frame.sent_s - REORDERING_S / 2
+        newest_w[frame.link] = frame["total_w"]
         if not following or following.sent_s > frame.sent_s + REORDERING_S / 2:
-            is_split = any(each.sent_s <= split_s for each in newest.values())
-            totals.append((sum(each["total_w"] for each in newest.values()), is_split))
-    return totals
+            totals_w.append(sum(newest_w.values()))
+    return totals_w
 
 
 def _get_lookahead_end_s(record: Record, report: dict) -> float:

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from checks.promises import report_checks
-from checks.promises.record import Frame, Phase
+from checks.promises.record import Frame
 from checks.promises.report_checks import check_setpoints_fit_target
 
 
@@ -16,14 +16,13 @@ class FakeFrame(dict):
         self.sent_s, self.link = sent_s, (shard, 0)
 
 
-def list_verdicts(frames, fallback_kw=0, phases=()):
+def list_verdicts(frames, fallback_kw=0):
     report = {"sequence": 1, "target_mw": -0.01, "unconfirmed_mw": 0}
     record = SimpleNamespace(
         history=[report | {"fallback_mw": fallback_kw / 1000}],
         list_frames=lambda _: frames,
         get_issue_time_s=lambda _: 0,
         count_elements=lambda _: 10,
-        phases=phases,
     )
     return [has_passed for has_passed, _ in check_setpoints_fit_target(record)]
 
@@ -47,23 +46,10 @@ def test_setpoints_may_pass_the_target_only_by_an_opposing_lapse(fallback_kw, to
     assert list_verdicts(frames, fallback_kw) == [expected]
 
 
-@pytest.mark.parametrize(
-    ("fault_start_s", "corrections", "expected"),
-    [
-        (1.1, [(1, 0, -7100)], True),
-        (1.1, [(1, 0, -7300)], False),  # beyond the tolerance of 200 W
-        (1.5, [(1, 0, -7100)], False),  # the fault started after the correction
-        (1.1, [(1, 0, -7100), (1.01, 1, -3000)], False),  # it reached both shards
-        (1.1, [(1, 0, -7100), (2, 1, -3000)], False),  # the split has ended
-        (0.1, [(0.02, 0, -7100)], False),  # the dispatch itself
-    ],
-)
-def test_only_a_correction_that_a_fault_splits_has_the_tracking_tolerance(
-    fault_start_s, corrections, expected
-):
-    frames = [FakeFrame(*each) for each in [(0, 0, -7000), (0.01, 1, -3000), *corrections]]
-    phase = Phase("partition", fault_start_s, 5)
-    assert list_verdicts(frames, phases=[phase]) == [expected]
+@pytest.mark.parametrize(("corrected_w", "expected"), [(-6900, True), (-7100, False)])
+def test_correction_that_reaches_only_one_shard_may_not_pass_the_target(corrected_w, expected):
+    frames = [FakeFrame(*each) for each in [(0, 0, -7000), (0.01, 1, -3000), (1, 0, corrected_w)]]
+    assert list_verdicts(frames) == [expected]
 
 
 @pytest.mark.parametrize(("corrected_s", "expected"), [(1.9, True), (1.4, False)])
