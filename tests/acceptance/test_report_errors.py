@@ -15,7 +15,7 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.known_issues import mark_known_issue
+from checks.acceptance.measures import compute_series
 
 GRID = GridSpec(homes=600, cells=3, feeders=1)
 
@@ -72,7 +72,6 @@ def test_delivered_power_allows_for_earlier_commands_over_slow_and_lossy_links(h
     assert list_inaccuracies(list_outcomes(run.play_to_end())[14:]) == []
 
 
-@mark_known_issue("the range omits the rise of the baseline as leases and limits return")
 def test_reports_of_an_absolute_target_are_accurate_after_an_overload():
     scenario = Scenario(
         grid=GridSpec(homes=600, cells=12, feeders=6),
@@ -110,3 +109,17 @@ def test_expected_power_has_a_median_error_within_10_percent_on_three_phases(has
     downward = [each for each in outcomes if each.report.expected_mw < -40e-6 * 600]
     errors = [abs(each.true_mw / each.report.expected_mw - 1) for each in downward]
     assert np.median(errors) <= 0.1
+
+
+def test_net_export_range_allows_for_a_cloud_that_polled_homes_have_not_reported():
+    scenario = Scenario(
+        grid=GridSpec(homes=1800, cells=9, feeders=3),
+        duration_s=72,
+        field=FieldSettings("realistic", polled_fraction=0.8, poll_interval_s=60),
+        desk=DeskTable(targets=(Target(0, net_export_mw=2),)),
+        events=(CloudEdge(at_s=24, solar_systems=700, ramp_s=20),),
+    )
+    records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
+    true_mw = compute_series(records)["true_net_export_mw"]
+    low_mw, high_mw = np.array([each.net_export_range_mw for each in records.stored_reports]).T
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw))[8:].all()  # from 8 s after the onset

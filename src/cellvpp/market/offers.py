@@ -32,7 +32,7 @@ class Offers(NamedTuple):
     sun_range_w: Int64Array  # (rows, 2) the most that the sun can move their export on defaults
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
     unobserved_baseline_w: Int64Array  # (rows, 2) the most that weather moves those cells' baseline
-    unread_range_w: Int64Array  # (rows, 2) the most that loads without a reading move `baseline_w`
+    unread_range_w: Int64Array  # (rows, 2) the error of `baseline_w` from missing or old readings
     overload_w: Int64Array  # (rows, 2) what limits withhold while their head sheds replanning
     baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
     fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed

@@ -59,7 +59,7 @@ class _Drift(NamedTuple):
     unmetered_w: Float64Array  # from the movement of feeders without meter readings
     total_w: Float64Array  # of all feeders, also from a movement that starts as recent ones did
     lag_w: Float64Array  # the part of that which arises too late for a correction
-    cloud_w: Float64Array  # the part of `total_w` from a cloud that has not started
+    onset_w: Float64Array  # the part from clouds and steps of load that have not started
 
 
 def compute_doubts(
@@ -109,9 +109,9 @@ def compute_doubts(
     unknown_count = offers.unknown_home_count @ ~offers.unobserved_range_w.any(axis=1)
     uncorrected_w = _estimate_uncorrected_w(totals, prediction, drift.total_w)
     net_export_w = np.hypot(own_w, np.maximum(drift.lag_w, uncorrected_w)) + common_w
-    # A cloud that has not started is no reason for a shortfall, so it stays within the precision.
-    cloud_w = drift.cloud_w.clip(max=HOME_PRECISION_W * market.home_count)
-    net_export_w = np.maximum(net_export_w, cloud_w)
+    # What has not started is no reason for a shortfall, so it stays within the precision.
+    onset_w = drift.onset_w.clip(max=HOME_PRECISION_W * market.home_count)
+    net_export_w = np.maximum(net_export_w, onset_w)
     net_export_w += totals.unread_range_w + _UNKNOWN_HOME_W * unknown_count
     # Corrections oppose the baseline's movement.
     unmetered_w, total_w = np.array(drift[:2])[:, ::-1].clip(max=totals.available_w.sum())
@@ -136,16 +136,18 @@ def _compute_drift(
     moved_w, lagged_w = (
         market.trend.bound_movement_w(rounds)[BASELINE] for rounds in (leads * ~is_metered, lags)
     )
-    noise_w = _HOME_NOISE_W * market.home_count**0.5
-    # An acceleration goes unseen for one round with meter readings, and for up to two without.
-    swings_w = swings_w * (1 + fractions @ ~is_metered)
-    cloud_w = np.minimum(swings_w[SUN], weather_w)
-    onset_w = np.maximum(np.hypot(swings_w[BASELINE], noise_w), cloud_w)
-    unseen_w = fractions @ lags * np.hypot(swings_w[BASELINE] / 2, noise_w)
+    # Without meter readings, an acceleration goes unseen for two rounds instead of one. With them,
+    # extrapolation doubles the noise, and `trend_w` can be exceeded by half.
+    unmetered = fractions @ ~is_metered
+    swings_w = swings_w * (1 + unmetered)
+    noise_w = _HOME_NOISE_W * market.home_count**0.5 * (2 - unmetered)
+    onset_w = np.hypot(np.minimum(swings_w[SUN], weather_w), noise_w)
+    total_w = np.hypot(moved_w + 1.5 * estimate.trend_w, np.maximum(swings_w[BASELINE], onset_w))
+    unseen_w = fractions @ lags * swings_w[BASELINE] / 2
     lag_w = np.hypot(lagged_w + _METERED_LAG * estimate.trend_w, unseen_w)
     lag_w = lag_w.clip(HOME_TOLERANCE_W * market.home_count)  # less causes no correction
-    total_w = np.hypot(moved_w + estimate.trend_w, onset_w)
-    return _Drift(moved_w, np.maximum(total_w, lag_w), lag_w, cloud_w)
+    unmetered_w = np.maximum(moved_w, unmetered * swings_w[BASELINE])
+    return _Drift(unmetered_w, np.maximum(total_w, lag_w), lag_w, onset_w)
 
 
 def _estimate_clipping_w(totals: Offers, direct_w: int, fall_w: Float64Array) -> Float64Array:

@@ -106,7 +106,7 @@ class HomeEstimator:
         is_unobserved = (self._record.observer_counts == 0)[:, None]
         offers.unobserved_range_w[:] = offers.sun_range_w * is_unobserved
         offers.unobserved_baseline_w[:] = compute_baseline_range_w(offers) * is_unobserved
-        self._add_unread_loads(offers)
+        self._add_unread_power(offers)
         return forecast
 
     def estimate_leased_w(
@@ -187,14 +187,17 @@ class HomeEstimator:
     def _estimate_unreported_w(self, now_s: float) -> Float64Array:
         return self._record.series.unreported_ratio * self.estimate_failing_w(now_s)
 
-    def _add_unread_loads(self, offers: Offers) -> None:
-        """Bound the error of the loads that online homes do not read."""
+    def _add_unread_power(self, offers: Offers) -> None:
+        """Bound the loads that online homes do not read, and the sun since polled homes did."""
         telemetry, readings = self._telemetry, self._record.evidence.readings
         homes = np.flatnonzero((readings.status != OFFLINE) > telemetry.has_load_reading)
         cells, load_w = telemetry.find_cells(homes), readings.load_w[homes]
         error_w = _LOAD_ERROR * load_w
         for side, range_w in ((UP, error_w), (DOWN, np.where(load_w, error_w, _UNKNOWN_LOAD_W))):
             offers.unread_range_w[:, side] = np.bincount(cells, range_w, len(offers.baseline_w))
+        if self._timing.polled:
+            stale_w = self._record.weather.estimate_stale_solar_w()
+            offers.unread_range_w[:] += stale_w.astype(np.int64)[:, None]
 
     def _find_expiring_before_poll(
         self, is_reachable: BoolArray, now_s: float, end_s: float

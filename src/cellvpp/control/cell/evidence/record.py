@@ -47,7 +47,9 @@ class EvidenceRecord:
         self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
         self.cell_start = model.grid.mv.connection_start  # (feeders + 1,)
         self.evidence = arrays.create_evidence(model.cells.default_limits_w)
-        self.weather = Weather(model.register, telemetry.table.home_start)
+        timing = context.timing
+        poll_round_count = round(timing.polled.renewal_s / timing.renewal_s) if timing.polled else 0
+        self.weather = Weather(model.register, telemetry.table.home_start, poll_round_count)
         self.default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
         self.means = (*self.weather.means, self.default_export_w)
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)

@@ -1,5 +1,6 @@
 """Homes without a fresh reading share the sun and the EV charging of their online neighbours."""
 
+from collections import deque
 from typing import Final
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from cellvpp.control.cell.evidence.arrays import Evidence, Readings
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.market.home import clip_to_envelope
-from cellvpp.market.offers import DOWN, UP
+from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -35,13 +36,16 @@ SPREAD: Final = 3  # the standard deviation of the irradiance
 class Weather:
     """Polled homes' readings are minutes old, so they count only in a shard without direct ones."""
 
-    def __init__(self, register: Register, home_start: Int32Array) -> None:
+    def __init__(self, register: Register, home_start: Int32Array, poll_round_count: int) -> None:
+        """A polled home's reading is up to `poll_round_count` rounds old."""
         cell_count = len(home_start) - 1
         self._home_start, self._ratings_w = home_start, (register.solar_w, register.ev_charger_w)
         self._is_counted = ~register.is_polled | register.is_polled.all()
         self.means = NeighbourMean(cell_count), NeighbourMean(cell_count)
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
         self.surroundings = np.full(4, np.nan)  # see `PlanTerms`
+        self._polled_rating_w = sum_spans(register.solar_w * register.is_polled, home_start)
+        self._irradiances: deque[Float64Array] = deque(maxlen=poll_round_count)
         self._was_observed, self._spread = np.zeros(cell_count, np.bool_), np.nan
 
     def record_readings(self, readings: Readings) -> None:
@@ -51,6 +55,7 @@ class Weather:
             mean.update_values(sums[row, 0], sums[row, 1], self.surroundings[row])
         self._reduce_deviations(self.means[IRRADIANCE].values, sums[IRRADIANCE, 1] > 0)
         self.update_values()
+        self._irradiances.append(self.values[IRRADIANCE].copy())
 
     def update_values(self) -> None:
         self.values[:] = [mean.describe_values().clip(0, 1) for mean in self.means]
@@ -64,6 +69,11 @@ class Weather:
     def compute_sun_range_w(self, readings: Readings) -> Int64Array:
         """Return the most that the sun can add to and remove from each cell's default export."""
         return _sum_sun_range_w(self._home_start, self._ratings_w[0], self.values, readings)
+
+    def estimate_stale_solar_w(self) -> Float64Array:
+        """Return how far the sun has moved each cell's polled homes since their readings."""
+        moved = np.nan_to_num(self.values[IRRADIANCE] - list(self._irradiances or self.values[:1]))
+        return np.asarray(self._polled_rating_w * np.abs(moved.mean(axis=0)))
 
     def _reduce_deviations(self, irradiance: Float64Array, is_observed: BoolArray) -> None:
         """As the observed cells become more uniform, the others approach their mean too."""
