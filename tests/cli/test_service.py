@@ -53,3 +53,16 @@ def test_baselines_enclose_the_run_on_the_same_homes(tmp_path, capsys):
     assert (uncontrolled["ev_delivered_mwh"], fixed["ev_requested_mwh"]) == (requested_mwh,) * 2
     assert "Fixed 1.5 kW" in capsys.readouterr().out
     assert "Fixed 1.5 kW" in (tmp_path / "run/report.html").read_text()
+
+
+def test_baseline_energises_inverters_whose_default_is_de_energised(tmp_path):
+    content = """
+        duration_s = 8
+        grid = { homes = 300, phases = 3 }
+        planning = { load_kw = 6 }
+        field = { volt_var = true }
+    """
+
+    summary = simulate(tmp_path, content, "--baselines")
+
+    assert summary["baselines"]["fixed"]["curtailed_mwh"] < 0.7 * summary["solar_available_mwh"]

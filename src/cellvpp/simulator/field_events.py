@@ -78,6 +78,13 @@ class SourceVoltage(Event, frozen=True, kw_only=True, tag="source_voltage"):
     step_pu: Annotated[float, msgspec.Meta(ge=-0.2, le=0.2)]
 
 
+class SwitchUnmetered(Event, frozen=True, kw_only=True, tag="switch_unmetered"):
+    """Scales the network's power that belongs to no home, on every feeder at once."""
+
+    load_factor: Annotated[float, msgspec.Meta(ge=0, le=2)] = 1.0  # 2 is its size in the file
+    generation_factor: Fraction = 1.0  # of capacitors and generators
+
+
 class CutCells(Event, frozen=True, kw_only=True, tag="cut_cells"):
     """Disconnects some cells from their devices or from their feeder."""
 
@@ -134,6 +141,7 @@ FieldEvent = (
     | HeatWave
     | DerateFeeders
     | SourceVoltage
+    | SwitchUnmetered
     | CutCells
     | FieldLink
     | RebootDevices

@@ -35,8 +35,8 @@ new capacitor.bank{index} bus1=bank{index} kv=11 kvar=450
 LONE_CUSTOMER = STREET.format(name="shop") + "new load.shop bus1=shop_end kv=0.415 kw={kw} pf=0.95"
 
 
-def import_streets(directory, *elements):
-    """Return the tiers of three streets of nine homes, with the other `elements` after them."""
+def format_streets(*elements):
+    """Return a script for three streets of nine homes, with the other `elements` after them."""
     lines = [SOURCE]
     for street in "abc":
         lines.append(STREET.format(name=street))
@@ -45,7 +45,11 @@ def import_streets(directory, *elements):
             for home in range(9)
         )
     lines += [*elements, "set voltagebases=[11 0.415]", "calcvoltagebases"]
-    return import_script(directory, "\n".join(lines))
+    return "\n".join(lines)
+
+
+def import_streets(directory, *elements):
+    return import_script(directory, format_streets(*elements))
 
 
 def import_script(directory, script):

@@ -1,4 +1,4 @@
-"""What the plant does not control: the load, the source and the taps, now and in the past."""
+"""What the plant does not control: load, source, taps and fixed power, now and in the past."""
 
 import math
 from collections.abc import Iterator
@@ -12,6 +12,7 @@ from cellvpp.numerics.arrays import Float32Array, Float64Array, Int64Array
 
 HISTORY_S: Final = 48.0  # over which the change bound applies
 _MAX_OLD_STATE_COUNT: Final = 48  # that are replayed from before `HISTORY_S`
+_SHARED_FIELDS: Final = ("source_pu", "taps", "fixed_shares")  # of `Injections`; no home has them
 
 
 class Conditions(NamedTuple):
@@ -39,8 +40,8 @@ class ConditionHistory:
         self.present: Conditions
         self.start_s = self.now_s = math.inf
         self.changes = LoadChanges(np.zeros(0), np.zeros(0, np.int64), *np.zeros((3, 0), "f4"))
-        # The time of each change of a source or a tap, with the sources and taps before it.
-        self._source_changes: list[tuple[float, Float32Array, Float64Array | None]] = []
+        # The time of each change of a source, a tap or fixed power, with all three before it.
+        self._source_changes: list[tuple[float, dict[str, Any]]] = []
 
     @property
     def is_empty(self) -> bool:
@@ -83,7 +84,7 @@ class ConditionHistory:
         for time_s in (*times_s[:old_count:stride], *times_s[old_count:]):
             load_alone = self.present.load_alone
             if later := [change for change in sources if change[0] >= time_s]:
-                load_alone = load_alone._replace(source_pu=later[0][1], taps=later[0][2])
+                load_alone = load_alone._replace(**later[0][1])
             first = log.time_s.searchsorted(time_s)
             homes, offsets = np.unique(log.home[first:], return_index=True)
             rows = np.stack([row[feeder.homes] for row in _list_rows(self.present)])
@@ -101,9 +102,12 @@ class ConditionHistory:
             kept = (np.asarray(column)[first:] for column in self.changes)
             self.changes = LoadChanges._make(map(np.append, kept, entries))
         has_tap_moved = before.taps is not None and (before.taps != after.taps).any()
-        if has_tap_moved or (before.source_pu != after.source_pu).any():
+        has_switched = before.fixed_shares != after.fixed_shares
+        if has_tap_moved or has_switched or (before.source_pu != after.source_pu).any():
             self._source_changes = [item for item in self._source_changes if item[0] >= expired_s]
-            self._source_changes.append((now_s, before.source_pu, before.taps))
+            self._source_changes.append(
+                (now_s, {name: getattr(before, name) for name in _SHARED_FIELDS})
+            )
 
 
 def _list_rows(conditions: Conditions) -> tuple[Float32Array, ...]:

@@ -60,7 +60,10 @@ def clip_to_planning_bounds(
 def clip_to_change_bound(
     tree: BranchTree, bound: ChangeBound, past: Conditions, present: Conditions
 ) -> Conditions:
-    """Return `present`, less the part of its change from `past` that is beyond `bound`."""
+    """Return `present`, less the part of its change from `past` that is beyond `bound`.
+
+    All capacitors may switch together within the bound, but the fixed load of all buses may not.
+    """
     before, now = past.load_alone, present.load_alone
     change_w = (now.active_w - before.active_w).astype(np.float64)
     step_w = np.full(len(tree.parent), bound.step_w)
@@ -73,6 +76,7 @@ def clip_to_change_bound(
             before.source_pu - bound.source_step_pu, before.source_pu + bound.source_step_pu
         ),
         taps=before.taps,
+        fixed_shares=(before.fixed_shares[0], now.fixed_shares[1]),
     )
     return present._replace(load_alone=load_alone)
 

@@ -21,11 +21,13 @@ from cellvpp.simulator.field_events import (
     MeterFault,
     RebootDevices,
     SourceVoltage,
+    SwitchUnmetered,
     UnresponsiveDevices,
     VoltageReadingFault,
 )
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.fleet.true_network import FIXED_SHARES
 
 # The share of `ramp_s` in which a cloud's edge passes over one cell.
 _EDGE_WIDTH: Final = 1 / 3
@@ -46,7 +48,7 @@ def select_targets(event: FieldEvent, layout: Layout, seed: int) -> NDArray[np.i
             return field_events.select_cell_range(event, layout, seed)
         case VoltageReadingFault():
             return np.array([event.home])
-        case UnresponsiveDevices() | HeatWave():  # they affect every shard
+        case UnresponsiveDevices() | HeatWave() | SwitchUnmetered():  # they affect every shard
             return np.zeros(0, np.int32)
 
 
@@ -67,6 +69,7 @@ class Conditions:
         self._surges: list[tuple[EvSurge, Int32Array]] = []
         self._heat_waves: list[HeatWave] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
+        self._switchings: list[SwitchUnmetered] = []
         self._derates: list[tuple[DerateFeeders, Int32Array]] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
         self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
@@ -86,6 +89,8 @@ class Conditions:
                 self._surges.append((event, cells))
             case HeatWave():
                 self._heat_waves.append(event)
+            case SwitchUnmetered():
+                self._switchings.append(event)
             case DerateFeeders():
                 self._derates.append((event, _localise_indices(indices, self._feeders)[0]))
             case SourceVoltage():
@@ -138,6 +143,15 @@ class Conditions:
         for event, feeders in self._source_steps:
             step_pu[feeders] += event.step_pu * event.is_active(time_s)
         return step_pu
+
+    def compute_fixed_shares(self, time_s: float) -> tuple[float, float]:
+        """Return the shares of the fixed load and generation. Overlapping factors multiply."""
+        load_share, generation_share = FIXED_SHARES
+        for event in self._switchings:
+            if event.is_active(time_s):
+                load_share *= event.load_factor
+                generation_share *= event.generation_factor
+        return min(load_share, 1.0), generation_share
 
     def compute_rating_factor(self, time_s: float) -> Float32Array:
         factor = np.ones(len(self._shard.feeders), np.float32)
