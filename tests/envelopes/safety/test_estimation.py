@@ -14,7 +14,7 @@ from cellvpp.envelopes.safety.grants import Demand, Grant
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.grid.model import POLLED_CLASS, Homes
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
@@ -31,8 +31,11 @@ MAX_DEEPENING_PU = 0.0022  # the allowance of other cells, and the solver's tole
 
 
 class Shard:
-    def __init__(self, home_count=HOME_COUNT, polled_homes=()):
+    def __init__(self, home_count=HOME_COUNT, polled_homes=(), solar_w=None):
+        """With `solar_w`, the homes have no other device."""
         grid = build_whole_grid(seed=1, homes=home_count, cells=2, feeders=1, phases=3)
+        if solar_w is not None:
+            grid = grid._replace(homes=Homes(np.int32(solar_w), *np.zeros((3, home_count), "i4")))
         contracts = grid.get_contracts()
         contracts.lease_class[list(polled_homes)] = POLLED_CLASS
         self.grid = grid = grid._replace(contracts=contracts)

@@ -15,7 +15,7 @@ from checks.workloads.american_feeders import format_script
     [
         ("ieee-13", None, 0.9),
         ("ieee-34", 1.03, 0.7),
-        ("ieee-34", None, 0.1),  # at 1.05 pu, an unread MV bus may be at its limit
+        ("ieee-34", None, 0.18),  # at 1.05 pu, an unread MV bus may be at its limit
         ("ieee-123", None, 0.9),
         ("ieee-8500", None, 0.1),
         ("epri-ckt5", None, 0.2),
