@@ -42,7 +42,7 @@ class PolledSolar:
         self._available_w, self._changes = np.zeros((2, len(homes)), np.float32)
 
     def compute_sure_power_w(self, readings: Readings) -> Float32Array:
-        """Return the part of each home's estimated export that has been reported, and has lasted."""
+        """Return the part of each home's estimated export that it has reported, less changes."""
         telemetry, homes = self._telemetry, self._homes
         sure_w = np.zeros_like(readings.load_w)
         if len(homes):

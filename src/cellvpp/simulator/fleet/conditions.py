@@ -67,9 +67,8 @@ class Conditions:
         self._generator = np.random.default_rng([settings.seed, shard.cells[0], 1])
         self._clouds: list[tuple[CloudEdge, Int32Array, Float32Array]] = []
         self._surges: list[tuple[EvSurge, Int32Array]] = []
-        self._heat_waves: list[HeatWave] = []
+        self._load_events: list[HeatWave | SwitchUnmetered] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
-        self._switchings: list[SwitchUnmetered] = []
         self._derates: list[tuple[DerateFeeders, Int32Array]] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
         self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
@@ -87,10 +86,8 @@ class Conditions:
                 self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
             case EvSurge() if len(cells):
                 self._surges.append((event, cells))
-            case HeatWave():
-                self._heat_waves.append(event)
-            case SwitchUnmetered():
-                self._switchings.append(event)
+            case HeatWave() | SwitchUnmetered():
+                self._load_events.append(event)
             case DerateFeeders():
                 self._derates.append((event, _localise_indices(indices, self._feeders)[0]))
             case SourceVoltage():
@@ -132,7 +129,7 @@ class Conditions:
 
     def compute_load_factor(self, time_s: float) -> float:
         factor = 1.0
-        for event in self._heat_waves:
+        for event in (each for each in self._load_events if isinstance(each, HeatWave)):
             elapsed_s = time_s - np.array([event.at_s, event.end_s])
             rise, fall = (elapsed_s / max(event.ramp_s, 1e-6)).clip(0, 1).tolist()
             factor *= 1 + (event.factor - 1) * (rise - fall)
@@ -147,8 +144,8 @@ class Conditions:
     def compute_fixed_shares(self, time_s: float) -> tuple[float, float]:
         """Return the shares of the fixed load and generation. Overlapping factors multiply."""
         load_share, generation_share = FIXED_SHARES
-        for event in self._switchings:
-            if event.is_active(time_s):
+        for event in self._load_events:
+            if isinstance(event, SwitchUnmetered) and event.is_active(time_s):
                 load_share *= event.load_factor
                 generation_share *= event.generation_factor
         return min(load_share, 1.0), generation_share
