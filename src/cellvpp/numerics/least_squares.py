@@ -8,7 +8,7 @@ from cellvpp.numerics.arrays import Float64Array
 from cellvpp.numerics.compiler import kernel
 
 _MAX_ITERATION_COUNT: Final = 50
-_BISECTION_COUNT: Final = 24
+_BISECTION_COUNT: Final = 48
 
 
 @kernel

@@ -84,7 +84,7 @@ class ControlLaw:
         fraction = curve.compute_fractions(horizons_s)[SOLAR]
         solar_w = (goals_w[SOLAR] - ended_w) / max(fraction, _HORIZON_FRACTIONS[SOLAR] / 2)
         # The range includes the probe, and almost half of the tolerance: its bounds are soft.
-        margin_w = 0.49 * float(compute_tolerance_w(share_w, self._home_count))
+        margin_w = 0.45 * float(compute_tolerance_w(share_w, self._home_count))
         margins_w = np.array([probe_w - margin_w, margin_w]) + goal_w - share_w
         recent_w = [each for time_s, each in self.recent_shares if time_s > now_s - _SETTLING_S]
         recent_range_w = _span_powers(share_w, *recent_w)

@@ -30,7 +30,7 @@ NORMAL_QUANTILE: Final = 3.29  # two-sided, for the 99.9% of a report's range
 # Only mean delays are known. Those of the homes are assumed to be uniform within 70% of the mean.
 _DELAY_FACTORS: Final = np.linspace(0.35, 1.65, 13)
 _RISE_TIMES_S: Final = np.arange(0, 30, 0.25)
-_CURVE_AGES_S: Final = np.array([*np.arange(0, 8, 0.25), *range(8, 32), 36, 40, 44, 60, 70.0])
+_CURVE_AGES_S: Final = np.append(np.arange(0, 8, 0.25), np.arange(8, 68))
 # The first candidates are instant.
 _HALF_RISE_TIMES_S, _STEEPNESSES = (
     grid.reshape(-1, 1)

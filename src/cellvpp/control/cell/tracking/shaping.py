@@ -41,7 +41,8 @@ _TAIL_WEIGHT: Final = 0.03  # likewise, after that
 _SOLAR_WEIGHT: Final = 0.03
 _EFFORT_WEIGHTS: Final = np.array([0.1, 0.01])  # of a command's distance from the steady one
 _ERROR_WEIGHT: Final = 3.0
-_RANGE_WEIGHT: Final = 1e3
+_RANGE_WEIGHT: Final = 100.0
+_FINAL_RANGE_WEIGHT: Final = 1e3  # after a change of share, the other bounds can conflict
 _LIMIT_WEIGHT: Final = 1e4
 
 _Values = Float64Array | float
@@ -104,6 +105,8 @@ def shape_commands(
     high_w = np.maximum(goal.range_w[1], np.minimum(previous_w, steady_path_w))
     low_w[cases.has_error], high_w[cases.has_error] = goal.outer_range_w
     low_w[count - 1], high_w[count - 1] = goal.range_w  # by then, batteries can offset the rest
+    range_weights = np.where(cases.has_error, _ERROR_WEIGHT, _RANGE_WEIGHT)
+    range_weights[count - 1] = _FINAL_RANGE_WEIGHT
     free_w += fractions[:, EV_CHARGER] * goal.steady_w[EV_CHARGER]
 
     is_near = ages_s[1:] <= goal.period_s + _NEXT_FRAME_DELAY_S
@@ -123,16 +126,15 @@ def shape_commands(
             (np.append(_DUE_WEIGHT, weights), path_rows[:count], error_w, error_w),
             (_SOLAR_WEIGHT, np.array([[0, duty, 0, 1 - duty]]), goal.solar_w, goal.solar_w),
             (np.tile(effort_weights, 2), np.eye(4), steady_w, steady_w),
-            (
-                np.where(cases.has_error, _ERROR_WEIGHT, _RANGE_WEIGHT),
-                path_rows,
-                low_w - free_w,
-                high_w - free_w,
-            ),
+            (range_weights, path_rows, low_w - free_w, high_w - free_w),
             (_LIMIT_WEIGHT, held_rows, limits_w[DOWN], limits_w[UP]),
             (_LIMIT_WEIGHT, pulse_rows, capable * limits_w[DOWN], capable * limits_w[UP]),
         )
-        return solve_interval_least_squares(*rows, values_w), pulse_s, values_w
+        cost = solve_interval_least_squares(*rows, values_w)
+        # A weight leaves a small excess, which the batteries remove from the final power.
+        final_w, gain = free_w[count - 1] + path_rows[count - 1] @ values_w, fractions[count - 1]
+        values_w[::2] += (np.clip(final_w, *goal.range_w) - final_w) / max(gain[BATTERY], 0.5)
+        return cost, pulse_s, values_w
 
     durations_s = _PULSE_DURATIONS_S[: None if capable.any() else 1].tolist()
     _, pulse_s, values_w = min(map(solve_commands, durations_s))
