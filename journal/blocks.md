@@ -36,6 +36,7 @@ facts, and three rounds of patches had each added a rule ([polled-caps.md](polle
 | an import limit was expected to stop charging that a departure needs | 0.744 MW expected for 0.695 | the limit leaves that charging; 0.700 for 0.700 |
 | batteries were assumed to be as slow as solar | the range missed the interval after the end | 2 s for batteries, and a range up to twice `settle_s` |
 | a new head estimated the network before it knew the terms | limits fell by 0.175 MW at a model change | that estimate reads the telemetry directly |
+| while limits rose, reports seemed to hide an overshoot of 63 kW | the net export was within 8 kW. A home that fetches a higher envelope under a block's limit raises the baseline and the change alike, and reports lagged both by a round | the estimate uses the envelope of each home's next poll: both within 4 kW |
 | curves for every home, in every round | 32 ms for 27,000 homes, also without a schedule | a sample of 2,048: 9 ms |
 
 Using the closed loop's gains as the prior for unverified homes changed the error below from 4.5% to 4.2%, which is almost nothing.

@@ -16,7 +16,20 @@ hold them all, and be at most 1.5 times as wide as the distance of the farthest 
 | offline loads | a quarter of the homes have lapsed; those at their limit add 500 W of load, or do not | 0.06 MW | holds both, but is 0.74 MW wide. The shortfall is understated: 0.033 MW for 0.063 |
 | missing site meters | a third of the homes have only device readings; their loads fall or rise by half | 0.47 MW of net export | misses both by 0.21 MW, with no shortfall and no overshoot |
 
-So each argument holds, but 0.5.0 met the rule in no family.
+So each argument holds, but 0.5.0 met the rule in no family. These changes meet it in the first four, and in a fifth with polled homes:
+
+| cause of the width | change | effect |
+| --- | --- | --- |
+| a correction for a lapse counted as one that may not come | with exact devices it is due at a known time, so it is no doubt | partitioned shard: 1.72, then 1.22 MW. Cut cells: 1.17, then 0.89 |
+| all offline homes might return within the interval | that is an event, like a cut | offline loads: 0.76, then 0.18 MW, with the next row |
+| no allowance for a common change of load | a fifth of the offline homes' loads. The figure is chosen, not measured | the range holds the added loads without the previous allowance |
+| sun and load counted as either extreme | an exporting home is spread uniformly. A charger is not: a small plant then understated its shortfall | offline loads: 0.18, then 0.135 MW |
+
+Two families also gained histories, and do not meet the rule without them. The offline loads may fall by half, which raises the allowed width from 0.113
+to 0.138 MW. After the lost acknowledgement, only the homes without a battery may reboot, or all may under a cloud with their cars charging.
+
+The family with polled homes showed a fault. A gateway repeats a cut-off polled home's report, so its cell counted as observed, and the range missed a cloud
+by 0.23 MW. Subtracting a home's load from its largest lapse gained under 0.01 MW in these families, because its limit binds first, and was left out.
 
 **What the first attempts missed.**
 

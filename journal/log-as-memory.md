@@ -36,6 +36,14 @@ The cell heads' part alone gave 0.30. The rest is the feeders' and the dispatche
 
 The code did not shrink: `control/` gained about 310 lines, of which 150 are the clock.
 
+Six seeds of three acceptance families, 3,000 homes for 160 s, gave these means of each run's median error. The largest rise in one seed was 1.7 points.
+
+| family | without failovers | a cell head killed every 8 s |
+| --- | --- | --- |
+| `calm` | 0.69% | 1.04% |
+| `real` | 0.83% | 1.35% |
+| `cuts` | 0.93% | 1.15% |
+
 ## What failed
 
 - A home that only the sums describe gets a reading with its part of the lapse change as solar power. Telemetry overwrites only the devices that a

@@ -22,5 +22,18 @@ Means after the direct homes return, on 3,000 homes with seeds 0 to 7 of the acc
 telemetry shows it up to two rounds later, and that overstated the restarts.
 
 **What remains.** While the direct homes are offline, a restart and a lost link send equal messages. The plan assumes the link, so the plant overshoots
-inside the range; the audit failed seed 5 for 20 s of that. Assuming a restart instead would cut delivery in every loss of links. The range includes
-the polled homes only once telemetry names the direct ones, up to two intervals after the restart.
+inside the range; the audit failed seed 5 for 20 s of that. Assuming a restart instead would cut delivery in every loss of links. The family
+`polled-restarts` of `test_equal_messages.py` plays both.
+
+## The same inference, used too late and for too long
+
+| fault | evidence | fix |
+| --- | --- | --- |
+| only telemetry started an event | the second report missed too: -0.26 MW for -0.31 | timed-out acknowledgements and the meters' home counts start the doubt |
+| direct homes that returned with their leases refuted nothing | 3,000 homes, 30% offline for 20 s: a mean width of 208 W a home | they end it: 118 W |
+| a home in an event counted as delivering its block | seed 50005023: `delivered_mw` -12 kW for -7 | `polled_mw` weights it by its chance of being reachable |
+| its lapse came from its last reading alone | the same seed, with a cloud and cars: +50 kW, where the range ended at +40 | it has the range of an offline home. One report of that seed still misses by 10 kW |
+| its first reading after the restart showed no response | seed 47000190: 4 of 9 homes counted as ignoring the block, which was passed by 5% | a reading just after a possible gap verifies nothing |
+
+In the scorecard's mass reboot, the range misses the interval in which the reboot starts. On its slow links no answer precedes that report.
+

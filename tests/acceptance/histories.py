@@ -15,7 +15,7 @@ from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import BATTERY, EXPORT, SOLAR, UNKNOWN
 from cellvpp.protocol.gateway_frames import MeterReading, Setpoints, Telemetry
 from cellvpp.simulator import field_events
-from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink, select_cells
+from cellvpp.simulator.field_events import CloudEdge, CutCells, EvSurge, FieldLink, select_cells
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -62,7 +62,7 @@ def override_loads(homes, change_load):
 
 
 @cache
-def play_cut_cells(target_mw=-1, duration_s=64, **options):
+def play_cut_cells(target_mw=-1, **options):
     """The cut cells are clear or dark, and their homes reboot or do not, one interval later."""
     cloud = CloudEdge(at_s=FAULT_S + 4, solar_systems=1, ramp_s=0, irradiance=0)
 
@@ -74,7 +74,7 @@ def play_cut_cells(target_mw=-1, duration_s=64, **options):
     with patch.object(field_events, "select_area", lambda _, *others: select_cells(CUT, *others)):
         return [
             play_history(
-                create_scenario({0: target_mw}, duration_s, CUT, *events, **options),
+                create_scenario({0: target_mw}, 64, CUT, *events, **options),
                 partial(reboot, has_reboot),
             )
             for has_reboot in (False, True)
@@ -84,8 +84,16 @@ def play_cut_cells(target_mw=-1, duration_s=64, **options):
 
 @cache
 def play_polled_restarts():
-    """As `play_cut_cells`, with mostly polled homes. Those report nothing until they poll."""
-    return play_cut_cells(-0.3, 40, field=FieldSettings(polled_fraction=0.7, poll_interval_s=32))
+    """As `play_cut_cells`, with mostly polled homes. Those report nothing until they poll.
+
+    Only the reports are compared after 40 s. A simulated lapse then splits the integration of every
+    energy counter of its shard, which moves other homes' counters by up to 15 Ws.
+    """
+    played = play_cut_cells(-0.3, field=FieldSettings(polled_fraction=0.7, poll_interval_s=32))
+    return [
+        history._replace(frames=[frame for frame in history.frames if frame[0] < 40])
+        for history in played
+    ]
 
 
 @cache
@@ -93,6 +101,7 @@ def play_lost_acknowledgement():
     """All links fail at a step, before its setpoints or after them. Homes may then reboot.
 
     Either all do, or only those without a battery, as after an update of one kind of inverter.
+    In the last history, a cloud and the cars have arrived, so the defaults limit import instead.
     """
 
     def cut_links(has_setpoints, has_reboot, cluster):
@@ -108,7 +117,12 @@ def play_lost_acknowledgement():
 
     scenario = create_scenario({0: 0, FAULT_S: -2, FAULT_S + 4: 0}, 32)
     cases = ((False, False), (True, False), (False, True), (True, True))
-    return [play_history(scenario, partial(cut_links, *case)) for case in cases]
+    played = [play_history(scenario, partial(cut_links, *case)) for case in cases]
+    counts = GRID.resolve_counts()
+    cloud = CloudEdge(at_s=FAULT_S + 2, solar_systems=counts.solar_systems, ramp_s=0)
+    surge = EvSurge(at_s=FAULT_S + 2, ev_chargers=counts.ev_chargers)
+    charging = replace(scenario, events=(cloud, surge))
+    return [*played, play_history(charging, partial(cut_links, False, True))]
 
 
 @cache

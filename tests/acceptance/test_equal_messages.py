@@ -13,7 +13,6 @@ from tests.acceptance.comparison import (
     list_too_wide_intervals,
     list_uncovered_intervals,
 )
-from tests.known_issues import mark_known_issue
 
 FAMILIES = {
     "cut-cells": histories.play_cut_cells,
@@ -23,15 +22,10 @@ FAMILIES = {
     "offline-loads": histories.play_offline_loads,
     "missing-site-meters": histories.play_missing_site_meters,
 }
-WIDE_RANGE = mark_known_issue("the range allows for full sun and no load at unreachable homes")
 
 
-def parametrize_families(names=FAMILIES, **marks):
-    """The keys of `marks` are names of families, with underscores."""
-    return pytest.mark.parametrize(
-        "family",
-        [pytest.param(name, marks=marks.get(name.replace("-", "_"), ())) for name in names],
-    )
+def parametrize_families(names=FAMILIES):
+    return pytest.mark.parametrize("family", list(names))
 
 
 @pytest.mark.parametrize(
@@ -66,20 +60,9 @@ def test_shortfall_is_not_understated_in_any_history(family):
         assert np.flatnonzero(history.series["understated_shortfall"]).tolist() == []
 
 
-@parametrize_families(
-    ["cut-cells", "polled-restarts", "lost-acknowledgement", "partitioned-shard", "offline-loads"],
-    cut_cells=WIDE_RANGE,
-    lost_acknowledgement=WIDE_RANGE,
-    partitioned_shard=WIDE_RANGE,
-)
+@parametrize_families(name for name in FAMILIES if name != "missing-site-meters")
 def test_range_is_little_wider_than_the_distance_of_the_truths(family):
     assert list_too_wide_intervals(FAMILIES[family]()) == []
-
-
-@parametrize_families(["cut-cells", "lost-acknowledgement", "partitioned-shard"])
-def test_range_is_little_wider_than_that_distance_in_the_last_intervals(family):
-    played = FAMILIES[family]()
-    assert max(list_too_wide_intervals(played), default=0) < len(played[0].reports) - 2
 
 
 @parametrize_families(["cut-cells", "partitioned-shard"])

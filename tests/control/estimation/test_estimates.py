@@ -155,9 +155,11 @@ def post_target_before_a_cut(event, target_mw):
 def post_targets_after_a_cut(event, first_mw, target_mw):
     """Return three reports. Homes lose contact under `first_mw`, which expires before the last."""
     cluster, reports = post_target_before_a_cut(event, first_mw), []
+    cluster.run_for(4)
     for _ in range(3):
-        cluster.run_for(4)
+        end_s = cluster.loop.now_s + 4
         reports.append(cluster.post_target(target_mw))
+        cluster.run_for(end_s - cluster.loop.now_s)
         check_range(reports[-1], measure_change_mw(cluster))
     return reports
 
@@ -178,7 +180,7 @@ def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(ev
 # The true change when the unreachable homes fall to their defaults, as a reboot makes them.
 CUT_REBOOT = CutCells(at_s=8.3, cells=4), -1.99
 OFFLINE_REBOOT = FieldLink(at_s=8.3, offline=0.5), -1.30
-WIDE_RANGE = "the range allows for full sun and no load at unreachable homes"
+WIDE_RANGE = mark_known_issue("the range allows for rated sun and no load in cut-off cells")
 
 
 @pytest.mark.parametrize(("event", "reboot_mw"), [CUT_REBOOT, OFFLINE_REBOOT])
@@ -191,12 +193,13 @@ def test_range_covers_the_true_change_of_a_fall_to_the_defaults(event, reboot_mw
     assert report.expected_range_mw[0] < reboot_mw - 0.5 + LOAD_NOISE_MW
 
 
-@mark_known_issue(WIDE_RANGE)
-def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired():
-    for event, reboot_mw in (CUT_REBOOT, OFFLINE_REBOOT):
-        report = post_targets_after_a_cut(event, -8, -0.5)[-1]
+@pytest.mark.parametrize(
+    ("event", "reboot_mw"), [pytest.param(*CUT_REBOOT, marks=WIDE_RANGE), OFFLINE_REBOOT]
+)
+def test_range_is_no_wider_than_a_reboot_once_setpoints_have_expired(event, reboot_mw):
+    report = post_targets_after_a_cut(event, -8, -0.5)[-1]
 
-        assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
+    assert report.expected_range_mw[0] > reboot_mw - 0.5 - LOAD_NOISE_MW
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])

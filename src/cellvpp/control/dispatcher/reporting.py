@@ -56,6 +56,8 @@ def build_report(
     )
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
 
+    # Corrections for unreachable homes are due at known times, and exact devices follow at once.
+    pending_w -= sorted([0, pending_w, plan.offset_w - final.offset_w])[1] * is_exact
     prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
     doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
     discounts_w, direct_discounts_w = compute_discounts_w(

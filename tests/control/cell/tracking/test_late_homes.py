@@ -54,9 +54,9 @@ def test_young_readings_prove_that_homes_are_prompt(ages_s, home_count, expected
     assert compute_prompt_fraction(reading, counts, 4.0) == expected_fraction
 
 
-def post_targets_over_slow_links():
+def post_targets_over_slow_links(validity_s=20):
     """With the default validity, a late home's earlier setpoints expire within the interval."""
-    timing = Timing(target_validity_s=20)
+    timing = Timing(target_validity_s=validity_s)
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=6.0)], timing=timing)
     for _ in range(2):
         cluster.post_target(-0.1)
@@ -71,6 +71,14 @@ def test_delivered_power_opposes_the_target_while_homes_hold_earlier_setpoints()
     true_mw = measure_change_mw(cluster)
     assert -0.1 < report.delivered_mw <= true_mw < 0
     assert describe_inaccuracy(report, true_mw, 60) is None
+
+
+@pytest.mark.parametrize("target_mw", [0.02, 0.04])
+def test_range_holds_late_homes_whose_earlier_setpoints_have_expired(target_mw):
+    cluster = post_targets_over_slow_links(Timing().target_validity_s)
+    low_mw, high_mw = cluster.post_target(target_mw).expected_range_mw
+    cluster.run_for(3.6)
+    assert low_mw <= measure_change_mw(cluster) <= high_mw
 
 
 def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
