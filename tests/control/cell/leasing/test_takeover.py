@@ -22,6 +22,6 @@ def test_renewal_of_inherited_leases_does_not_wait_for_a_slow_optimisation(monke
 
     for frame_type in (Poll, Envelopes):
         cluster.network.add_observer(frame_type, record_frame)
-    start_change(cluster, compile_change(cluster, added_homes=1))
+    start_change(cluster, compile_change(cluster, added_homes=12))  # in both shards
     cluster.wait_until(lambda: len(sent_s) == 4)
     assert max(sent_s.values()) - min(sent_s.values()) < 0.25
