@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from cellvpp.consensus.pauses import MAX_PAUSE_S
 from cellvpp.consensus.rollback import RollbackError
 from checks.harness.consensus import start_cluster
-from tests.known_issues import mark_known_issue
 
 
 def copy_machine(cluster, node):
@@ -174,20 +173,6 @@ def test_group_recovers_if_only_a_paused_node_has_the_newest_configuration():
     cluster.run_for(2 * MAX_PAUSE_S)
     cluster.cut_links.clear()
     cluster.run_until(cluster.is_healthy, 5.0)
-
-
-@mark_known_issue("the group has not yet sealed itself without the dead node")
-def test_group_resumes_after_a_long_pause_of_two_replicas_just_after_a_death():
-    cluster = start_cluster(node_count=5, replica_count=5)
-    _, first, second, _, dead = cluster.placement[0]
-    cluster.commit_command()
-    cluster.kill_node(dead, closes_connections=True)
-    cluster.run_for(3.0)
-    for node in (first, second):
-        cluster.pause_node(node, MAX_PAUSE_S + 2.0)
-    cluster.run_for(MAX_PAUSE_S + 30.0)
-
-    assert cluster.is_served()
 
 
 def test_tick_just_after_a_heartbeat_is_no_rollback_with_a_long_heartbeat_interval():

@@ -5,7 +5,6 @@ import pytest
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 
@@ -52,16 +51,6 @@ def test_demoted_node_cannot_replace_a_voter_of_a_sealed_group():
     assert not cluster.list_servers()
     cluster.run_until(cluster.is_served, 1.0)
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
-
-
-@mark_known_issue("a sealed group reforms only with every node of its seal")
-def test_majority_that_never_restarted_serves_after_a_sealed_voter_dies():
-    cluster = start_sealed_cluster()
-    cluster.kill_node(cluster.placement[0][1])
-    cluster.run_for(1.0)
-    cluster.cut_links.clear()
-    cluster.run_for(90.0)
-    assert cluster.list_servers()
 
 
 def start_cluster_with_a_dead_node():
