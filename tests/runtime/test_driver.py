@@ -174,3 +174,21 @@ async def test_log_writer_confirms_in_order_and_nothing_after_a_failure():
     writer.close()
     await wait_until(lambda: errors)
     assert confirmed == [0, 1, 2]
+
+
+@run_async
+async def test_longest_step_covers_inputs_and_background_slices():
+    time_s = [0.0]
+    driver = TracingDriver(clock=lambda: time_s[0])
+
+    def advance_clock(duration_s, _now_s):
+        time_s[0] += duration_s
+
+    async def run_steps():
+        driver.deliver_input(advance_clock, 0.25)
+        assert driver.longest_step_s.get_value() == 0.25
+        driver.slice_count, driver.run_background = 1, lambda now_s: advance_clock(0.5, now_s)
+        await wait_until(lambda: time_s[0] > 0.25)
+
+    await driver.run_with(run_steps)
+    assert driver.longest_step_s.get_value() == 0.5

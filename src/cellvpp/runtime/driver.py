@@ -15,11 +15,13 @@ from typing import Any, Final, Protocol
 
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.clock import Clock
+from cellvpp.runtime.recent_maximum import RecentMaximum
 
 STALL_THRESHOLD_S: Final = 0.05
 MAX_BACKGROUND_DELAY_S: Final = 0.02  # under continuous input
 # For this long after a longer gap between steps, input may be as old as the start of that gap.
 _BACKLOG_DURATION_S: Final = 1.0
+_STEP_MEMORY_S: Final = 60.0  # at least the interval at which metrics are scraped
 _MIN_SLEEP_S: Final = 0.001  # the resolution of the event loop's timers
 _MAX_SLEEP_S: Final = 0.5  # the loop's own clock can stop during suspend
 
@@ -41,6 +43,7 @@ class Driver(ABC):
 
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
+        self.longest_step_s = RecentMaximum(_STEP_MEMORY_S)  # also of the handling of an input
         self.stop_requested = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._outcome: asyncio.Future[None] = self._loop.create_future()
@@ -102,7 +105,8 @@ class Driver(ABC):
             self._has_input = True
             self._schedule_step()
         try:
-            method(*arguments, self.clock())
+            method(*arguments, started_s := self.clock())
+            self._record_step(started_s)
         except ProtocolError:
             raise
         except Exception as error:
@@ -117,6 +121,9 @@ class Driver(ABC):
         if not self._outcome.done():
             _logger.critical("failed", extra={"reason": repr(error)})
             self._outcome.set_exception(error)
+
+    def _record_step(self, started_s: float) -> None:
+        self.longest_step_s.record_value(self.clock() - started_s, started_s)
 
     def _schedule_step(self) -> None:
         if not self._is_step_scheduled:
@@ -140,6 +147,7 @@ class Driver(ABC):
             return
         try:
             schedule = self._advance_machine(self._last_step_s)
+            self._record_step(self._last_step_s)
         except Exception as error:
             self.stop_with_error(error)
             return

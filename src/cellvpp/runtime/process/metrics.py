@@ -13,6 +13,7 @@ from prometheus_client.registry import Collector
 
 from cellvpp.control.host.relay import Relay
 from cellvpp.protocol.views import Status
+from cellvpp.runtime.recent_maximum import RecentMaximum
 from cellvpp.runtime.transport.transport import Transport
 
 LAG_SAMPLE_INTERVAL_S: Final = 0.1
@@ -35,9 +36,13 @@ class NodeMetrics(Collector):
     """Owns the registry that the API serves at `/metrics`."""
 
     def __init__(
-        self, transport: Transport, relay: Relay, get_status: Callable[[], Status]
+        self,
+        transport: Transport,
+        relay: Relay,
+        longest_step_s: RecentMaximum,
+        get_status: Callable[[], Status],
     ) -> None:
-        self._transport, self._relay = transport, relay
+        self._transport, self._relay, self._longest_step_s = transport, relay, longest_step_s
         self._get_status = get_status
         self.registry = CollectorRegistry()
         self.registry.register(self)
@@ -67,6 +72,11 @@ class NodeMetrics(Collector):
             "cellvpp_relayed_peers",
             "Nodes that this one reaches only through other nodes",
             len(self._relay.relayed_nodes),
+        )
+        yield GaugeMetricFamily(
+            "cellvpp_longest_step_seconds",
+            "The longest step without a yield, in the last one to two minutes",
+            self._longest_step_s.get_value(),
         )
         status = self._get_status()
         peers = Counter[str](peer.kind for peer in self._transport.list_peers())

@@ -93,7 +93,7 @@ class NodeRuntime(Driver):
             ),
         )
         self._redial_deadlines_s: dict[int, float] = {}  # by gateway, after its last protocol error
-        self.metrics = NodeMetrics(self.transport, node.relay, self.get_status)
+        self.metrics = NodeMetrics(self.transport, node.relay, self.longest_step_s, self.get_status)
         self.model_store = node.settings.store
         self.name_search = NameSearch(node.settings.store)
         self.registry = self.metrics.registry
