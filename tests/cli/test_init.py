@@ -48,3 +48,10 @@ def test_fleets_play_the_field_of_the_scenario_without_its_events(tmp_path):
     plan = load_field_plan(ClusterDirectory(tmp_path / "out/hosts/a"), None, None)
     assert (plan.field.model, plan.start_time_s, plan.seed) == ("realistic", 19 * 3600, 19)
     assert (plan.events, plan.duration_s) == ([], None)
+
+
+@pytest.mark.parametrize("home_cores", [1e-6, 1e-2])
+def test_too_few_nodes_get_a_warning(tmp_path, monkeypatch, capsys, home_cores):
+    monkeypatch.setattr("cellvpp.deployment.node_counts._BALANCED_HOME_CORES", home_cores)
+    assert run_init(tmp_path, "grid = { homes = 200, cells = 2, feeders = 1 }") == 0
+    assert ("use 4 nodes" in capsys.readouterr().err) == (home_cores == 1e-2)

@@ -10,6 +10,7 @@ from cellvpp.cli.host_options import HostsPath, print_hosts
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
+from cellvpp.deployment.node_counts import describe_node_shortage, estimate_node_cores
 from cellvpp.deployment.provisioning import (
     distribute_field_plan,
     initialise_cluster,
@@ -60,3 +61,10 @@ def run_command(
     typer.echo("Copy each of these directories to its host:")
     print_hosts(config, list_host_names(config), output_directory)
     typer.echo("Next, on each host: cellvpp host --data-dir DIRECTORY")
+    has_curves = any(host.gateways for host in hosts) or (
+        isinstance(settings, Scenario) and settings.field.volt_var
+    )
+    index = operator.load_index()
+    node_cores = estimate_node_cores(len(index.ids.homes), index.phase_count, has_curves)
+    if warning := describe_node_shortage(node_cores, [node.site for node in config.nodes]):
+        typer.echo(warning, err=True)

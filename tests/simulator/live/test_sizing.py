@@ -20,7 +20,7 @@ GIB = 2**30
     [
         ({}, 3_000_000, Machine(2, 6 * GIB), (3, 2)),
         ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
-        ({}, 30_000_000, Machine(32, 128 * GIB), (8, 16)),
+        ({}, 30_000_000, Machine(32, 128 * GIB), (13, 16)),
         ({}, 3_000_000, Machine(32, 6 * GIB), (3, 3)),
         ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
         ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),
@@ -29,6 +29,23 @@ GIB = 2**30
 )
 def test_process_counts(table, home_count, machine, expected):
     assert choose_process_counts(ClusterTable(**table), Workload(home_count), machine) == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "site_count", "core_count", "expected"),
+    [
+        ((1, False), 1, 32, 6),
+        ((3, False), 1, 32, 8),
+        ((3, False), 1, 12, 6),
+        ((3, False), 3, 32, 11),
+        ((3, True), 3, 64, 30),
+    ],
+)
+def test_node_count_follows_phases_curves_and_sites(options, site_count, core_count, expected):
+    workload, machine = Workload(3_000_000, "realistic", *options), Machine(core_count, 128 * GIB)
+    assert (
+        choose_process_counts(ClusterTable(sites=site_count), workload, machine).nodes == expected
+    )
 
 
 def test_grid_larger_than_memory_is_refused():

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cellvpp.deployment.node_counts import describe_node_shortage
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import prepare_grid
@@ -60,7 +61,8 @@ def plan_launch(
         home_count = int(layout.home_start[-1])
         if scenario.trace:
             check_trace_size(home_count, scenario.duration_s, physics_step_s)
-        workload = Workload(home_count, scenario.field.model, source.phase_count)
+        field = scenario.field
+        workload = Workload(home_count, field.model, source.phase_count, field.volt_var)
         counts = choose_process_counts(scenario.cluster, workload, machine)
         scenario.check_events(layout, counts.nodes)
         scenario.field.check_phase_count(source.phase_count)
@@ -73,6 +75,9 @@ def plan_launch(
                 f"{machine.core_count} are available, so expect missed deadlines and lapses; "
                 "choose a smaller grid, or `simulate --virtual-time`"
             )
+        node_sites = [node % scenario.cluster.sites for node in range(counts.nodes)]
+        if warning := describe_node_shortage(workload.node_cores, node_sites):
+            report_progress(warning)
         if scenario.desk.lets_targets_lapse(scenario.timing):
             report_progress(
                 f"warning: desk.interval_s = {scenario.desk.interval_s:g}, but each target lapses "

@@ -10,12 +10,13 @@ from typing import Final, NamedTuple
 import psutil
 
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.deployment.node_counts import count_required_nodes, estimate_node_cores
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.errors import InputError
 from cellvpp.simulator.field_settings import FieldModelName
 
 HOMES_PER_PROCESS: Final = 250_000  # per fleet; a node takes twice as many
-MAX_DEFAULT_NODE_COUNT: Final = 12
+MAX_DEFAULT_NODE_COUNT: Final = 12  # for latency alone
 # Busy processes share cores equally. One fleet beside three nodes would get too little for physics.
 MIN_FLEET_COUNT: Final = 2
 
@@ -25,6 +26,7 @@ HOME_BYTES: Final = {"ideal": 1650, "realistic": 2050}
 THREE_PHASE_HOME_BYTES: Final = 1300  # in addition
 HOME_CORES: Final = {"ideal": 0.4e-6, "realistic": 0.66e-6}
 THREE_PHASE_HOME_CORES: Final = 0.7e-6  # in addition
+_NODE_CORE_FACTORS: Final = {"ideal": 0.5, "realistic": 1.0}
 
 # Processes that share cores stall, and each needless election adds load; see `journal/overload.md`.
 _STALL_S_PER_HOME_AND_CORE: Final = 2e-6
@@ -45,6 +47,7 @@ class Workload(NamedTuple):
     home_count: int
     field_model: FieldModelName = "ideal"
     phase_count: int = 1
+    has_curves: bool = False
 
     @property
     def memory_bytes(self) -> int:
@@ -54,7 +57,13 @@ class Workload(NamedTuple):
     @property
     def core_count(self) -> int:
         extra_cores = THREE_PHASE_HOME_CORES * (self.phase_count > 1)
-        return math.ceil(self.home_count * (HOME_CORES[self.field_model] + extra_cores))
+        core_count = self.home_count * (HOME_CORES[self.field_model] + extra_cores)
+        return math.ceil(max(core_count, self.node_cores))
+
+    @property
+    def node_cores(self) -> float:
+        node_cores = estimate_node_cores(self.home_count, self.phase_count, self.has_curves)
+        return node_cores * _NODE_CORE_FACTORS[self.field_model]
 
 
 class ProcessCounts(NamedTuple):
@@ -98,10 +107,13 @@ def choose_process_counts(
 ) -> ProcessCounts:
     """Fill in the counts that `cluster` leaves out. Raise `InputError` if memory is too small."""
     spare_bytes = machine.memory_bytes - workload.memory_bytes
-    limit = min(
-        math.ceil(workload.home_count / HOMES_PER_PROCESS), int(spare_bytes / PROCESS_BYTES / 3)
+    memory_limit = int(spare_bytes / PROCESS_BYTES / 3)
+    limit = min(math.ceil(workload.home_count / HOMES_PER_PROCESS), memory_limit)
+    required_count = count_required_nodes(workload.node_cores, cluster.sites)
+    node_count = max(
+        min(limit // 2, machine.core_count // 4, MAX_DEFAULT_NODE_COUNT),
+        min(required_count, memory_limit, machine.core_count // 2),
     )
-    node_count = min(limit // 2, machine.core_count // 4, MAX_DEFAULT_NODE_COUNT)
     fleet_count = max((machine.core_count + 1) // 2, MIN_FLEET_COUNT)
     counts = ProcessCounts(
         cluster.nodes or max(node_count, cluster.replicas, cluster.sites),
