@@ -26,8 +26,8 @@ from tests.control.support import start_cluster
 from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages
 
-SLOW_RECOVERY = mark_known_issue("disks or nodes lack the spare time to recover")
-SHORT_LEASES = mark_known_issue("a shard's first leases end before its next round")
+SLOW_RECOVERY = mark_known_issue("the survivors have more load than they can carry")
+SHORT_LEASES = mark_known_issue("the rounds of a returning gateway exceed the nodes' capacity")
 
 
 def count_lost_intervals(cluster, interval_count=8):
@@ -120,7 +120,7 @@ def test_partition_between_two_of_three_sites_costs_at_most_one_interval(load):
     assert lost_count <= 1
 
 
-@pytest.mark.parametrize("loads", [[0.5], pytest.param([3, 2.5, 2], marks=SHORT_LEASES)], ids=str)
+@pytest.mark.parametrize("loads", [[0.5, 2], pytest.param([3, 2.5], marks=SHORT_LEASES)], ids=str)
 def test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes(loads):
     """A change of timing can make any one load pass, so only all of them show a fix."""
     for load in loads:

@@ -93,9 +93,10 @@ def create_busy_scheduler():
     return scheduler
 
 
-def test_busy_node_runs_the_round_of_the_oldest_leases_first_and_after_its_input():
+def test_busy_node_runs_the_round_of_the_earliest_expiry_first_and_after_its_input():
     scheduler, slices = create_busy_scheduler(), []
-    scheduler.round_times_s |= {2: 5.0, 4: 1.0}
+    for scheduler.now_s, group, expiry_s in [(1.0, 2, 25.0), (3.0, 4, 21.0)]:
+        scheduler.record_round(group, expiry_s)
     for stage in (Stage.PENDING, Stage.INPUT):
         for group in (2, 4):
             scheduler.start_task(group, map(slices.append, [(group, stage)]), stage=stage)
@@ -106,7 +107,8 @@ def test_busy_node_runs_the_round_of_the_oldest_leases_first_and_after_its_input
 @pytest.mark.parametrize(("starting_groups", "expected"), [(set(), [2, 4]), ({4}, [4, 2])])
 def test_only_a_new_head_interrupts_a_running_round(starting_groups, expected):
     scheduler, groups = create_busy_scheduler(), []
-    scheduler.round_times_s[2], scheduler.starting_groups = 1.0, starting_groups
+    scheduler.record_round(2, 21.0)
+    scheduler.starting_groups = starting_groups
     scheduler.start_task(4, map(groups.append, [4]), stage=Stage.PENDING)
     scheduler.start_task(2, map(groups.append, [2]))
     scheduler.finish_tasks()
@@ -121,6 +123,19 @@ def test_slice_for_lower_priorities_starts_no_waiting_round():
     assert groups == [2] * 40 + [4]
 
 
+@pytest.mark.parametrize(("now_s", "is_at_risk"), [(9.0, False), (10.0, True), (24.0, False)])
+def test_old_lease_suspends_pauses_and_lower_priorities(now_s, is_at_risk):
+    scheduler, slices = create_busy_scheduler(), []
+    scheduler.record_round(2, 23.0)
+    scheduler.now_s = now_s
+    scheduler.start_task(2, map(slices.append, ["renewal"] * 20))
+    scheduler.start_task(4, map(slices.append, ["plan"]), Priority.REPLANNING)
+    scheduler.pause_tasks()
+    assert scheduler.is_paused != is_at_risk
+    scheduler.finish_tasks()
+    assert (slices[-1] == "plan") == is_at_risk
+
+
 def test_queued_frame_outlives_the_head_of_its_group():
     scheduler = Scheduler(0.0)
     scheduler.start_task(2, iter([None]), stage=Stage.INPUT)
@@ -131,11 +146,11 @@ def test_queued_frame_outlives_the_head_of_its_group():
 @pytest.mark.parametrize(("start_s", "expected"), [(9.0, [4, 2]), (13.0, [2, 4])])
 def test_new_head_is_not_ranked_by_a_round_that_may_be_undelivered(start_s, expected):
     scheduler, groups = create_busy_scheduler(), []
-    for scheduler.now_s, group in [(3.0, 4), (4.0, 2), (8.0, 4), (8.0, 4)]:
-        scheduler.record_round(group)
+    for scheduler.now_s, group in [(3.0, 4), (4.0, 2), (8.0, 4)]:
+        scheduler.record_round(group, scheduler.now_s + 20)
     scheduler.now_s = start_s
     for group in (2, 4):
-        scheduler.record_head_start(group, delivery_timeout_s=4.0)
+        scheduler.discount_recent_round(group, delivery_timeout_s=4.0)
         scheduler.start_task(group, map(groups.append, [group]), stage=Stage.PENDING)
     scheduler.finish_tasks()
     assert groups == expected

@@ -102,7 +102,8 @@ class Poller:
         """While renewal is shed, poll at the rate at which the node has been reading answers.
 
         An earlier answer would only age in the node's queue, and a lease counts from its token.
-        For that reason, an answer that is still queued is replaced at once.
+        For that reason, an answer that is still queued is replaced at once. Slow homes keep their
+        period, because each answer has their tokens of the poll before it.
         """
         context, timing = self._context, self._context.timing
         previous_s, answered_s = self._answer_times_s
@@ -111,7 +112,7 @@ class Poller:
             self._period_start_s + factor * timing.renewal_s for factor in _SHED_PERIOD_FACTORS
         )
         delay_s = min(max(due_s, earliest_s), latest_s) - context.now_s
-        if context.is_shed(Priority.RENEWAL) and not self._unanswered:
+        if context.is_shed(Priority.RENEWAL) and not (self._unanswered or self.meter_period_s):
             context.call_later(delay_s, self._start_period)
         else:
             self._start_period()

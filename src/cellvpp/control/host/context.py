@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -20,13 +21,15 @@ from cellvpp.errors import SafetyError
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import Topology
+from cellvpp.numerics.arrays import BoolArray, Float64Array
 from cellvpp.protocol.entries import Entry
-from cellvpp.protocol.gateway_frames import Envelopes, HeadFrame
 from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary
 from cellvpp.protocol.requests import Refusal
 from cellvpp.protocol.views import View
 
 Respond = Callable[[View | Refusal], None]
+
+_MAX_RANKED_LEASE_COUNT: Final = 2  # about the shortest extended lease of a shard
 
 
 class HeadContext:
@@ -59,6 +62,7 @@ class HeadContext:
         self.is_node_reachable = replicas.peers.is_reachable
         self.high_water = replicas.high_water
         self.send_to_node = outbox.send_to_node
+        self.send_to_gateway = outbox.send_to_gateway
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
         self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
@@ -76,6 +80,7 @@ class HeadContext:
         """Continue in a version that has the same settings, and the same shard for this head."""
         self.topology = Topology(index)
         self.settings = dataclasses.replace(self.settings, topology=self.topology)
+        self._scheduler.discount_recent_round(self.group, self.timing.renewal_s)
 
     def create_token(self) -> Token:
         return Token(self.boot_id, self.now_s)
@@ -149,10 +154,11 @@ class HeadContext:
         retry_count += not all(peers.get_load(node).has_spare_capacity for node in nodes)
         return min(math.ldexp(self.timing.retry_s, min(retry_count, 32)), self.timing.renewal_s)
 
-    def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
-        if isinstance(frame, Envelopes):
-            self._scheduler.record_round(self.group)
-        self._outbox.send_to_gateway(gateway_id, frame)
+    def record_round(self, expiry_s: Float64Array, is_leased: BoolArray) -> None:
+        """Rank the next round by its earliest lease. Offers need rounds too, which sets a limit."""
+        latest_s = self.now_s + _MAX_RANKED_LEASE_COUNT * self.timing.envelope_lease_s
+        earliest_s = expiry_s.min(initial=latest_s, where=is_leased & (expiry_s > self.now_s))
+        self._scheduler.record_round(self.group, float(earliest_s))
 
     def close(self) -> None:
         self.is_closed = True

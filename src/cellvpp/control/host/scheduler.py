@@ -26,8 +26,10 @@ _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
 _MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
 # One slice in this many goes to a lower priority, so that no task starves. Limits grow only after
-# several plans, so plans need this share however late renewals are. See journal/overload-growth.md.
+# several plans, so plans need this share unless a lease is at risk. See journal/overload-growth.md.
 _FAIR_SLICE_PERIOD: Final = 8
+# Of a lease. The rest is for its round, its delivery, and slow homes, whose tokens are older.
+_RISK_FRACTION: Final = 0.4
 
 
 class Stage(IntEnum):
@@ -47,6 +49,14 @@ class _QueuedTask(NamedTuple):
     number: int  # in the order of starting
 
 
+class _Round(NamedTuple):
+    sent_s: float
+    expiry_s: float  # of its shortest lease
+
+
+_NO_ROUND: Final = _Round(-math.inf, -math.inf)
+
+
 class Scheduler:
     """A timer or task that has a group is cancelled when the node stops heading that group."""
 
@@ -54,8 +64,8 @@ class Scheduler:
         self.now_s = now_s
         self.load = LoadShedder(now_s)
         self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
-        self.round_times_s: dict[int | None, float] = {}  # of each group's newest round here
-        self._previous_round_times_s: dict[int, float] = {}  # of the round before that one
+        self._rounds: dict[int | None, _Round] = {}  # by group, the newest on this node
+        self._previous_rounds: dict[int, _Round] = {}
         self.starting_groups: set[int] = set()  # whose new cell head has sent no round yet
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._numbers = itertools.count()  # of timers and tasks
@@ -84,21 +94,19 @@ class Scheduler:
         number = next(self._numbers)
         self._tasks.append(_QueuedTask(group, task, self.now_s, priority, stage, number))
 
-    def record_round(self, group: int) -> None:
-        """While the node is busy, the other groups' rounds now precede the next of `group`."""
-        if (round_s := self.round_times_s.get(group, -math.inf)) < self.now_s:
-            self._previous_round_times_s[group] = round_s  # one round has a frame per gateway
-        self.round_times_s[group] = self.now_s
+    def record_round(self, group: int, expiry_s: float) -> None:
+        """Record that `group` has sent leases, of which the first ends at `expiry_s`."""
+        self._previous_rounds[group] = self._rounds.get(group, _NO_ROUND)
+        self._rounds[group] = _Round(self.now_s, expiry_s)
         self.starting_groups.discard(group)
 
-    def record_head_start(self, group: int, delivery_timeout_s: float) -> None:
-        """Rank a new cell head by the newest round that is at least `delivery_timeout_s` old.
+    def discount_recent_round(self, group: int, delivery_timeout_s: float) -> None:
+        """Rank `group` by its previous round, unless the newest is `delivery_timeout_s` old.
 
         A gateway that switches its model may drop the envelopes that it has yet to deliver.
         """
-        self.starting_groups.add(group)
-        if self.round_times_s.get(group, -math.inf) > self.now_s - delivery_timeout_s:
-            self.round_times_s[group] = self._previous_round_times_s[group]
+        if self.now_s < self._rounds.get(group, _NO_ROUND).sent_s + delivery_timeout_s:
+            self._rounds[group] = self._previous_rounds[group]
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
@@ -126,9 +134,11 @@ class Scheduler:
         ]
 
     def pause_tasks(self) -> None:
-        """Keep the thread free for a dispatch that is passing through this node."""
+        """Keep the thread free for a passing dispatch, unless that risks a lease."""
         interval_s = self.now_s - self._paused_at_s
-        if interval_s > _MIN_DISPATCH_INTERVAL_S:
+        if self._is_lease_at_risk():
+            self._expected_dispatch_s = math.inf
+        elif interval_s > _MIN_DISPATCH_INTERVAL_S:
             self._paused_at_s = self.now_s
             self._pause_s = min(max(_PAUSE_FRACTION * interval_s, _MIN_PAUSE_S), _MAX_PAUSE_S)
             self._expected_dispatch_s = self.now_s + interval_s
@@ -195,18 +205,27 @@ class Scheduler:
             first = min(self._tasks, key=lambda each: (each.priority, each.stage))
         else:
             first = min(self._tasks, key=self._rank_task)
-        if next(self._slice_numbers) % _FAIR_SLICE_PERIOD:
+        if next(self._slice_numbers) % _FAIR_SLICE_PERIOD or self._is_lease_at_risk():
             return first
         return next((each for each in self._tasks if each.priority > first.priority), first)
 
-    def _rank_task(self, queued: _QueuedTask) -> tuple[float, ...]:
-        """Rounds that alternate all finish late. So they run in turn, the oldest leases first.
+    def _is_lease_at_risk(self) -> bool:
+        """Return whether a busy node has queued the renewal of an old lease."""
+        renewals = (each for each in self._tasks if each.priority == Priority.RENEWAL)
+        rounds = (self._rounds.get(queued.group, _NO_ROUND) for queued in renewals)
+        return not self.load.has_spare_capacity and any(
+            sent_s + _RISK_FRACTION * (expiry_s - sent_s) < self.now_s < expiry_s
+            for sent_s, expiry_s in rounds
+        )
 
-        A feeder head, whose grants a round awaits, has no round time and so precedes those.
+    def _rank_task(self, queued: _QueuedTask) -> tuple[float, ...]:
+        """Rounds that alternate all finish late. So they run in turn, by earliest expiry.
+
+        A feeder head, whose grants a round awaits, has no expiry and so precedes those.
         """
-        round_s = self.round_times_s.get(queued.group, -math.inf)
+        expiry_s = self._rounds.get(queued.group, _NO_ROUND).expiry_s
         is_waiting = queued.stage != Stage.RUNNING and queued.group not in self.starting_groups
-        return queued.priority, is_waiting, round_s, queued.stage, queued.number
+        return queued.priority, is_waiting, expiry_s, queued.stage, queued.number
 
     def _advance_task(self) -> None:
         queued = self._find_urgent_task() or self._choose_task()
