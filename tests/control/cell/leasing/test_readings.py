@@ -1,14 +1,20 @@
 import numpy as np
+import pytest
 
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.residuals import gather_voltages
+from cellvpp.envelopes.safety.tier_flows import solve_tiers
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.model import FIXED_LOAD_W, FIXED_ROW_COUNT
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
+from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.timing import Timing
 
@@ -33,3 +39,28 @@ def test_offline_home_counts_with_its_load_beyond_the_planning_bound():
 
         np.testing.assert_array_equal(readings.unknown_load_w, expected_w * is_large)
         np.testing.assert_array_equal(readings.load_w, 500 * (telemetry.status == LEASED))
+
+
+@pytest.mark.parametrize("loaded_phases", [(4,), (1, 4)])
+def test_offline_homes_load_makes_no_room_on_a_phase_without_readings(loaded_phases):
+    grid = open_grid(GridSpec(seed=1, homes=36, cells=3, feeders=1, phases=3)).build(range(1))
+    phases = grid.lv.connection_phases[: grid.lv.connection_start[1]]
+    phases[:] = np.resize([1, 4], len(phases))
+    offline = [np.flatnonzero(phases == phase)[-1] for phase in loaded_phases]
+    tiers, register, limits_w = Tiers(grid, Planning()), get_register(grid), np.zeros((2, 36), "i4")
+    devices_w = register.battery_w, register.ev_charger_w, register.solar_w
+    telemetry = TelemetryStore(build_device_table(grid.lv.connection_start, *devices_w), {})
+    telemetry.status[:], telemetry.has_load_reading[:] = LEASED, True
+    telemetry.load_w[:], telemetry.reading_age_ms[:] = 300, 0
+    telemetry.load_w[offline] = 5000
+    true_va = Readings.from_load(tiers, telemetry.load_w).uncontrolled_va
+    true_pu = solve_tiers(tiers, true_va, 0.0).voltage_pu
+    telemetry.voltage_mpu[:] = np.rint(1000 * gather_voltages(tiers.cells.trees, true_pu))
+    sampler = ReadingSampler(tiers, register, telemetry, Timing())
+    sampler.sample_readings(np.zeros(36, np.float32), limits_w, limits_w)
+    telemetry.status[offline] = OFFLINE
+
+    readings = sampler.sample_readings(np.zeros(36, np.float32), limits_w, limits_w)
+
+    room_pu = estimate_state(tiers, readings).cells.voltage_room_pu[..., EXPORT]
+    assert (room_pu <= Planning().voltage_max_pu - true_pu).all()
