@@ -25,4 +25,9 @@ Six runs of 3,000 homes, a third of them on such links, with a target of -0.5 MW
 **Failed.** Replacing those homes' estimate with the metered change was as accurate once steady. But slow homes' readings lag by 8 s, and the range
 missed for up to four intervals as the lapses began: -14.5 MW for -5.
 
+**The first interval after an infeasible target** passed its target by 83%, where lapses explain 44%. Slow homes returned with a status of "leased" that was
+older than their lapse. That ended the plan's allowance for them, and corrections curtailed other homes. The plan now allows for the lapse of every home whose
+reading is so old that its lease may arrive too late: 53%. In the six runs, the errors went from 180 and 165 kW to 166 and 144. Which change since 0.5.0 first
+moved that case was not bisected.
+
 **What remains.** For about 16 s after links slow down or recover, every status and reading is older than the lapses. The plant then misses inside its range.

@@ -71,9 +71,7 @@ class HomeEstimator:
         earliest_s = holders.earliest_expiry_s + self._record.compute_status_delay_s()
         np.minimum(earliest_s, holders.expected_expiry_s, out=holders.earliest_expiry_s)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
-        unreported_w = self._estimate_unreported_w(now_s)
-        for steps_w in (forecast.fallback_w, forecast.low_w, forecast.high_w):
-            steps_w += unreported_w[:, None]
+        self._add_slow_homes(forecast, now_s)
         unreachable_counts, mean = (
             telemetry.home_counts - leased_counts,
             self._record.default_export_w,
@@ -150,11 +148,7 @@ class HomeEstimator:
     def estimate_unreachable(self, answers: Answers, now_s: float, end_s: float) -> Estimate:
         """A reachable home may lapse too, if it reports so or its leases arrive too late."""
         record, is_reachable = self._record, answers.is_reachable
-        due_s: Float64Array | float = record.round_s + self._timing.renewal_s
-        if record.link_delay_s:  # a home's round trip is at most twice the age of its reading
-            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) * ~self._is_polled / 500
-        may_lapse = record.evidence.leases.latest_expiry_s < due_s
-        may_lapse |= record.evidence.readings.status == LAPSED
+        may_lapse = self._find_late_leases() | (record.evidence.readings.status == LAPSED)
         may_lapse |= self._find_expiring_before_poll(is_reachable, now_s, end_s)
         is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s)
         holders, _ = self._list_holders(is_listed, is_reachable, now_s)
@@ -183,6 +177,26 @@ class HomeEstimator:
         if (is_failing := self._record.series.is_failing).any():
             return self.estimate_homes(is_failing, now_s).fallback_w
         return np.zeros(len(self._telemetry.home_counts))
+
+    def _find_late_leases(self) -> BoolArray:
+        """Mark the homes whose lease may end before the next one arrives."""
+        record = self._record
+        due_s: Float64Array | float = record.round_s + self._timing.renewal_s
+        if record.link_delay_s:  # a home's round trip is at most twice the age of its reading
+            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) * ~self._is_polled / 500
+        return np.asarray(record.evidence.leases.latest_expiry_s < due_s)
+
+    def _add_slow_homes(self, forecast: Forecast, now_s: float) -> None:
+        """Add the lapses that no status shows. A plan also allows for late leases."""
+        unreported_w = self._estimate_unreported_w(now_s)
+        for steps_w in (forecast.fallback_w, forecast.low_w, forecast.high_w):
+            steps_w += unreported_w[:, None]
+        is_late = self._record.is_offering & self._find_late_leases()
+        if self._record.link_delay_s and is_late.any():
+            holders, _ = self._list_holders(is_late, is_late, now_s)
+            change_w = np.bincount(holders.rows, holders.lapse_change_w, len(unreported_w))[:, None]
+            forecast.low_w[:] += change_w.clip(max=0)
+            forecast.high_w[:] += change_w.clip(min=0)
 
     def _estimate_unreported_w(self, now_s: float) -> Float64Array:
         return self._record.series.unreported_ratio * self.estimate_failing_w(now_s)
