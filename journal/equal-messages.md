@@ -40,7 +40,8 @@ by 0.23 MW. Subtracting a home's load from its largest lapse gained under 0.01 M
   limit covers its new load with curtailed solar power, at a power factor of 1. Its baseline moves, and nothing that a neighbour measures does.
 - *One pair cannot bound a width.* The range of cut cells must allow for a cloud and for a reboot at once, and the two move the power in opposite
   directions. So the width is compared with the farthest pair of the family, in each interval.
-- *A family can excuse any width,* if it includes implausible histories, such as no load at any unreachable home. None is included.
+- *A family can excuse any width,* if it includes implausible histories, such as no load at any unreachable home. The least plausible one here is
+  the last of the lost acknowledgement: a cloud, every car and a reboot of every home within 4 s. One interval needs it, by 0.07 of 3.86 MW.
 
 **What no pair excuses.** After a reboot of unreachable homes the plant passes its target until their leases would have ended, with `overshoot_mw` 0:
 by up to 0.58 MW for 20 s here. A plan that always allowed for a reboot would fall as far short in every ordinary cut. The range holds it.
