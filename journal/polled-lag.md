@@ -1,4 +1,4 @@
-# Limits of a polled feeder only fell
+# Limits of a polled feeder mostly fall
 
 **Problem.** A polled town with curves curtailed 38% of its solar power, where its plan curtailed 26%. Figures are the share of solar power
 served in `real/town-noon` (3,000 homes, seed 1, from 900 to 1,050 s), in single runs at 36e4aebf.
@@ -24,7 +24,7 @@ made each such round cost more:
 | growth counts when it is issued | 62.6% | by itself it moves the loss to direct homes |
 | both | 67.0% | |
 | both, but a cell with any row exceeded beyond its relief follows the old rules | 64.2% | an excess of 0.1% in a rating cost the cell's direct homes for good |
-| **both, and direct homes fit the rows plus that relief** | see below | chosen |
+| both, and direct homes fit the rows plus the relief from other phases | see below | built in d31ba02b, and reverted |
 | both, and a plan that leaves 0.004 or 0.007 pu unused | 65.8; 64.0% | the plan loses more than the limits gain |
 | both, and a home's plan stays until its price moves by a factor of 1.3 to 2.5 | 67.2% | no gain: large loads move the plans, and noise does not |
 | both, and the box counts a limit as net export at any load | 67.1% | no gain |
@@ -33,17 +33,21 @@ made each such round cost more:
 | both, and no cell's row stops another cell's growth | 69.8% | breaks the promise of the box |
 | both, and no check of growth at all | 72.9% | the same |
 
-So the rest of the gap is the price of the promise with polls of 300 s. Steadier plans, which the design expected to close it, gain nothing.
+Steadier plans, which the design expected to close the gap, gain nothing. They were not built.
 
-**Decision.** The *relief* of a row is what the present export of polled homes on other phases lowers it by, up to the emergency band. No target
-removes it. Direct homes make room only beyond that, and a checked limit is withdrawn only beyond that. A derate, an exceeded MV row, or a voltage outside
-the band restores the old rules for the feeder. Import keeps them, because its grants hold the appliance's reserve. One phase has no such relief.
+**Decision.** Both rules stay. The box must hold at the loads last reported as soon as direct homes can restore it, and no home may fetch a higher limit
+meanwhile. Commit d31ba02b eased both wherever a row was exceeded by less than what polled homes' export on other phases relieves it by. No run had an
+excursion or a finding, but that is a weaker promise, and it credits export that may stop.
 
-The rule came after defaults that forbid generation were de-energised, which lowered the plan to 69.7%. `envelopes/noon-polled` has no curves.
+The figures below are from after defaults that forbid generation were de-energised, which lowered the plan of `real/town-noon` to 69.7%.
 
-| 3,000 homes, seed 1 | before | after |
+| solar power served, 3,000 homes, seed 1 | `real/town-noon` | `envelopes/noon-polled` |
 | --- | --- | --- |
-| `real/town-noon` | 58.1% | 61.1% |
-| `envelopes/noon-polled` | 60.8% | 63.7% |
+| the two rules | 58.1% | 60.8% |
+| d31ba02b | 61.1% | 63.7% |
+| the two rules, with [more weight for batteries](flexibility-weights.md) (chosen) | 60.0% | 61.6% |
+| d31ba02b with that weight | 61.0% | 63.0% |
+| direct homes fit the box beside the charges' true MV effect, instead of their grant | 59.3% | |
 
-**Cost.** A round of a shard with polled homes has four more sweeps.
+**A morning is worse.** From 08:30, with the profiles' showers of 12 kW, limits stayed at 45% of the need for ten minutes under a plan of 86%. At 09:25 load alone took
+several buses to 0.93 pu, and the plan itself fell to 35%: a bus that may be at its limit stops each home whose export lowers its phase.

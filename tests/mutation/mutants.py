@@ -240,7 +240,7 @@ MUTANTS = {
     ),
     "fast-round-ignores-slow-charges": Mutant(
         "control.cell.leasing.issuer",
-        "passes.append((is_leased & ~self._is_polled, polled_lag))",
+        "masks.append(is_leased & ~self._is_polled)",
         "pass",
         CLASS_TESTS + "test_direct_homes_fit_a_reduced_grant_beside_the_charges_of_polled_homes",
     ),

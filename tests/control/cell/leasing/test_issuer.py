@@ -31,7 +31,7 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     frames.clear()
 
     target = issuer.ledger.defaults, issuer.ledger.limits
-    steps = issuer.start_round(rows, target, lambda: None, head.envelopes.sample.is_offline, None)
+    steps = issuer.start_round(rows, target, lambda: None, head.envelopes.sample.is_offline)
     next(steps)
     issuer.grants.accept(held[-1].message)
     newer_token = Token(request.token.boot_id, request.token.time_s + 0.01)

@@ -28,7 +28,7 @@ def sum_export_w(limits_w, is_selected):
     return limits_w[EXPORT, is_selected].clip(0).sum()
 
 
-def test_direct_homes_keep_their_planned_export_while_only_a_corner_is_exceeded(plant):
+def test_direct_homes_make_room_even_if_only_a_corner_is_exceeded(plant):
     is_direct = plant.shard.homes.polled.is_direct
     plant.cluster.run_for(2 * POLL_INTERVAL_S)
     previous_w = plant.get_limits_w()
@@ -39,7 +39,7 @@ def test_direct_homes_keep_their_planned_export_while_only_a_corner_is_exceeded(
     planned_w = get_loop(plant).planner.desired_w
     assert sum_export_w(planned_w, ~is_direct) < 0.97 * sum_export_w(previous_w, ~is_direct)
     expected_w = sum_export_w(np.minimum(planned_w, previous_w), is_direct)
-    assert sum_export_w(plant.get_limits_w(), is_direct) > 0.95 * expected_w
+    assert sum_export_w(plant.get_limits_w(), is_direct) < 0.5 * expected_w
 
 
 def test_direct_homes_end_a_true_overvoltage_before_polled_homes_fetch(plant):
@@ -49,18 +49,15 @@ def test_direct_homes_end_a_true_overvoltage_before_polled_homes_fetch(plant):
     assert 0 < plant.run_for(20) <= 12
 
 
-@pytest.mark.parametrize(("step_pu", "least", "most"), [(0.006, 0.4, 1), (0.03, 0, 0)])
-def test_polled_homes_fetch_growth_that_was_checked_unless_the_voltage_is_at_risk(
-    plant, step_pu, least, most
-):
+def test_growth_that_polled_homes_have_not_fetched_is_withdrawn(plant):
     plant.network.source_step_pu += 0.03
     plant.cluster.run_for(2 * POLL_INTERVAL_S)
     plant.network.source_step_pu -= 0.03
     plant.cluster.run_for(60)
     previous_w = plant.get_limits_w()
-    plant.network.source_step_pu += step_pu
+    plant.network.source_step_pu += 0.03
     plant.cluster.run_for(16)
 
     is_polled = plant.shard.homes.polled.is_polled
     growth_w = get_loop(plant).issuer.ledger.limits - np.maximum(previous_w, plant.get_limits_w())
-    assert least <= sum_export_w(growth_w, is_polled) / sum_export_w(previous_w, is_polled) <= most
+    assert sum_export_w(growth_w, is_polled) == 0
