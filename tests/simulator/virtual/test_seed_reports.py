@@ -46,7 +46,7 @@ def test_plant_meets_its_target_after_every_fault_has_ended(seed):
     assert run_seed(seed).failures == []
 
 
-@mark_known_issue("a simulated home drops the charging that volt-watt blocks")
+@mark_known_issue("a cell that relieves an undervoltage offers no decrease")
 def test_plant_meets_its_target_while_volt_watt_blocks_charging():
     assert run_seed(8707983).failures == []
 
