@@ -33,6 +33,7 @@ _REACTION_S: Final = 2.0  # after which the next frame could have corrected an e
 _TIMING_ERRORS_S: Final = np.array([0.3, 0.7, 0.7])
 _RELATIVE_ERRORS: Final = np.array([0.0, 0.1, 0.08])
 _DEVIATION_COUNT: Final = 3.0  # of the response's standard deviations, which add to the latter
+_OVERDRIVE_MARGIN: Final = 2.0  # for a pulse that ends before the due time
 _READING_AGE_S: Final = 2.0  # of the readings in the residual
 # Weights of the rows. `journal/pulses.md` compares other values.
 _DUE_WEIGHT: Final = 1.0
@@ -113,6 +114,7 @@ def shape_commands(
     weights = np.where(is_near, _PATH_WEIGHT, _TAIL_WEIGHT) * np.diff(ages_s[1:], prepend=0) ** 0.5
     error_w, steady_w = goal.power_w - free_w[:count], np.tile(goal.steady_w[_SHAPED_KINDS], 2)
     limits_w, capable = goal.limits_w[:, _SHAPED_KINDS], goal.pulse_fractions[_SHAPED_KINDS]
+    limits_w[DOWN, -1] = _compute_lowest_solar_w(goal, free_w[0], fractions[0])
     effort_weights = np.hypot(_EFFORT_WEIGHTS, _DEVIATION_COUNT * goal.deviations[_SHAPED_KINDS])
     # The homes that follow pulses have `capable` of the held command, and all of the difference.
     held_rows = np.eye(2, 4, 2)
@@ -144,6 +146,17 @@ def shape_commands(
     excess_w = (values_w[:2] - held_w[_SHAPED_KINDS]).clip(room_w[DOWN], room_w[UP])
     pulse_w[_SHAPED_KINDS] = held_w[_SHAPED_KINDS] + excess_w
     return KindCommands(held_w, pulse_w, pulse_s)
+
+
+def _compute_lowest_solar_w(goal: Goal, free_w: float, fractions: Float64Array) -> float:
+    """Solar is overdriven only for what batteries cannot deliver at `goal.due_s`.
+
+    `free_w` is the power then without commands for either, and `fractions` (kinds,) the response.
+    """
+    lowest_w = np.array([goal.limits_w[DOWN, BATTERY], goal.steady_w[SOLAR]])
+    deficit_w = max(free_w + fractions[_SHAPED_KINDS] @ lowest_w - goal.power_w, 0)
+    overdrive_w = _OVERDRIVE_MARGIN * deficit_w / max(fractions[SOLAR], 1e-3)
+    return float(max(min(lowest_w[-1], goal.solar_w) - overdrive_w, goal.limits_w[DOWN, SOLAR]))
 
 
 def _list_cases(ages_s: Float64Array, curve: ResponseCurve, goal: Goal) -> _Cases:
