@@ -34,6 +34,8 @@ them with the audit's power flow. Balanced grids never failed.
 The fifth row still failed the audit's own cases on the town, by up to 0.011 pu. Where load alone can break a limit, some load puts a bus exactly at it, so
 no sample is enough. Defaults already withhold all other power for that reason, and a lapsed home there loses nothing more by being off.
 
+With light load bounds, which allow generation, none of 13,500 cases failed even without a screen. So only a single-phase street in OpenDSS tests the sampled cases.
+
 A model does not say which inverters keep a curve, so it marks every generator, and the mark applies only to those that do. The register carries it.
 That deleted the head's passes, and a model change no longer waits for one. Starting every new home de-energised needs no compiler, but
 each new head would repeat the whole screen, at 0.2 to 0.5 ms a three-phase home.
@@ -56,7 +58,7 @@ each new head would repeat the whole screen, at 0.2 to 0.5 ms a three-phase home
 | in full, which is unsafe | 29.4% |
 
 `noon-curves` rose from 27% to 32%. With the screen of the fifth row, which leaves over half energised, and no relief for the others, it was 32% too.
-Compiling a balanced home takes 12 µs instead of 1, and a three-phase home with a safe default 200 µs instead of 20.
+A sample of that town solves both tiers 119 times instead of 105. Compiling a balanced home takes 12 µs instead of 1, and a three-phase home with a safe default 200 µs instead of 20.
 
 **Not built.** An energised lease could keep its inverters connected, at no generation, for as long as any lease that rests on their relief. That would
 return the five points. It needs a second timer in each home, a second control in CSIP-AUS, and an answer for reboots. Studies do not model curves.

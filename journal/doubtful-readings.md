@@ -22,3 +22,6 @@ limits from before a cell's meters froze. The plan moves 1.5% of them to that ce
 
 **What remains.** A false power of under 20 kVA is believed. So is a larger one that changes, on a cell too stiff or too sparsely metered for its voltages to contradict it.
 A cell with one or two readings has no outliers, so a false one there still restricts its feeder.
+
+**Relief that settles far inside the limit** has another cause. After a step to 0.934 pu at 19:00, no cell is in an excursion and no reading is in doubt. The limits leave
+0.042 pu on one phase and on three. With a change bound of zero they leave 0.017 and 0.039 pu. So it is the reserve on one phase, and on three probably the box's mixed corners.
