@@ -18,6 +18,7 @@ from checks.promises.promise import (
     LEASED,
     NO_GENERATION_W,
     OFFLINE,
+    POLLED_BATTERY_FRACTION,
     POLLED_FRACTION,
     POLLED_TERMS,
     SETTLE_S,
@@ -269,9 +270,9 @@ def _get_settled_ids(telemetry: Frame) -> np.ndarray:
 
 
 def iterate_shards(record: Record) -> Iterator[ShardEnvelopes]:
-    source = open_grid(
-        GridSpec(**record.grid_table), POLLED_FRACTION * record.settings.has_polled_homes
-    )
+    has_polled_homes = record.settings.has_polled_homes
+    fractions = (POLLED_FRACTION, POLLED_BATTERY_FRACTION) if has_polled_homes else ()
+    source = open_grid(GridSpec(**record.grid_table), *fractions)
     first_cell, is_move_pending = 0, True
     for shard_id, frames in sorted(record.group_frames("Envelopes").items()):
         end_cell = first_cell + len(frames[0]["duration_s"])
