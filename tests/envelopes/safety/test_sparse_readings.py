@@ -105,4 +105,4 @@ def test_estimate_of_unread_mv_phases_encloses_their_ac_voltages(tmp_path):
         lowest_pu, highest_pu = 0.94 + room_pu[:, IMPORT], 1.1 - room_pu[:, EXPORT]
         widths_pu.append((highest_pu - lowest_pu).max())
         assert (lowest_pu <= true_pu).all() and (true_pu <= highest_pu).all()
-    assert max(widths_pu) < 0.11  # the bound on unmetered power alone spans 0.124
+    assert max(widths_pu) < 0.1  # the bound on unmetered power alone spans 0.124
