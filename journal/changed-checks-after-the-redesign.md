@@ -1,17 +1,38 @@
 # Checks that changed after the redesign of limits and dispatch
 
-[Stricter checks](stricter-checks.md) lists what became harder. These became easier, or record a loss.
+[Stricter checks](stricter-checks.md) lists what became harder. These became easier than in 0.5.0. Each was then restored, or
+its old rule was shown to be wrong, or it records a loss. The verdicts are model-labelled.
 
-| check | change | why |
+| check | how it became easier | outcome |
 | --- | --- | --- |
-| live: setpoints never pass a target | A sum is skipped if a fault started within 0.25 s of its correction, until every shard has new setpoints | A partition kept one correction from one of three shards: 3.762 MW for 3.75. The check meant to count only complete corrections. The behaviour is known issue R46 |
-| live: `delivered_mw` within 2% of the truth | For infeasible targets it may be up to 10% lower, if the range holds the truth | Such a target now takes capacity that appears after its report: 1.805 MW for 1.843 |
-| `after-infeasible` | Four bounds that 0.5.0 met are an expected failure | A regression, not traced. The first interval has -8.7 MW for -5, and had -6.75. A reserve of 12 kW changes nothing |
-| `expected_mw` through an outage | Two of five cases that 0.5.0 met are expected failures | Limits that rise as a shard returns, and the simulator's early sample during a steeper lapse |
-| a head that has not measured the delay | `expected_mw` must be within 5 kW of the truth, not above 0 | The truth is now -3.7 kW |
-| IEEE 34 look-alike | 40% of solar served is an expected failure, and the MV estimate may be 0.11 pu wide, not 0.10 | The zero sequence is now exact |
-| py20305 through a gateway's restart | The client is paused meanwhile | It stopped polling after failed polls in 2 of 2 runs |
-| unreported overshoot | A wider margin below 350 homes | Meter errors of a few hundred watts failed seeds |
-| py20305: every limit after a gateway's restart is 0 | An expected failure that is not strict. The client must still return to 0, and follow the cancellation | It failed in a full run after its fix, with 1,202 W. The race is known issue O24 |
-| a block while envelopes rise | An expected failure | The audit's new rule finds an unreported overshoot: R42 |
-| the volt-watt seed | An expected failure again, as in 0.5.0 | It had passed for a while with no fix: R11 |
+| live: setpoints never pass a target | It skipped a correction that a fault split: 3.762 MW for 3.75 | Restored exactly, with a unit test. Corrections now lower before they raise |
+| live: `delivered_mw` within 2% of the truth | For infeasible targets it could be 10% lower: 1.805 MW for 1.843 | Such a target takes capacity that appears after its report, so the end's truth is the wrong reference. It is now within 2% of a power between the interval's mean and its end |
+| feasible power | Polled homes counted with their true power, so a seed passed if they ignored a block | They count with what the block alone needs. A seed allows two polls for new capacity: one poll failed 1 of 60 seeds with a correct plant. The rule found that terms assume the mean battery reserve (seed 47000129) |
+| feasible power | A charger is excused below 6 A | The old rule was wrong: no power between 0 and 1,380 W exists. A test pins the excuse to that watt |
+| width of the MV estimate | 0.11 pu, not 0.10 | Restored |
+| py20305: every limit after a gateway's restart is 0 | An expected failure that was not strict | Restored, and the race is fixed |
+| a block while envelopes rise | An expected failure | Fixed |
+| `expected_mw` through an outage | Two of five cases were expected failures | One sampled too early, and passes at the interval's end. The other has its old bound except in the interval in which the shard returns, where the range must hold |
+| a head that has not measured the delay | `expected_mw` within 5 kW of the truth, not above 0 | The old rule was wrong, as the truth is -3.7 kW. The new one bounds both sides |
+| unreported overshoot | A wider margin below 350 homes | 0.5.0 had no such check |
+| py20305 through a gateway's restart | The client is paused meanwhile | Still so. The client stops polling after failed polls, which is a known issue |
+| IEEE 34 look-alike | 40% of solar served became an expected failure | A loss: 20%. The higher figure rested on readings that were copied across regulators, which a safety test now refutes |
+| `after-infeasible`; the volt-watt seed | Expected failures | They keep their bounds. The [known issues](../docs/known-issues.md) say whether they still fail |
+
+## Faults of the live check itself
+
+Its first full runs after the redesign found three:
+
+- It took polled homes with a battery for direct ones, whose leases are longer. So it counted expired envelopes, and reported 173 kW above a feeder's headroom.
+- An early activation of the new model broke no limit, because limits with a reserve fitted both models. That mutation now also raises them.
+- It had no check of final values, pulses or `net_export_range_mw`, and no fault that cut one link. A bound on the width of final ranges is useless
+  for two racing desks, whose intervals are shorter than a physics step between steps of 100 MW. So it applies only to held targets.
+
+## Later changes that are easier
+
+| check | change | why it stands |
+| --- | --- | --- |
+| computed headroom | It includes the old defaults of absent cells, up to the audit's own sum of defaults | No message can lower them. The check of the true rating is unchanged |
+| limits with curves against OpenDSS | They may leave 0.03 pu unused, not 0.02 | De-energised defaults lose their relief. The safety bound is unchanged |
+| weather over scattered cut-off cells | The range holds the truth, not a cloud over exactly those cells | The shortfall follows from the range, and would otherwise be the whole lapse |
+| two slow-link tests | Targets last 20 s, not 12 | Simulated homes now time a frame from their own request. A third case asserts the range at 12 s |
