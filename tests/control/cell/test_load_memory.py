@@ -10,7 +10,6 @@ from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 
@@ -43,7 +42,6 @@ def measure_export_beside_farm_w(grid, *events):
     return head.telemetry.net_export_w[:30].sum(), offline_homes
 
 
-@mark_known_issue("a load that was never read counts at the planning bound")
 def test_offline_home_that_was_never_read_leaves_export_in_other_cells(tmp_path):
     network = shutil.copytree(Path(__file__).parents[3] / "examples/network", tmp_path / "network")
     for table, rows in {

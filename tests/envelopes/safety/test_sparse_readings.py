@@ -68,7 +68,10 @@ def test_devices_take_no_bus_across_whether_a_disputed_reading_is_true_or_false(
 
 @pytest.mark.parametrize("phases", [1, 2, 4])
 def test_no_import_is_safe_beside_a_cell_whose_voltages_span_the_upper_limit(phases):
-    """A ratio that the meters cannot tell from the recorded one puts a bus exactly at the limit."""
+    """A ratio that the meters cannot tell from the recorded one puts a bus exactly at the limit.
+
+    Both networks can send the same readings, so one set of limits must be safe in both.
+    """
     records = build_coupled_feeder(1.095)
     buses, is_other_cell = (
         slice(records.lv.bus_start[1]),
@@ -85,6 +88,12 @@ def test_no_import_is_safe_beside_a_cell_whose_voltages_span_the_upper_limit(pha
 
     assert abs(true_pu - voltage_pu).max() < 0.002
     assert true_pu.flat[node] < 1.1 < solve_lv_voltages_pu(grid, LIGHT_LOAD_W, device_w).flat[node]
+    export_w, import_w = plan_from_residuals(records)
+    planned_w = np.where(records.lv.connection_phases == phases, -import_w, export_w)
+    for truth in records, grid:
+        load_alone_pu = solve_lv_voltages_pu(truth, LIGHT_LOAD_W)
+        allowed_pu = np.where(load_alone_pu > 1.1, load_alone_pu + 0.002, 1.1 + 1e-5)
+        assert (solve_lv_voltages_pu(truth, LIGHT_LOAD_W, planned_w) <= allowed_pu).all()
 
 
 def test_estimate_of_unread_mv_phases_encloses_their_ac_voltages(tmp_path):

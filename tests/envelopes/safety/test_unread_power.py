@@ -168,3 +168,22 @@ def test_export_takes_no_unread_bus_above_a_regulator_across_its_limit(tmp_path)
     assert abs(readings.voltage_pu - 1.04).max() < 0.03
     for home in range(grid.home_count):
         assert measure_excess_pu(load_share, export_w * (np.arange(grid.home_count) == home)) < 0
+
+
+def test_load_of_an_offline_customer_counts_once_on_the_feeder(tmp_path):
+    tiers = import_streets(tmp_path, LONE_CUSTOMER.format(kw=280))
+    is_shop = np.arange(28) == find_home(tiers, "shop")
+    readings, solution = read_homes(tiers, (0.0, 0.0), np.where(is_shop, 280_000, LOAD_W))
+    shop_w = readings.load_w * is_shop
+    readings = readings._replace(
+        load_w=readings.load_w - shop_w,
+        unknown_load_w=shop_w,
+        unread_load_w=shop_w,
+        uncontrolled_va=readings.uncontrolled_va * ~is_shop,
+        voltage_pu=np.where(is_shop, np.float32(np.nan), readings.voltage_pu),
+    )
+
+    lost_pu = compute_lost_room_pu(estimate_state(tiers, readings), solution)
+
+    is_street = tiers.cells.trees.expand_to_buses(np.diff(tiers.grid.lv.connection_start) > 1)
+    assert lost_pu[is_street].min() >= 0 and lost_pu[is_street].max() < 0.003

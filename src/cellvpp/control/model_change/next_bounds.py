@@ -176,6 +176,10 @@ class MeasuredBounds:
     def _remap_readings(self, readings: Readings) -> Readings:
         old_homes, tiers = self._old_homes, self._model.tiers
         readings = Readings(*(remap_array(values, old_homes, axis=-1) for values in readings))
+        # Unread load may move with the change, so no voltage reading is evidence of it.
+        silent_w = readings.divide_unknown_load(tiers).silent_w
+        readings.error_w[EXPORT] += silent_w
+        readings = readings._replace(unread_load_w=np.zeros_like(silent_w))
         if self._model.bounded_state:
             return readings
         # A new home has no load reading, nor has any home without `measured_state`.

@@ -4,14 +4,14 @@ Arrays of rows have all LV buses, and then all MV buses. A *tree* is an MV tree 
 """
 
 from functools import cached_property
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.envelopes.plans.grants import SPARE_RATIO
 from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.grants import Grant
-from cellvpp.envelopes.safety.load_steps import bound_single_load_pu
+from cellvpp.envelopes.safety.load_steps import APPLIANCE_W, bound_single_load_pu
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import (
@@ -25,8 +25,6 @@ from cellvpp.envelopes.safety.sweeps import (
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
 
-_APPLIANCE_W: Final = 7400  # the most that a 32 A circuit carries at 230 V
-
 
 class Usage(NamedTuple):
     rows: Float32Array  # (2, buses, P, 2)
@@ -37,7 +35,7 @@ class LoadSteps(NamedTuple):
     """What one change of load adds to each voltage row. The minimum headroom waives neither."""
 
     largest_pu: Float32Array  # of `load_step_kw`
-    appliance_pu: Float32Array  # of at most `_APPLIANCE_W`
+    appliance_pu: Float32Array  # of at most `APPLIANCE_W`
 
     def compute_least_room_pu(self, free_pu: Float32Array) -> Float32Array:
         """Return what a cell's leases keep of `free_pu`, even if the largest step needs it all.
@@ -125,7 +123,7 @@ class JointRows:
         change_pu = self.compute_change()[VOLTAGE]  # zero in a state at the planning bounds
         return LoadSteps(
             np.minimum(self._bound_step_pu(step_w), change_pu),
-            np.minimum(self._bound_step_pu(min(step_w, _APPLIANCE_W)), change_pu),
+            np.minimum(self._bound_step_pu(min(step_w, APPLIANCE_W)), change_pu),
         )
 
     def _bound_step_pu(self, step_w: float) -> Float32Array:

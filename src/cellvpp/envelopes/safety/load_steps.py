@@ -1,10 +1,14 @@
 """The effect of one home's added load on the voltage rows of both tiers."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import Float32Array
+
+APPLIANCE_W: Final = 7400  # the most that a 32 A circuit carries at 230 V
 
 
 def bound_single_load_pu(tiers: Tiers, load_w: Float32Array) -> tuple[Float32Array, Float32Array]:

@@ -63,6 +63,7 @@ class Tiers:
         home_counts = np.diff(grid.lv.connection_start)
         share_w = planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
         self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
+        self.has_device: BoolArray = np.any(grid.homes, axis=0)
         self.reserved_load_w = _divide_reserved_load(grid.lv)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
         self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)

@@ -22,7 +22,7 @@ from cellvpp.envelopes.safety.evidence import (
 )
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import Tier, accumulate_paths
+from cellvpp.envelopes.safety.trees import Trees, accumulate_paths, compute_increments
 from cellvpp.numerics.arrays import Float32Array, Float64Array
 
 
@@ -110,8 +110,8 @@ class UnreadPower:
     def _add_silent_homes(self) -> None:
         tiers, load_w = self._tiers, self.silent_load_w
         port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
-        cell_pu = _bound_branch_effects(tiers.cells, load_w)
-        feeder_pu = _bound_branch_effects(tiers.feeders, port_w)
+        cell_pu = _bound_branch_effects(tiers.cells.trees, load_w)
+        feeder_pu = _bound_branch_effects(tiers.feeders.trees, port_w)
         flow_w = bound_load_effect(tiers.feeders.trees, port_w, False)[FLOW]
         self._flow_va = self._flow_va + flow_w * np.complex64(
             1 + 1j * tiers.planning.reactive_ratio
@@ -133,10 +133,5 @@ def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array
     return np.minimum(bound_pu, np.where(is_refuted, np.maximum(prior_pu, worst_pu), prior_pu))
 
 
-def _bound_branch_effects(tier: Tier, load_w: Float32Array) -> Float32Array:
-    path_pu, parents = (
-        bound_load_effect(tier.trees, load_w, False)[VOLTAGE],
-        tier.trees.branches["parent"],
-    )
-    is_below = (parents != np.arange(len(parents)))[:, None, None]
-    return np.asarray((path_pu - path_pu[parents] * is_below).clip(0))
+def _bound_branch_effects(trees: Trees, load_w: Float32Array) -> Float32Array:
+    return compute_increments(trees, bound_load_effect(trees, load_w, False)[VOLTAGE])
