@@ -43,7 +43,8 @@ def main() -> None:
     )
     layout, settings = source.layout, (Planning(), Timing())
     gateways = [GatewayRange(0, 0, len(layout.device_counts))]
-    shard_count, mapper = choose_shard_count(layout, 3), choose_job_mapper(layout, options.phases)
+    shard_count = choose_shard_count(layout, options.phases, 3)
+    mapper = choose_job_mapper(layout, options.phases)
     with tempfile.TemporaryDirectory() as directory:
         store = DirectoryStore(Path(directory))
         with print_duration(f"compile {shard_count} shards"):

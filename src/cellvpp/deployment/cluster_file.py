@@ -12,7 +12,6 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
-from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.model.topology import GatewayRange
 from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
@@ -59,7 +58,7 @@ class ClusterSpec(Table, frozen=True):
     timing: Timing = Timing()
     replicas: int = 3
     shard_count: int | None = None
-    cells_per_group: int = DEFAULT_CELLS_PER_GROUP
+    cells_per_group: int | None = None
     polled_fraction: float = 0.0  # of the homes without a battery
     polled_battery_fraction: float = 0.0  # of the homes with one
     separate_heads: bool = False

@@ -116,7 +116,7 @@ def create_cluster_config(
         raise InputError(f"replicas = {spec.replicas} exceeds the node count of {len(nodes)}")
     source = open_grid(spec.grid, spec.polled_fraction, spec.polled_battery_fraction)
     shard_count = spec.shard_count or choose_shard_count(
-        source.layout, len(nodes), spec.cells_per_group
+        source.layout, source.phase_count, len(nodes), spec.cells_per_group
     )
     shards = split_into_shards(source.layout, shard_count)
     gateways = _list_gateways(hosts, shards)

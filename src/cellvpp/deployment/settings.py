@@ -10,7 +10,6 @@ from cellvpp.deployment.cluster_file import ClusterSpec, Table
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
-from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
 
 
@@ -21,7 +20,7 @@ class ClusterTable(Table, frozen=True):
     replicas: Literal[3, 5] = 3
     sites: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
     fleets: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
-    cells_per_group: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_CELLS_PER_GROUP
+    cells_per_group: Annotated[int, msgspec.Meta(ge=1)] | None = None  # by default, by phases
     separate_heads: bool = False  # a feeder's head runs on another node than its cells' head
 
     def __post_init__(self) -> None:

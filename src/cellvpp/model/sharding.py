@@ -11,14 +11,16 @@ from cellvpp.grid.model import Layout
 from cellvpp.model.index import Shard
 from cellvpp.numerics.arrays import Int32Array
 
-DEFAULT_CELLS_PER_GROUP: Final = 1250
+# A three-phase cell takes three times the work, and a node's longest step follows its shard's work.
+_BALANCED_CELLS_PER_GROUP: Final = 1250
 MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit
 
 
 def choose_shard_count(
-    layout: Layout, node_count: int, cells_per_group: int = DEFAULT_CELLS_PER_GROUP
+    layout: Layout, phase_count: int, node_count: int, cells_per_group: int | None = None
 ) -> int:
     """Return a multiple of `node_count`, so that heads balance, but at most one per source."""
+    cells_per_group = cells_per_group or _BALANCED_CELLS_PER_GROUP // phase_count
     shards_per_node = max(
         round(len(layout.device_counts) / cells_per_group / node_count),
         math.ceil(layout.home_start[-1] / MAX_MEAN_SHARD_HOMES / node_count),

@@ -238,7 +238,7 @@ def _create_settings(
         for index in range(node_count)
     ]
     shard_count = shard_count or choose_shard_count(
-        source.layout, node_count, table.cells_per_group
+        source.layout, source.phase_count, node_count, table.cells_per_group
     )
     model_index, store = compile_in_memory(
         source, scenario.planning, scenario.timing, shard_count, gateway_count

@@ -125,6 +125,6 @@ def create_cluster(scenario: Scenario, flaw: str | None = None) -> VirtualCluste
     step_s = choose_physics_step_s(scenario)
     if scenario.node_events:
         return VirtualCluster(scenario, roles, physics_step_s=step_s)
-    layout = open_grid(scenario.grid).layout
-    shard_count = choose_shard_count(layout, 1, scenario.cluster.cells_per_group)
+    source, cells_per_group = open_grid(scenario.grid), scenario.cluster.cells_per_group
+    shard_count = choose_shard_count(source.layout, source.phase_count, 1, cells_per_group)
     return VirtualCluster(scenario, roles, ConsensusTiming(heartbeat_s=step_s), step_s, shard_count)
