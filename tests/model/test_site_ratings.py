@@ -1,11 +1,13 @@
 """A shared inverter and a site's import limit, from `homes.csv` to the homes' true power."""
 
 import numpy as np
+import polars as pl
 import pytest
 
 from cellvpp.envelopes.study import forecast_network
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.tables import files
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.numerics.arrays import IMPORT
@@ -72,3 +74,14 @@ def test_exported_tables_keep_the_ratings(tmp_path):
 def test_invalid_rating_is_refused(tmp_path, column, value):
     with pytest.raises(InputError, match=f"{column} must be above 0"):
         import_tables(tmp_path, **{column: {"ash": value}})
+
+
+@pytest.mark.parametrize("column", ["inverter_kw", "site_import_limit_kw"])
+def test_rating_of_zero_in_exported_tables_is_refused(tmp_path, column):
+    tables = tabulate_grid(import_tables(tmp_path).grid)
+    homes = tables.homes.with_columns(pl.lit(0.0).alias(column))
+    (directory := tmp_path / "exported").mkdir()
+    files.write_tables(tables._replace(homes=homes), directory)
+
+    with pytest.raises(InputError, match=f"{column} of ash must be from 0.001"):
+        files.read_tables(directory)

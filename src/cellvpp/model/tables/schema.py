@@ -85,7 +85,7 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
             **{f"bus_shift_{phase}_deg": (-360, 360) for phase in "abc"},
         },
     ),
-    "site_ratings": ("homes", dict.fromkeys(SiteRatings._fields, (0, MAX_HOME_POWER_W / 1000))),
+    "site_ratings": ("homes", dict.fromkeys(SiteRatings._fields, (0.001, MAX_HOME_POWER_W / 1000))),
     "primaries": ("cells", {"has_grounded_primary": (0, 1)}),
 }
 
