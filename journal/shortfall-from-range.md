@@ -1,44 +1,54 @@
 # The shortfall follows from the range
 
-**Problem.** The shortfall had estimates of its own beside the range. On lossy links it was overstated in 90% of reports, and after
-a large step it was understated by 23 W a home.
+**Problem.** The shortfall had estimates of its own beside the range, so it was understated while the range held: by 23 W a home after a
+large step, by 0.84 MW of 8 in a cloud's ramp. An absolute target's range omitted the baseline's movement and unread loads, and held the truth in 65% of
+reports with instant devices under cloud. `baseline_range_mw` and `net_export_range_mw` were null.
 
-**Status.** Only three parts are in the product: meter readings refute late homes, the range has unrefuted mismatches, and `delivered_mw` allows for a late
-outcome. The rest is commit f9256cd3, on the branch `unlanded/shortfall-from-range`. See the end for why.
+**Design.** `control/dispatcher/ranges.py` owns the ranges, and `market/shortfall.py` has one formula on them. Its precision is the larger of 13.3 W
+a home and 2% of the power. Their sum would overstate less, but would hide more of a true shortfall.
 
-**Design.** One formula, in `market/shortfall.py`, on the ranges of `control/dispatcher/ranges.py`. Its precision is the larger of 13.3 W
-a home and 2% of the power. That exposes loose ranges, so these changed. Runs are virtual, one each, and most changes were measured together.
+## What the ranges needed
+
+Runs are virtual, one each, of 6,000 or 30,000 homes. Powers are per home.
 
 | change | evidence |
 | --- | --- |
-| Independent errors add in quadrature | calm, 6,000 homes: 25 W a home wide before (3 seeds), 21 after (1 seed) |
-| Young meter readings refute late homes | a minimum delay made acknowledgements give a mean delay of 2.8 s for readings 1.8 s old. Lossy links: overstated in 90% before (3 seeds), 7.5% after (1 seed) |
-| A load step has a probability of 2% | 1,800 ideal homes at saturation: a doubt of 172 kW for errors of at most 16 |
-| A return of offline homes counts only towards the target | it made the whole fallback a shortfall. The cost: one report missed its range in one of two runs with a return |
-| Offline homes' loads may move together by half; weather spreads a home uniformly | without the first, the range missed a common rise of load. Width 0.74, then 0.14 MW |
-| The end of a cloud's ramp is doubt on one side only | deep curtailment: 2.6, then 1.3 MW on the other side |
-| Residuals count by their reading's weight | slow links after a 26 MW step: a shortfall of 7.9, then 4.7 MW, for a true 0 |
+| The trend of offers, baseline and sun (`control/estimation/trend.py`) | absolute target, instant devices, cloud: the range held 65%, then 97% |
+| The sun's largest change of trend is remembered for 10 minutes | the misses of `dispatch/cloud` were onsets: 30 W for a range of 22. Only the first cloud now misses. It widens the change's range between clouds from 20 to 50 W a side |
+| An absolute target has its own range of net export | corrections offset most of the baseline's error: 20 W a side in a ramp, where the change needs 70 |
+| That range has an onset only up to the precision | in full, it gave 3 to 4 W of shortfall in every calm interval after a cloud. The cost: it misses 3 of 100 reports, all at onsets, by up to 8 W |
+| Polled homes' solar is as old as their readings | 80% polled, absolute target, cloud: the net export's range held 55%, then 90%. Overstated: 32%, then 58% |
+| Independent errors add in quadrature, and a load steps with a probability of 2% | calm: 26 W wide, then 21 |
+| A ramp leaves a third of its step unmade, not half, in quadrature | 130 W on that side before, 50 after, for errors of at most 44 |
+| Young meter readings refute late homes | lossy links: overstated in 90%, then 7.5% |
 
-**Failed.**
+## Why `delivered_mw` is not the range's end
 
-- Dropping the doubt about scheduled corrections of instant devices met the width of the cut-cell and partition pairs, but other ranges then missed the truth.
-- Subtracting unexplained readings from the late homes' doubt gained nothing.
-- Extrapolating one fall of the offers understated a derated plant's power by 7%. Requiring two falls misses one report in a cloud's ramp.
+The design lowers `delivered_mw` to the counted power. We built that twice: commit f9256cd3, and again on the ranges above. It removes the
+last overstatements of `delivered_mw`, which are in a new cluster's first reports. But a 99.9% bound is far from the typical value:
 
-**Not built.** `MeterReading.held_w`: readings once a second miss most gaps between setpoints on slow links. That is an argument, not a measurement.
-
-**Cost.** The shortfall is overstated more after large steps on slow links and in deep curtailment under cloud. In one run with offline homes it was overstated in 58% of reports.
-
-**Why it was not merged.** One run of each family, 6,000 homes, seed 11 (seed 1 for the last row), 40 intervals, before and after:
-
-| family | shortfall understated | overstated | range, W a home |
+| case | true | with the whole doubt | with frequent errors only |
 | --- | --- | --- | --- |
-| calm | 0, 0% | 0, 2.5% | 22, 17 |
-| lossy links | 0, 0% | 82, 7.5% | 39, 19 |
-| cloud | 5, 2.5% | 7.5, 17.5% | 84, 50 |
-| cuts | 2.5, 0% | 25, 32% | 128, 103 |
-| cloud, absolute target | 12.5, 2.5% | 25, 55% | 216, 198 |
-| the same with instant devices | 20, 2.5% | 0, 40% | 40, 157 |
+| steady target, links of up to 4.5 s | -0.91 MW | -0.48 | beyond -0.7 |
+| deep curtailment under cloud, least fraction of the truth | 1 | 0 at first, then 0.39 | over 0.45 |
+| three large steps on slow links, mean error | | 0.43 MW | no discount |
 
-It removes most understatement, but six tests needed easier bounds, and two wrong answers were new. The range missed one truth of the family of offline loads.
-After a cancelled block, the discount took `delivered_mw` beyond anything that homes had been sent: 0.295 MW for 0.287. Both need a fix at their cause first.
+The shortfall already has the bound, so `delivered_mw` stays an estimate with its smaller discount, `Estimate.error_w`.
+
+## Failed
+
+- *Taking the larger of the late homes' doubt and the residuals',* since they share a cause: two ranges then missed on slow, lossy links.
+- *Adding a cloud's doubt to the response's in quadrature:* the second report of a cloud over fully curtailed solar missed, by 143 W for 114.
+- *Extrapolating the change of a step that has ended* predicted a reversal: 325 kW of new offers after homes went offline. The change is now limited to the step.
+- *A 2% probability of load steps alone* missed by 4 kW on 1,800 homes, so the range also has the 2 W a home that causes no correction.
+- *Decelerating the solar's extrapolation* cut two errors of a ramp's end from 127 and 171 W to 50 and 144, in one run, and changed no verdict. It is not in the product.
+- *Dropping the doubt about scheduled corrections of instant devices* met two pairs' widths, but other ranges then missed.
+
+**Not built.** Feedback from final values: they are means over an interval, while a range is for its end, so their difference is mostly the
+target's own step. The swings of the trend give the same feedback for the baseline. That is an argument, not a measurement.
+
+## Cost
+
+A shortfall that is never understated is overstated whenever the near end is further than the precision from the truth: for about 16 s after a new
+cluster starts or a large step, and through a cloud's ramp. In `dispatch/cloud` a third of the intervals are in a ramp, and the net export errs there by up to 36 W, against a
+precision of 13.3. So the goal of 10% needs better control in a ramp, not another formula.
