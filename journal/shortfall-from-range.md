@@ -18,6 +18,8 @@ Runs are virtual, one each, of 6,000 or 30,000 homes. Powers are per home.
 | An absolute target has its own range of net export | corrections offset most of the baseline's error: 20 W a side in a ramp, where the change needs 70 |
 | That range has an onset only up to the precision | in full, it gave 3 to 4 W of shortfall in every calm interval after a cloud. The cost: it misses 3 of 100 reports, all at onsets, by up to 8 W |
 | Polled homes' solar is as old as their readings | 80% polled, absolute target, cloud: the net export's range held 55%, then 90%. Overstated: 32%, then 58% |
+| Half of the baseline's swing beyond the sun's is the next step of limits | an operator limit that ends, two runs: the net export's range held 88%, then 98% |
+| Batteries that oppose the sun near their limit lose a fifth of its step | a change under cloud, three seeds, on which the fifth was fitted: 96.7%, then 98.7%. Overstated: 17%, then 21%. Blaming curtailed inverters gave 97.3% |
 | Independent errors add in quadrature, and a load steps with a probability of 2% | calm: 26 W wide, then 21 |
 | A ramp leaves a third of its step unmade, not half, in quadrature | 130 W on that side before, 50 after, for errors of at most 44 |
 | Young meter readings refute late homes | lossy links: overstated in 90%, then 7.5% |

@@ -2,6 +2,7 @@
 
 import random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -34,6 +35,13 @@ def play_targets(targets_mw, *events, grid=GRID, **field):
 
 def list_inaccuracies(outcomes):
     return [outcome.inaccuracy for outcome in outcomes if outcome.inaccuracy]
+
+
+def find_covered_net_exports(scenario):
+    records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
+    true_mw = compute_series(records)["true_net_export_mw"]
+    low_mw, high_mw = np.array([each.net_export_range_mw for each in records.stored_reports]).T
+    return (low_mw <= true_mw) & (true_mw <= high_mw)
 
 
 def test_range_allows_for_unresponsive_devices_between_zero_targets():
@@ -119,7 +127,17 @@ def test_net_export_range_allows_for_a_cloud_that_polled_homes_have_not_reported
         desk=DeskTable(targets=(Target(0, net_export_mw=2),)),
         events=(CloudEdge(at_s=24, solar_systems=700, ramp_s=20),),
     )
-    records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
-    true_mw = compute_series(records)["true_net_export_mw"]
-    low_mw, high_mw = np.array([each.net_export_range_mw for each in records.stored_reports]).T
-    assert ((low_mw <= true_mw) & (true_mw <= high_mw))[8:].all()  # from 8 s after the onset
+    assert find_covered_net_exports(scenario)[8:].all()  # from 8 s after the onset
+
+
+def test_net_export_range_allows_for_limits_that_keep_rising():
+    limit = {"kind": "operator_limit", "name": "storm", "feeders": [0, 1], "export_limit_mw": 1.2}
+    table = {
+        "seed": 1,
+        "duration_s": 56,
+        "grid": {"homes": 6000, "cells": 30, "feeders": 3},
+        "field": {"model": "realistic", "battery_state_of_charge": 0.6},
+        "desk": {"targets": [{"at_s": 0, "net_export_mw": 2.4}]},
+        "events": [limit | {"at_s": 0, "duration_s": 44}],
+    }
+    assert find_covered_net_exports(msgspec.convert(table, Scenario))[8:].all()

@@ -121,10 +121,9 @@ class ChangeReporter:
         is_offline = status == OFFLINE
         is_listed = is_offline | (is_polled & (status == LAPSED))
         estimate = self._offering.estimator.estimate_homes(is_listed, now_s)
-        return_w = estimate.bias_w.copy()  # a home that returns has readings again
         if self._offering.polled:
             self._offering.polled.add_estimate(estimate, now_s)
-        estimate = sum_rows(estimate._replace(bias_w=estimate.bias_w - return_w))
+        estimate = sum_rows(estimate)
         doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
         doubt_w += combine_spans_w(estimate.saturation_w2)
         doubt_w += estimate.common_w + estimate.bias_w + estimate.hidden_w

@@ -60,6 +60,7 @@ class _Drift(NamedTuple):
     total_w: Float64Array  # of all feeders, also from a movement that starts as recent ones did
     lag_w: Float64Array  # the part of that which arises too late for a correction
     onset_w: Float64Array  # the part from clouds and steps of load that have not started
+    limits_w: float  # the part from the next step of metered feeders' limits
 
 
 def compute_doubts(
@@ -108,7 +109,8 @@ def compute_doubts(
     common_w = np.maximum(common_w, unobserved_w)
     unknown_count = offers.unknown_home_count @ ~offers.unobserved_range_w.any(axis=1)
     uncorrected_w = _estimate_uncorrected_w(totals, prediction, drift.total_w)
-    net_export_w = np.hypot(own_w, np.maximum(drift.lag_w, uncorrected_w)) + common_w
+    net_export_w = np.hypot(own_w, np.maximum(drift.lag_w, uncorrected_w))
+    net_export_w += common_w + drift.limits_w
     # What has not started is no reason for a shortfall, so it stays within the precision.
     onset_w = drift.onset_w.clip(max=HOME_PRECISION_W * market.home_count)
     net_export_w = np.maximum(net_export_w, onset_w)
@@ -147,7 +149,9 @@ def _compute_drift(
     lag_w = np.hypot(lagged_w + _METERED_LAG * estimate.trend_w, unseen_w)
     lag_w = lag_w.clip(HOME_TOLERANCE_W * market.home_count)  # less causes no correction
     unmetered_w = np.maximum(moved_w, unmetered * swings_w[BASELINE])
-    return _Drift(unmetered_w, np.maximum(total_w, lag_w), lag_w, onset_w)
+    # What the sun does not explain comes from limits, whose next step is too fast for corrections.
+    limits_w = (1 - unmetered) * max(swings_w[BASELINE] - swings_w[SUN], 0) / 2
+    return _Drift(unmetered_w, np.maximum(total_w, lag_w), lag_w, onset_w, limits_w)
 
 
 def _estimate_clipping_w(totals: Offers, direct_w: int, fall_w: Float64Array) -> Float64Array:

@@ -6,11 +6,12 @@ from typing import Final
 import numpy as np
 
 from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
-from cellvpp.numerics.arrays import SOLAR, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BATTERY, SOLAR, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
 
 _SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
 _APPLIANCE_W: Final = 2000.0  # a usual step of one home's load
+_SELF_CONSUMPTION: Final = 0.2  # the part of a step of the sun that saturated batteries lose
 # A bias of up to ten inverters is often reached, because so few do not average their errors.
 MAX_FREQUENT_BIAS_W: Final = 50_000.0
 
@@ -42,6 +43,19 @@ def compute_solar_loss_w(curtailed_w: float, fall_w: float) -> float:
     exponential decay: loss = curtailed * (1 - exp(-fall / curtailed)).
     """
     return -curtailed_w * math.expm1(-max(fall_w, 0) / curtailed_w) if curtailed_w > 0 else 0.0
+
+
+def compute_battery_loss_w(
+    band_w: Int32Array, available_w: Int64Array, sun_w: float
+) -> Float64Array:
+    """Return what the batteries' change may lose, up and down, if the solar moves by `sun_w`.
+
+    Self-consumption opposes the sun, with the same range that a command against the sun needs.
+    """
+    command_w = max(-np.sign(sun_w) * band_w[:, BATTERY].sum(), 0)
+    usage = min(command_w / max(available_w[:, DOWN if sun_w > 0 else UP, BATTERY].sum(), 1), 1)
+    loss_w = _SELF_CONSUMPTION * usage**2 * np.clip(sun_w, -command_w, command_w)
+    return split_by_side(loss_w).ravel()
 
 
 def add_unreported_homes(

@@ -307,6 +307,8 @@ class Tracker:
         weather_w[DOWN] = max(weather_w[DOWN], loss_w, -fall_w)
         home_w = doubt.MAX_FREQUENT_BIAS_W / plant_home_count
         drift_w = np.outer(weights, trend_w[::-1] if follows_baseline else weather_w)
+        sun_w, band_w = self._trend.predict_solar_step_w(end_s), observer.commands.band_w
+        bias_w = np.hypot(bias_w, doubt.compute_battery_loss_w(band_w, offers.available_w, sun_w))
         bias_w = np.outer(weights, bias_w + weather_w)
         bias_w += split_by_side(self._unexplained_w * fractions)
         is_measured = any(sample.answer_count for sample in self._answer_samples.values())
