@@ -5,9 +5,10 @@
 **Cause.** A counter that integrates one sample a second dates a step up to 0.5 s wrong. The range allowed for a wrong time only at steps
 near the interval's ends. In all three the power stepped in between, by several times its mean. The meters' 3% also applied to that mean, not to the mean magnitude.
 
-**Fix.** The range adds 0.5 s of the total variation between the ends, in quadrature with the doubt at the ends.
+**Fix.** The range adds 0.5 s of the total variation between the ends, in quadrature with the doubt at the ends. Beyond 50 homes it falls with the root of their number: at 600 homes the
+median error is only 3 kW for steps of 200 kW.
 
 **Tried.** The same for every step made the median range 0.133 MW wide for steps of 0.2 MW, against a bound of 0.08: a command's own step then counts
-in two intervals. Adding the two terms in full gave 0.082.
+in two intervals. Adding the two terms in full gave 0.082, and the same term for any number of homes gave 0.090 with pulses.
 
 **Not explained.** One live report missed by 0.7 MW as leases returned after a long outage, with polled leases of 30 s. One virtual run of such an outage had no miss.

@@ -31,6 +31,7 @@ from cellvpp.protocol.views import Report
 _TIMEOUT_S: Final = 14.0  # after an interval's end; it covers a failover and two polls
 _TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
 _SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sample a second
+_FEW_HOME_COUNT: Final = 50  # whose samples may all have one phase
 _MAX_DELAY_S: Final = 10.0  # of a `ChangeSeries`
 _MIN_INTERVAL_S: Final = 0.1
 _MAX_INHERITED_COUNT: Final = 64
@@ -154,6 +155,7 @@ def _measure_spans(
     margin_s = 2 * _TIME_ERROR_S
     is_inner = (spans[_END] > start_s + margin_s) & (spans[_START] < end_s - margin_s)
     variation_w = np.abs(np.diff(spans[_MEAN, is_inner])).sum()
+    variation_w *= min(_FEW_HOME_COUNT / home_count, 1) ** 0.5  # many homes' errors cancel
     doubt_w = math.hypot(shift_w, variation_w * min(_SAMPLING_ERROR_S / (end_s - start_s), 1))
     doubt_w += CONFIRMING_GAIN_ERROR * np.abs(spans[_MEAN]) @ weights
     last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()

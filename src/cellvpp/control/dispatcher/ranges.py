@@ -150,7 +150,7 @@ def _compute_drift(
     lag_w = lag_w.clip(HOME_TOLERANCE_W * market.home_count)  # less causes no correction
     unmetered_w = np.maximum(moved_w, unmetered * swings_w[BASELINE])
     # What the sun does not explain comes from limits, whose next step is too fast for corrections.
-    limits_w = (1 - unmetered) * max(swings_w[BASELINE] - swings_w[SUN], 0) / 2
+    limits_w = float((1 - unmetered) * max(swings_w[BASELINE] - swings_w[SUN], 0) / 2)
     return _Drift(unmetered_w, np.maximum(total_w, lag_w), lag_w, onset_w, limits_w)
 
 

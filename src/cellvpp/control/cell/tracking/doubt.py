@@ -46,7 +46,7 @@ def compute_solar_loss_w(curtailed_w: float, fall_w: float) -> float:
 
 
 def compute_battery_loss_w(
-    band_w: Int32Array, available_w: Int64Array, sun_w: float
+    band_w: Float64Array, available_w: Int64Array, sun_w: float
 ) -> Float64Array:
     """Return what the batteries' change may lose, up and down, if the solar moves by `sun_w`.
 
