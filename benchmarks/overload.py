@@ -1,6 +1,6 @@
 """A live run in which the nodes, the fleet or the API get twice the load that they can carry.
 
-python -m benchmarks.overload nodes|fleet|readers [--homes 1500000] [--seed 1]
+python -m benchmarks.overload nodes|fleet|readers [--homes 1500000] [--seed 1] [--real]
 
 `nodes` and `fleet` stop those processes for part of every 50 ms, so that each gets half the CPU
 time that it used before. `readers` keeps 900 requests for large views open. The load lasts 60 s.
@@ -19,6 +19,7 @@ from pathlib import Path
 import aiohttp
 
 from benchmarks.growth import start_simulation
+from benchmarks.live_faults import create_real_table
 from benchmarks.scorecard.runner import write_scenario
 
 START_S, END_S, DURATION_S = 24, 84, 136
@@ -85,6 +86,12 @@ async def apply_load(options, launcher, output_directory):
     return {"load_factor": load_factor, "shedding_node_count": await count_shedding_nodes(config)}
 
 
+def compute_delivered_fraction(rows):
+    """Return one less the true error over the target. An interval without a truth is all error."""
+    error_mw = sum(abs(row["target_mw"] - (row["true_mw"] or 0)) for row in rows)
+    return 1 - error_mw / sum(abs(row["target_mw"]) for row in rows)
+
+
 def read_results(output_directory):
     summary = json.loads((output_directory / "summary.json").read_text())
     rows = list(map(json.loads, (output_directory / "dispatches.jsonl").read_text().splitlines()))
@@ -102,6 +109,7 @@ def read_results(output_directory):
             "unanswered_count": sum(row["error"] is not None for row in selected),
             "missed_deadline_count": sum(row["missed_deadline"] for row in selected),
             "on_target_count": sum(row["on_target"] for row in selected),
+            "delivered_fraction": compute_delivered_fraction(selected),
         }
     return results
 
@@ -111,6 +119,7 @@ def main():
     parser.add_argument("part", choices=[*MODULES, "readers"])
     parser.add_argument("--homes", type=int, default=1_500_000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--real", action="store_true", help="three phases, curves and polled homes")
     options = parser.parse_args()
     table = {
         "seed": options.seed,
@@ -119,6 +128,7 @@ def main():
         "field": {"model": "realistic"},
         "desk": {"regulation_mw": options.homes / 7500},
     }
+    table |= create_real_table(options.homes) if options.real else {}
     with tempfile.TemporaryDirectory() as directory:
         path = write_scenario(Path(directory, "overload.toml"), table)
         output_directory = Path(directory, "run")
