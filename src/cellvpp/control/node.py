@@ -483,7 +483,7 @@ class ControlNode:
             return self._roles.feeder(context, state, model)
         self._scheduler.urgent_groups.add(group)  # a dispatch may be waiting for its first offers
         self._scheduler.starting_groups.add(group)
-        self._scheduler.discount_recent_round(group, context.timing.renewal_s)
+        context.discount_recent_round()
         self._recovery.start_cell_epoch(context, state)
         return self._roles.cell(context, state, model)
 

@@ -84,8 +84,7 @@ def test_shares_are_actuated_on_disks_that_are_too_slow_for_the_report():
 @pytest.mark.parametrize(
     ("load", "has_model_change"),
     [
-        (0.5, True),
-        pytest.param(0.8, True, marks=SLOW_RECOVERY),
+        (0.8, True),
         pytest.param(1.5, False, marks=SLOW_RECOVERY),
     ],
 )

@@ -218,6 +218,7 @@ class CellHead:
         """Call this after `Grants`, so that no lease of a version precedes its headroom."""
         if self._gateway_version != (version := self.context.topology.index.version):
             self._gateway_version = version
+            self.context.discount_recent_round()
             for gateway in self.telemetry.gateways.values():
                 gateway.header = gateway.id, self.model.shard.id, version
                 self._poller.poll_gateway(gateway)

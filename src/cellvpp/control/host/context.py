@@ -80,7 +80,6 @@ class HeadContext:
         """Continue in a version that has the same settings, and the same shard for this head."""
         self.topology = Topology(index)
         self.settings = dataclasses.replace(self.settings, topology=self.topology)
-        self._scheduler.discount_recent_round(self.group, self.timing.renewal_s)
 
     def create_token(self) -> Token:
         return Token(self.boot_id, self.now_s)
@@ -159,6 +158,10 @@ class HeadContext:
         latest_s = self.now_s + _MAX_RANKED_LEASE_COUNT * self.timing.envelope_lease_s
         earliest_s = expiry_s.min(initial=latest_s, where=is_leased & (expiry_s > self.now_s))
         self._scheduler.record_round(self.group, float(earliest_s))
+
+    def discount_recent_round(self) -> None:
+        """Call this when the head changes the model version of its frames."""
+        self._scheduler.discount_recent_round(self.group, self.timing.offer_validity_s)
 
     def close(self) -> None:
         self.is_closed = True
