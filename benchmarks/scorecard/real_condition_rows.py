@@ -65,11 +65,16 @@ def measure_town(start_time, label, compute_run_percentage, goal, runner: Runner
     grid = runner.create_grid(TOWN_HOME_COUNT if runner.is_full else 3000, phases=3)
     field = POLLED_FIELD | {"load_profiles": create_load_profiles()}
     table = {"start_time": start_time, "grid": grid, "field": field}
-    run = start_compared(runner, "town", table).result()
+    # The generated loads are higher at 19:00, and only a home without a battery can be polled.
+    generated = table | {"grid": grid | {"batteries": 0}, "field": POLLED_FIELD}
+    futures = start_compared(runner, "town", table), start_compared(runner, "generated", generated)
+    run, generated_run = (future.result() for future in futures)
     cold_run = select_cold_start(run)
     yield compare_percentage(f"{label}, cold", compute_run_percentage, [cold_run])[0]
     yield compare_percentage(f"{label}, settled", compute_run_percentage, [run], **goal)[0]
-    yield from compare_excursions([run])
+    label = f"{label}, settled, with generated loads and no batteries"
+    yield compare_percentage(label, compute_run_percentage, [generated_run], **goal)[0]
+    yield from compare_excursions([run, generated_run])
 
 
 def measure_mv_feeders(field, runner: Runner):

@@ -70,5 +70,5 @@ def test_plan_of_a_large_shard_yields_between_its_sweeps(monkeypatch):
     for _ in CellPlanner(tiers, zero_w).plan_cells(rows, requests, zero_w):
         sweep_counts.append(0)
 
-    assert sum(sweep_counts) > 40
-    assert max(sweep_counts) <= 12
+    assert sum(sweep_counts) > 3 * 10
+    assert max(sweep_counts) <= 10

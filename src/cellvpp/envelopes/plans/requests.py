@@ -11,9 +11,24 @@ from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.vectorisation import get_span
 
 _MAX_DEFAULT_CHANGE_W: Final = 1000  # a limit for no power is far below any other
-# Relative to a need. Idle batteries outnumber active chargers, so import has far less.
-_FLEXIBILITY_WEIGHTS: Final = 1 / 16, 1 / 1024
-_MAX_FLEXIBILITY_WEIGHT: Final = 1 / 4
+_CHARGER_WEIGHT: Final = 64.0  # idle batteries outnumber active chargers
+_FLEXIBILITY_WEIGHT: Final = 1 / 16
+# By phase count. A three-phase box leaves batteries far less. See journal/flexibility-weights.md.
+_EXPORT_FLEXIBILITY_RANGES: Final = {1: (1 / 16, 1 / 16), 3: (1 / 8, 1 / 3)}
+
+
+class Priorities(NamedTuple):
+    """The weights of export and of import. A study has the defaults."""
+
+    needs: tuple[float, float] = 1.0, 1.0
+    flexibility: tuple[float, float] = _FLEXIBILITY_WEIGHT, _FLEXIBILITY_WEIGHT
+
+    @classmethod
+    def from_shard(cls, phase_count: int, direct_share: float) -> "Priorities":
+        """Flexibility wins no export back from polled homes in time, so it starts with more."""
+        least, most = _EXPORT_FLEXIBILITY_RANGES[phase_count]
+        export_weight = _FLEXIBILITY_WEIGHT / max(direct_share, _FLEXIBILITY_WEIGHT / most)
+        return cls((1.0, _CHARGER_WEIGHT), (max(export_weight, least), _FLEXIBILITY_WEIGHT))
 
 
 class Requests(NamedTuple):
@@ -25,14 +40,12 @@ class Requests(NamedTuple):
     request_w: Int32Array  # the largest limit that is of use
     minimum_w: Int32Array  # the least limit above the default that is of use
     weights: Float32Array
-    direct_share: float = 1.0  # of the homes with a device
+    priorities: Priorities = Priorities()
 
-    @property
-    def flexibility(self) -> Float32Array:
-        """The weights of flexibility. It wins no export back from polled homes in time."""
-        export_weight, import_weight = _FLEXIBILITY_WEIGHTS
-        export_weight /= max(self.direct_share, export_weight / _MAX_FLEXIBILITY_WEIGHT)
-        return np.array([export_weight, import_weight], np.float32)
+    def compute_weights(self) -> tuple[Float32Array, Float32Array]:
+        """Return the weights of needs, and those of flexibility relative to them by direction."""
+        needs, flexibility = np.array(self.priorities, np.float32)
+        return self.weights * needs[:, None], flexibility / needs
 
     def create_claims(self, reach: Reach, floors_w: Int32Array) -> Claims:
         """Return what homes ask for above the limits `floors_w`."""
@@ -42,7 +55,7 @@ class Requests(NamedTuple):
             for limit_w in (self.request_w, self.minimum_w)
         )
         need_w = np.subtract(self.need_w, floor_w, dtype=np.float32).clip(0, span_w)
-        return Claims(need_w, span_w, minimum_w, self.weights, floor_w, self.flexibility)
+        return Claims(need_w, span_w, minimum_w, *self.compute_weights(), floor_w)
 
 
 def raise_to_zero_power(reach: Reach, limits_w: Int32Array) -> Int32Array:

@@ -83,8 +83,8 @@ class Claims(NamedTuple):
     span_w: Float32Array  # at least `need_w`
     minimum_w: Float32Array  # below which power is of no use
     weights: Float32Array
-    floor_w: Float32Array  # the power that the others count from
     flexibility: Float32Array  # (2,) its weight relative to a need; `max-total` doubles it
+    floor_w: Float32Array  # the power that the others count from
 
 
 class Rows(NamedTuple):

@@ -16,7 +16,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.plans.planner import CellPlanner
-from cellvpp.envelopes.plans.requests import Requests
+from cellvpp.envelopes.plans.requests import Priorities, Requests
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows
 from cellvpp.leases.selection import select_limits
@@ -42,8 +42,9 @@ class EnvelopePlanner:
         self._context, self._issuer = context, issuer
         self._least_w = model.register.minimum_charging_w
         is_polled = model.register.is_polled[model.register.installed_w.any(axis=0)]
-        self._direct_share = 1 - float(is_polled.sum()) / max(len(is_polled), 1)
+        direct_share = 1 - float(is_polled.sum()) / max(len(is_polled), 1)
         phase_count = context.topology.index.phase_count
+        self._priorities = Priorities.from_shard(phase_count, direct_share)
         self._curtailment = CurtailmentMemory(
             telemetry, model.register.solar_w, state.curtailment, context.now_s, phase_count
         )
@@ -77,7 +78,7 @@ class EnvelopePlanner:
             request_w,
             minimum_w,
             self._curtailment.weights,
-            self._direct_share,
+            self._priorities,
         )
 
     def plan_cells(self, rows: CellRows, requests: Requests) -> Task:
