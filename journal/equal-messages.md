@@ -25,6 +25,10 @@ So each argument holds, but 0.5.0 met the rule in no family. These changes meet 
 | no allowance for a common change of load | a fifth of the offline homes' loads. The figure is chosen, not measured | the range holds the added loads without the previous allowance |
 | sun and load counted as either extreme | an exporting home is spread uniformly. A charger is not: a small plant then understated its shortfall | offline loads: 0.18, then 0.135 MW |
 
+The second row has a cost. In `benchmarks.scorecard dispatch/faults`, homes return at the instant of a post, and the range misses that interval: its coverage
+falls from 98.3 to 96.7% in the mass reboot, and to 98.3% with half of the homes offline. Keeping the allowance would have added the whole fallback to the
+shortfall for as long as they were offline: about 15 MW for the 0.7 reported. Holding back their first leases for one interval was not tried.
+
 Two families also gained histories, and do not meet the rule without them. The offline loads may fall by half, which raises the allowed width from 0.113
 to 0.138 MW. After the lost acknowledgement, only the homes without a battery may reboot, or all may under a cloud with their cars charging.
 

@@ -35,5 +35,8 @@ inside the range; the audit failed seed 5 for 20 s of that. Assuming a restart i
 | its lapse came from its last reading alone | the same seed, with a cloud and cars: +50 kW, where the range ended at +40 | it has the range of an offline home. One report of that seed still misses by 10 kW |
 | its first reading after the restart showed no response | seed 47000190: 4 of 9 homes counted as ignoring the block, which was passed by 5% | a reading just after a possible gap verifies nothing |
 
+Counting only the slowest ramp of polled devices as delivered changed almost nothing: seed 52000874 still had 17 false reports in a row. Its solar systems follow
+a block's limit in about 20 s, and one of its 15 polled homes ignores it.
+
 In the scorecard's mass reboot, the range misses the interval in which the reboot starts. On its slow links no answer precedes that report.
 
