@@ -87,7 +87,6 @@ class ControlLaw:
         margin_w = 0.45 * float(compute_tolerance_w(share_w, self._home_count))
         margins_w = np.array([probe_w - margin_w, margin_w]) + goal_w - share_w
         recent_w = [each for time_s, each in self.recent_shares if time_s > now_s - _SETTLING_S]
-        recent_range_w = _span_powers(share_w, *recent_w)
         due_s = max(times.due_s - now_s, horizons_s[BATTERY])
         deviations = model.compute_fraction_deviations(due_s + _DEVIATION_AGES_S)
         goal = Goal(
@@ -96,7 +95,7 @@ class ControlLaw:
             period_s=max(due_s, CORRECTION_PERIOD_S),
             expiry_s=max(times.expiry_s - now_s, 0),
             range_w=margins_w + _span_powers(share_w),
-            outer_range_w=np.where(recent_range_w, margins_w + recent_range_w, [-np.inf, np.inf]),
+            outer_range_w=margins_w + _span_powers(share_w, *recent_w),
             steady_w=steady_w,
             solar_w=float(np.clip(solar_w, limits_w[DOWN, SOLAR], limits_w[UP, SOLAR])),
             limits_w=limits_w,

@@ -3,7 +3,7 @@
 Invariant: any frame may be the last. If no further frame arrives, the predicted power stays inside
 `Goal.range_w`, also through the frame's expiry. While earlier commands keep it outside, it is no
 further out than with those commands or with `Goal.steady_w`. And if the response has the errors of
-`_list_cases`, the power is inside `Goal.outer_range_w` from when the next frame would have acted.
+`_list_cases`, the power stays inside `Goal.outer_range_w` from the due time on.
 
 The power is linear in four unknowns: the pulses of batteries and solar, and their held commands.
 For each duration of the pulse, they minimise a weighted sum of squares, in which a bound is a heavy
@@ -34,6 +34,7 @@ _TIMING_ERRORS_S: Final = np.array([0.3, 0.7, 0.7])
 _RELATIVE_ERRORS: Final = np.array([0.0, 0.1, 0.08])
 _DEVIATION_COUNT: Final = 3.0  # of the response's standard deviations, which add to the latter
 _OVERDRIVE_MARGIN: Final = 2.0  # for a pulse that ends before the due time
+_DUE_ERROR_FRACTION: Final = 0.4  # of those errors at the due time, where a margin is a miss
 _READING_AGE_S: Final = 2.0  # of the readings in the residual
 # Weights of the rows. `journal/pulses.md` compares other values.
 _DUE_WEIGHT: Final = 1.0
@@ -57,9 +58,7 @@ class Goal(NamedTuple):
     period_s: float  # when the next frame is expected
     expiry_s: float
     range_w: Float64Array  # (2,) the lowest and the highest safe power
-    outer_range_w: (
-        Float64Array  # (2,) the same for the recent shares; infinite on a side without any
-    )
+    outer_range_w: Float64Array  # (2,) the same for the recent shares
     steady_w: Float64Array  # (kinds,) the commands that give `power_w` once they have settled
     solar_w: float  # the mean solar command over `period_s` that restores the merit order
     limits_w: Float64Array  # (2, kinds) the highest and the lowest commands
@@ -165,7 +164,7 @@ def _list_cases(ages_s: Float64Array, curve: ResponseCurve, goal: Goal) -> _Case
     Batteries end first at the expiry, which leaves the slow kinds' power alone.
     """
     is_battery = np.arange(KIND_COUNT) == BATTERY
-    late_s = ages_s[ages_s >= goal.period_s + _REACTION_S]
+    late_s = ages_s[ages_s >= goal.due_s]
     expired_s = ages_s[ages_s >= goal.expiry_s - _EARLY_EXPIRY_S]
     # Ages, and factors of the batteries' delay, the slow kinds' delay and scale, and the batteries.
     groups: list[tuple[Float64Array, tuple[int, ...]]]
@@ -176,10 +175,13 @@ def _list_cases(ages_s: Float64Array, curve: ResponseCurve, goal: Goal) -> _Case
     battery_signs, slow_signs, scale_signs, has_batteries = np.repeat(
         factors, [*map(len, ages)], axis=0
     ).T[:, :, None]
-    delays_s = _TIMING_ERRORS_S * np.where(is_battery, battery_signs, slow_signs)
+    case_ages_s = np.concatenate(ages)[:, None]
+    strengths = np.interp(case_ages_s - goal.period_s, [0, _REACTION_S], [_DUE_ERROR_FRACTION, 1])
+    delays_s = _TIMING_ERRORS_S * np.where(is_battery, battery_signs, slow_signs) * strengths
     is_counted = np.where(is_battery, has_batteries, 1)
-    kind_ages_s = np.concatenate(ages)[:, None] - delays_s
-    changes = scale_signs * (_RELATIVE_ERRORS + _DEVIATION_COUNT * goal.deviations) * is_counted
+    kind_ages_s = case_ages_s - delays_s
+    errors = _RELATIVE_ERRORS + _DEVIATION_COUNT * goal.deviations
+    changes = scale_signs * strengths * errors * is_counted
     # No response exceeds its command.
     changes = changes.clip(max=1 / curve.compute_fractions(kind_ages_s).clip(1e-3, 1) - 1)
     return _Cases(kind_ages_s, is_counted + changes, -changes, scale_signs[:, 0] != 0)
