@@ -24,3 +24,9 @@ def test_no_nearby_point_has_a_lower_cost_with_heavy_interval_rows(seed):
 
     products = (values + 1e-3 * generator.normal(size=(2000, 4))) @ matrix.T
     assert cost <= ((products.clip(low, high) - products) ** 2).sum(axis=1).min()
+
+
+def test_start_on_a_heavy_bound_leaves_it():
+    matrix, values = np.array([[1e-2], [1e4]]), np.array([-5e6])
+    solve_interval_least_squares(matrix, np.array([-4e4, -5e10]), np.array([-4e4, 0]), values)
+    assert values == pytest.approx([-4e6])

@@ -24,10 +24,15 @@ def solve_interval_least_squares(
     row_count, count = matrix.shape
     products, changes = np.empty(row_count), np.empty(row_count)
     _multiply_matrix(matrix, values, products)
+    is_active, length = np.zeros(row_count, np.bool_), 0.0
     for _ in range(_MAX_ITERATION_COUNT):
+        was_active, is_active = is_active, (products <= low) | (products >= high)
+        # A small step proves nothing: it also occurs as a heavy row leaves its bound.
+        if length > 1 - 1e-6 and np.array_equal(is_active, was_active):
+            break
         system = np.zeros((count, count + 1))  # the normal equations of the active rows
         for row in range(row_count):
-            if not low[row] < products[row] < high[row]:
+            if is_active[row]:
                 error = min(max(products[row], low[row]), high[row]) - products[row]
                 for index in range(count):
                     system[index, count] += matrix[row, index] * error
@@ -39,8 +44,6 @@ def solve_interval_least_squares(
         for index in range(count):
             values[index] += length * step[index]
         _multiply_matrix(matrix, values, products)
-        if np.abs(step).max() <= 1e-6 * np.abs(values).max():
-            break
     return float(((np.minimum(np.maximum(products, low), high) - products) ** 2).sum())
 
 
