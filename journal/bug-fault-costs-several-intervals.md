@@ -13,6 +13,7 @@
 
 Without the fault, fsyncs of 0.4 s and loads of up to 1.2 lose no interval. Fsyncs of 0.5 s lose every one.
 
-**Open.** The cost follows the spare time of disks and nodes. It was not traced further, and no fix was tried.
+**Fixed,** except on overloaded nodes, by [actuation's own deadline](actuation-deadline.md), [shared suspicion](shared-suspicion.md) and [the relay](relay.md).
+The model change's row needed unchanged shards to keep their heads too.
 
-**Tests,** in `tests/control/cluster/test_fault_costs.py`: each row has an expected failure, and most have a passing case with more spare time.
+**Tests,** in `tests/control/cluster/test_fault_costs.py`. A load of 1.5 is still an expected failure.

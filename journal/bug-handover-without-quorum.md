@@ -10,4 +10,4 @@ already ended with [the check for slow links](bug-slow-node-keeps-heads.md): a m
 
 **Cost.** None: the head stays on another replica until the links return.
 
-**Test:** `test_no_head_is_handed_to_a_node_that_reaches_too_few_voters_to_be_elected`.
+**Test:** `test_heads_are_stable_while_a_node_reaches_only_one_other_directly`.

@@ -10,4 +10,4 @@ fresh seeds passed. But basic seed 2485, whose faults follow the heads, then had
 `delivered_mw` = 0.0132 for a true 0.0105. That seed has field links with 6 s of delay and 30% loss. The cause of those reports was not
 traced, and may be independent of the attempt, which was undone.
 
-**Open.** **Expected failure:** `test_heads_stay_off_a_node_whose_link_to_the_dispatcher_keeps_failing`.
+**Fixed** by [the relay](relay.md). **Test:** `test_no_head_moves_while_a_link_to_the_dispatcher_keeps_failing`.

@@ -17,6 +17,6 @@ the one that reaches more of the group costs less.
 failed links on 3 to 7 nodes, a shard that could be served was not in 27 of 80 observations before, and in none after.
 
 **Tests:** `test_shard_keeps_its_leases_without_the_link_between_its_heads`,
-`test_dispatcher_head_leaves_a_node_that_reaches_no_replica_of_a_shard`,
-`test_cell_head_prefers_its_gateway_to_the_dispatcher_which_then_follows_it`,
+`test_dispatcher_head_serves_a_shard_of_which_it_reaches_no_replica_directly`,
+`test_cell_head_serves_from_the_only_node_with_a_gateway_across_a_failed_link`,
 `test_cell_head_leaves_a_node_without_its_gateway_while_the_dispatcher_has_no_head`.

@@ -40,7 +40,8 @@ replicas serve again, on the consensus harness:
 | one is cut off for 8 s, two die together, and the first returns | 0.03 | 0.03 |
 | the same after a cut of 15 s | 0.03 | over 120 |
 
-A pause or restart of two within 10 s of the first death still waits for the dead node.
+A pause or restart of two within 10 s of the first death still waits for the dead node. No rule can avoid that:
+`test_two_paused_replicas_wait_because_they_could_be_snapshots` has the two histories.
 
 **Tests.** `test_group_resumes_after_a_long_pause_of_two_replicas_beside_a_dead_one`,
 `test_two_resumed_voters_beside_a_dead_one_cannot_elect_a_lagging_replica` and `tests/consensus/test_sealing.py`. The

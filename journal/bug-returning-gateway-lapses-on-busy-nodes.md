@@ -6,7 +6,5 @@ and 6,000 to 24,000 before that commit. Without overload none lapsed.
 **Cause.** The scheduler ranks a shard by the time of its last round, and a returning gateway's first leases can be short. At twice the nodes' capacity in
 virtual time, one shard's ended 2 s after they were sent, and its next round came 7.5 s after them. That lapsed 60 of 1,200 homes.
 
-**Open.** Ranking by the earliest expiry is untried. The commit stays, because the same run lapsed 0 instead of 202,079 after a new limit.
-`test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes` is an expected failure.
-
-**Cost.** None, because no fix is in the product.
+**Narrowed** by [a fresh grant and the order of expiry](renewal-order.md). The commit stays, because the same run lapsed 0 instead of 202,079 after a new limit.
+`test_no_lease_lapses_after_a_gateway_returns_to_busy_nodes` passes at twice the capacity, and is an expected failure at three times.

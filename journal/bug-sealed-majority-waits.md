@@ -29,4 +29,4 @@ node is replaced. `status` names B, and restarting it with any disk ends the wai
 **Cost** of keeping the seal, in the consensus harness with default timing: execution 1 accepts nothing until an operator acts, instead of
 for 0.03 s. It serves 0.01 s after B restarts with an empty disk, or 117 s after B's death with the earliest `recover`.
 
-**Expected failure:** `test_majority_that_never_restarted_serves_after_a_sealed_voter_dies`.
+**Test:** `test_sealed_voter_waits_because_a_later_restart_could_hide_its_commits` builds both executions, with equal messages.

@@ -9,3 +9,6 @@ The live hour was not repeated, and virtual time has none of its delays.
 **Test:** `test_no_online_home_lapses_while_others_keep_losing_their_links`, which passes.
 
 **Cost.** None, because no fix is in the product.
+
+**A second attempt** loaded the nodes and the fleet to 80%, with polls every 20 s. It lapsed 22 leases that counted as unforced. Each one traced was of a polled home that had
+missed one poll: its lease of 44 s leaves 4 s for the age of its round. The default of 660 s for polls every 300 s leaves 60 s, so that does not explain the live hour.

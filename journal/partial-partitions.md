@@ -1,5 +1,7 @@
 # A head with a quorum can still be useless
 
+For links between nodes, [the relay](relay.md) has replaced this design.
+
 ## The problem
 
 Ruvela ran on 9 machines in 3 sites with 5 replicas, and its gateways in a fourth site. Isolating a

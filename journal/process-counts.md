@@ -69,3 +69,21 @@ A home now takes 1,650 B in the ideal field, 2,050 B in the realistic one, and 1
 | ideal `ruvela`, no fault | 19 | 7.5, 7.6 GB | 7.8 GB |
 | realistic `ruvela`, a killed node; 2.1 cores on a busy machine | 5 | 6.9, 7.0 GB | 6.9 GB |
 | with three phases, before `round-cost.md`; 4.0 cores | 8 | 11.2, 11.8 GB | 11.3 GB |
+
+## Nodes by cost, and smaller three-phase shards
+
+Three nodes got 3,000,000 three-phase homes on 12 cores, and lapsed a million leases with no warning. The default is now at least the count whose survivors
+are 70% busy after the loss of a site, or of one node, up to half of the cores. That gives the 8 nodes that kept their leases in [the manual's run](../docs/overload.md).
+
+| node CPU for a home | microseconds a second | source |
+| --- | --- | --- |
+| balanced | 0.52 | a live minute of 3,000,000 homes |
+| three phases | 1.5 | a live cluster with TLS |
+| with volt-var curves | 2.2 times that | 7.2 against 3.3 for 30,000 homes in virtual time, one run each on a busy machine |
+| the ideal field | half | an estimate from `national`, whose 8 nodes each need most of a core |
+
+With 1,250 cells to a shard, each of nine nodes headed one shard, so a death doubled one survivor's load. Three-phase shards now have a third of that.
+A shard costs about 5 ms a second: 30,000 homes took 3.3 microseconds each in one shard, and 3.6 in three.
+
+Steps of that one shard took up to 18 ms with curves, apart from the planner's 24 and 60 ms. Without curves, a new head's first offers took 39 ms and one round's check 30.
+A default shard has 83,000 homes, so most steps should take under 30 ms, and those over 50. That is scaled, not measured; `cellvpp_longest_step_seconds` shows it live.

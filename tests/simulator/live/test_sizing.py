@@ -38,7 +38,7 @@ def test_process_counts(table, home_count, machine, expected):
         ((3, False), 1, 32, 8),
         ((3, False), 1, 12, 6),
         ((3, False), 3, 32, 11),
-        ((3, True), 3, 64, 30),
+        ((3, True), 3, 64, 23),
     ],
 )
 def test_node_count_follows_phases_curves_and_sites(options, site_count, core_count, expected):
