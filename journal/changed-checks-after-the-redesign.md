@@ -21,12 +21,17 @@ its old rule was shown to be wrong, or it records a loss. The verdicts are model
 
 ## Faults of the live check itself
 
-Its first full runs after the redesign found three:
+Its first full runs after the redesign found four:
 
 - It took polled homes with a battery for direct ones, whose leases are longer. So it counted expired envelopes, and reported 173 kW above a feeder's headroom.
+- It compared `metered_net_export_mw` with a gateway's first reading, although a new head gets another. Either now counts, exactly, as for `metered_mw`.
 - An early activation of the new model broke no limit, because limits with a reserve fitted both models. That mutation now also raises them.
 - It had no check of final values, pulses or `net_export_range_mw`, and no fault that cut one link. A bound on the width of final ranges is useless
   for two racing desks, whose intervals are shorter than a physics step between steps of 100 MW. So it applies only to held targets.
+
+The restored setpoint check failed for one dispatch in each of two ideal runs, both while a gateway was cut off. A correction offset lapses that the
+dispatch's report did not have. Once they were real, and true power stayed below the target. Once they were not: 5.2 MW for a target of 4.0, inside
+the range. The check cannot tell these apart, and is unchanged.
 
 ## Later changes that are easier
 

@@ -1,6 +1,7 @@
 """The absolute totals of a report include an estimate for the homes without a meter reading."""
 
 from collections import defaultdict
+from itertools import product
 
 import numpy as np
 
@@ -19,20 +20,30 @@ def check_net_export_estimate(record: Record) -> Results:
     shards = list(iterate_shards(record))
     for report in record.history:
         if report["metered_net_export_mw"] is not None:
-            frames = readings[report["sequence"]].values()
-            fraction = 1 - sum(int(frame["home_count"].sum()) for frame in frames) / home_count
-            metered_mw = sum(int(frame["net_export_w"].sum()) for frame in frames) / 1e6
-            estimate_mw = abs(report["metered_net_export_mw"] - metered_mw)
-            bound_mw = DEFAULT_LIMIT_MW * fraction * home_count + ROUNDING_MW
-            if estimate_mw > bound_mw:
-                time_s = max(frame.sent_s for frame in frames)
-                bound_mw += sum(_sum_offline_leases_w(shard, time_s) for shard in shards) / 1e6
-            yield (
-                fraction <= MAX_UNMETERED_FRACTION
-                and (estimate_mw > ROUNDING_MW) == (fraction > 0)
-                and estimate_mw <= bound_mw,
-                f"report {report['sequence']}: {estimate_mw:.6f} MW for {fraction:.4%} of homes",
-            )
+            # A gateway can send another reading to a new head.
+            results = [
+                _check_estimate(report, frames, shards, home_count)
+                for frames in product(*readings[report["sequence"]].values())
+            ]
+            yield max(results)
+
+
+def _check_estimate(
+    report: dict, frames: tuple[Frame, ...], shards: list[ShardEnvelopes], home_count: int
+) -> tuple[bool, str]:
+    fraction = 1 - sum(int(frame["home_count"].sum()) for frame in frames) / home_count
+    metered_mw = sum(int(frame["net_export_w"].sum()) for frame in frames) / 1e6
+    estimate_mw = abs(report["metered_net_export_mw"] - metered_mw)
+    bound_mw = DEFAULT_LIMIT_MW * fraction * home_count + ROUNDING_MW
+    if estimate_mw > bound_mw:
+        time_s = max(frame.sent_s for frame in frames)
+        bound_mw += sum(_sum_offline_leases_w(shard, time_s) for shard in shards) / 1e6
+    return (
+        fraction <= MAX_UNMETERED_FRACTION
+        and (estimate_mw > ROUNDING_MW) == (fraction > 0)
+        and estimate_mw <= bound_mw,
+        f"report {report['sequence']}: {estimate_mw:.6f} MW for {fraction:.4%} of homes",
+    )
 
 
 def check_baseline_estimate(record: Record) -> Results:
@@ -51,11 +62,11 @@ def check_baseline_estimate(record: Record) -> Results:
             )
 
 
-def group_readings(record: Record) -> dict[int, dict[tuple[int, int], Frame]]:
-    """Return the first `MeterReading` of each sequence, by shard and gateway."""
+def group_readings(record: Record) -> dict[int, dict[tuple[int, int], list[Frame]]]:
+    """Return each `MeterReading` by sequence, and then by shard and gateway."""
     readings = defaultdict(dict)
     for frame in record.list_frames("MeterReading"):
-        readings[frame["sequence"]].setdefault(frame.link, frame)
+        readings[frame["sequence"]].setdefault(frame.link, []).append(frame)
     return readings
 
 
