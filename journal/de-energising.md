@@ -40,6 +40,9 @@ A model does not say which inverters keep a curve, so it marks every generator, 
 That deleted the head's passes, and a model change no longer waits for one. Starting every new home de-energised needs no compiler, but
 each new head would repeat the whole screen, at 0.2 to 0.5 ms a three-phase home.
 
+In seed 63000574, a home of a cut-off cell got its first inverter. So the mark also covers homes with no generator where defaults forbid generation,
+and a change waits for an offline home whose capabilities are unknown.
+
 **Three more causes** then showed in the screen of leases.
 
 | seed | cause | change |

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from cellvpp.numerics.arrays import DE_ENERGISED_W, EXPORT
+from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.simulator.field_settings import FieldSettings
 from tests.control.model_change.support import (
     compile_change,
@@ -11,6 +12,7 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
+from tests.simulator.virtual.clusters import CELL_GROUP
 
 
 def list_generator_defaults_w(cluster):
@@ -33,3 +35,11 @@ def test_kept_and_moved_homes_store_de_energised_defaults_before_the_activation(
 
     assert cluster.fleet.machine.index.version == 1
     assert (list_generator_defaults_w(cluster) == DE_ENERGISED_W).all()
+
+
+def test_offline_home_whose_capabilities_are_unknown_may_have_a_curve():
+    curves = start_cluster().list_heads(CELL_GROUP)[-1].envelopes.curves
+    telemetry = curves._telemetry
+    telemetry.status[:3], telemetry.capabilities[1:] = OFFLINE, 0
+
+    assert np.flatnonzero(curves.find_switchable_homes()).tolist() == [1, 2]

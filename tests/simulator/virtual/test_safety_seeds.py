@@ -28,6 +28,7 @@ VOLT_VAR_SEEDS = {
     "volt-var-response-on-another-phase": 7013082,
     "export-beside-an-overloaded-conductor": 9650604,
     "transformer-that-devices-keep-overloaded": 9771005,
+    "first-curve-of-an-offline-home": 63000574,
     "volt-var-response-of-polled-homes": 26000132,
     "volt-var-response-without-a-power-flow-solution": 27000189,
 }

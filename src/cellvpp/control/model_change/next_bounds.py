@@ -41,7 +41,7 @@ class Observation(NamedTuple):
     residual_pu: Float32Array
     rows: CellRows
     responses: Responses | None = None
-    can_switch: BoolArray | bool = False  # it keeps a curve, and can be de-energised
+    can_switch: BoolArray | bool = False  # it may keep a curve that can be de-energised
 
 
 class PlannedBounds:

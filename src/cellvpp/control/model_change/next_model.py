@@ -118,7 +118,8 @@ class NextModel:
         default_w = model.cells.signed_defaults_w[:, self._arriving]
         # In place of its charges, each home has its default for the case that it keeps a curve.
         with_curve_w = default_w.copy()
-        with_curve_w[EXPORT, model.has_unsafe_curve[self._arriving]] = DE_ENERGISED_W
+        self._is_unsafe = model.has_unsafe_curve & (model.register.installed_w[EXPORT] > 0)
+        with_curve_w[EXPORT, self._is_unsafe[self._arriving]] = DE_ENERGISED_W
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), default_w, with_curve_w
         )
@@ -204,9 +205,7 @@ class NextModel:
         ceilings = Caps(self._ceiling_w.copy(), self._ceiling_w.copy())
         is_off = self._measured.is_off & self._homes_by_feeder.mark_holders(self._changed)
         was_safe = remap_array(can_switch & ~self._active.has_unsafe_curve, self._old_homes)
-        ceilings.defaults[EXPORT, is_off | (was_safe & self._model.has_unsafe_curve)] = (
-            DE_ENERGISED_W
-        )
+        ceilings.defaults[EXPORT, is_off | (was_safe & self._is_unsafe)] = DE_ENERGISED_W
         ceilings.limits[EXPORT, is_off] = DE_ENERGISED_W
         return ceilings
 

@@ -21,7 +21,7 @@ from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.sweeps import Reach
 from cellvpp.envelopes.safety.tier_flows import solve_tiers
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
 
 # Fractions of the load bound.
 _UNIFORM_LEVELS: Final = (0.0, 0.25, 0.5, 0.75, 1.0)
@@ -42,7 +42,9 @@ def find_unsafe_curves(
     """Mark the homes whose default must be de-energised if they keep a curve."""
     capacity_w = installed_w.astype(np.float32)
     can_switch = capacity_w[EXPORT] > 0
-    is_off: BoolArray = can_switch & (defaults_w[EXPORT] < 0)
+    # A home with no generator is marked too, so that it can get one while it is offline, unless
+    # its default lets a charger import.
+    is_off: BoolArray = (defaults_w[EXPORT] < 0) & (can_switch | (defaults_w[IMPORT] == 0))
     while (can_switch & ~is_off).any():
         was_off = is_off
         for screen in _iterate_screens(tiers, capacity_w, defaults_w):

@@ -64,9 +64,10 @@ class CurveTracker:
         return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
 
     def find_switchable_homes(self) -> BoolArray:
-        """Mark the homes that keep a curve, and can be de-energised."""
-        bits = self._telemetry.capabilities & (VOLT_VAR_DISABLED | ENERGISATION_CONTROL)
-        return np.asarray(bits == ENERGISATION_CONTROL)
+        """Mark the homes that keep a curve and can be de-energised, or are offline and may."""
+        capabilities, is_offline = self._telemetry.capabilities, self._telemetry.status == OFFLINE
+        may_switch = (capabilities & ENERGISATION_CONTROL > 0) | (is_offline & (capabilities == 0))
+        return np.asarray(may_switch & (capabilities & VOLT_VAR_DISABLED == 0))
 
     def include_curves(
         self,
@@ -84,8 +85,9 @@ class CurveTracker:
         """
         (state, measured), (capacity_w, running_va, is_absorbing) = states, devices
         telemetry, (charges_w, desired_w) = self._telemetry, limits_w
-        is_online, can_switch = telemetry.status != OFFLINE, self.find_switchable_homes()
+        is_online = telemetry.status != OFFLINE
         has_curve = telemetry.capabilities & VOLT_VAR_DISABLED == 0
+        can_switch = has_curve & (telemetry.capabilities & ENERGISATION_CONTROL > 0)
         self.is_off = self.is_off & (can_switch | ~is_online)
         is_default_off = can_switch | (self._is_default_off & ~is_online)
         self._is_default_off = is_default_off & self._model.has_unsafe_curve
