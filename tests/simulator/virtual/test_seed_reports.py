@@ -69,6 +69,11 @@ def test_plant_meets_its_feasible_target_beside_an_undervoltage():
     assert failures + run_seed(91029).failures + run_seed(16000368).failures == []
 
 
+@mark_known_issue("a feeder with a weak bus offers only part of its devices' range")
+def test_plant_meets_its_feasible_target_beside_a_weak_bus():
+    assert run_seed(44000709).failures + run_seed(52000168).failures == []
+
+
 def test_infeasible_target_follows_capacity_that_grows_in_each_interval():
     assert run_seed(30000150).failures == []
 
