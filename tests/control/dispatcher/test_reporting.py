@@ -128,3 +128,8 @@ def test_doubt_about_an_unknown_response_does_not_reverse_the_delivered_power():
     cluster.wait_until_ready()
     report = cluster.post_target(-0.02)
     assert report.expected_mw < report.delivered_mw == 0
+
+
+def test_range_of_an_unmet_target_allows_for_the_offer_of_one_more_device():
+    report = start_small_cluster([]).post_target(1.0)
+    assert report.expected_range_mw[1] >= report.expected_mw + 0.005

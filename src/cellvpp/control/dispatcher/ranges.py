@@ -24,7 +24,7 @@ from cellvpp.market.shortfall import HOME_PRECISION_W, combine_spans_w
 from cellvpp.numerics.arrays import MAX_HOME_POWER_W, BoolArray, Float64Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
 
-_DEVICE_W: Final = 5000  # one inverter, whose offer can end without any earlier fall
+_DEVICE_W: Final = 5000  # one inverter, whose offer can start or end without any trend
 _STEP_PROBABILITY: Final = 0.02  # of a step of one load, from its offer to the interval's end
 _HOME_NOISE_W: Final = 1000.0  # 99.9% of the sum of those steps, per root of the number of homes
 _UNKNOWN_HOME_W: Final = 2000.0  # by which the mean home without a baseline differs from the others
@@ -88,7 +88,7 @@ def compute_doubts(
     own_w += split_by_side(-prediction.pending_w)[0]
     # Corrections use the offers that appear within the interval, as far as the target needs them.
     added_w = _estimate_lost_offers_w(market, offers, unavailable_counts > 0)
-    added_w += market.trend.bound_movement_w(leads.clip(max=1))[:BASELINE, UP]
+    added_w += market.trend.bound_movement_w(leads.clip(max=1))[:BASELINE, UP] + _DEVICE_W
     added_w = np.minimum(split_by_side(prediction.target_w - prediction.expected_w)[0], added_w)
     common_w = np.maximum(estimate.common_w, added_w)
 

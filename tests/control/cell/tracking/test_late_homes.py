@@ -109,7 +109,7 @@ def test_steady_target_is_short_while_setpoints_expire_on_slow_links(pulse_fract
     assert lowest_mw < measure_change_mw(cluster) < report.delivered_mw < -0.7
 
 
-def test_steady_target_over_slow_links_has_no_shortfall():
+def test_steady_target_over_slow_links_reports_its_true_power():
     cluster = start_small_cluster([FieldLink(at_s=1, delay_s=4.5)])
     for _ in range(6):
         report = cluster.post_target(-0.05)
