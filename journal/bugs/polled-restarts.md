@@ -32,7 +32,7 @@ inside the range; the audit failed seed 5 for 20 s of that. Assuming a restart i
 | only telemetry started an event | the second report missed too: -0.26 MW for -0.31 | timed-out acknowledgements and the meters' home counts start the doubt |
 | direct homes that returned with their leases refuted nothing | 3,000 homes, 30% offline for 20 s: a mean width of 208 W a home | they end it: 118 W |
 | a home in an event counted as delivering its block | seed 50005023: `delivered_mw` -12 kW for -7 | `polled_mw` weights it by its chance of being reachable |
-| its lapse came from its last reading alone | the same seed, with a cloud and cars: +50 kW, where the range ended at +40 | it has the range of an offline home. One report of that seed still misses by 10 kW |
+| its lapse came from its last reading alone | the same seed, with a cloud and cars: +50 kW, where the range ended at +40 | it has the range of an offline home, and the event's fraction has two standard errors of the direct homes' sample |
 | its first reading after the restart showed no response | seed 47000190: 4 of 9 homes counted as ignoring the block, which was passed by 5% | a reading just after a possible gap verifies nothing |
 
 Counting only the slowest ramp of polled devices as delivered changed almost nothing: seed 52000874 still had 17 false reports in a row. Its solar systems follow

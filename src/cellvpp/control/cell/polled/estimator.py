@@ -47,6 +47,7 @@ _MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the dela
 # second independent between them. A home is *verified* once a reading has shown its response.
 _VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
 _UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
+_DEVIATION_COUNT: Final = 2.0  # standard errors, for a one-sided confidence of 97.7%
 _BATTERY_RAMP_S: Final = 2.0  # about twice the measured dead time of home batteries
 _SLOWEST_RAMP_FACTOR: Final = 2.0  # `settle_s` bounds only the time to follow a lower limit
 
@@ -86,6 +87,7 @@ class PolledEstimator:
         self._baseline_steps_w = np.zeros(count)  # at the next poll
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
         self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
+        self._direct_home_count = len(register.is_polled) - count
         self._inherited = inherited
         self._inherited_s = context.convert_log_time(inherited.logged_at) if inherited else None
 
@@ -195,6 +197,9 @@ class PolledEstimator:
         sum_by_cell, change_w = self.devices.sum_by_cell, self._predict_homes_w(time_s)
         departures = self._record.estimate_departures()[self.devices.cells]
         reachable = (1 - self._reboot_probabilities) * (1 - departures)
+        # The direct homes are only a sample of an event, so a few of them may understate it.
+        errors = np.sqrt(reachable * (1 - reachable) / max(self._direct_home_count, 1))
+        reachable = (reachable - _DEVIATION_COUNT * errors).clip(0)
         self._add_reboots(estimate, self._lapse_change_w - change_w, 1 - reachable)
         inherited_w, committed_w = self._compute_inherited_w(time_s)
         estimate.expected_w[:] += inherited_w
