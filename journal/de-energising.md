@@ -43,12 +43,13 @@ each new head would repeat the whole screen, at 0.2 to 0.5 ms a three-phase home
 In seed 63000574, a home of a cut-off cell got its first inverter. So the mark also covers homes with no generator where defaults forbid generation,
 and a change waits for an offline home whose capabilities are unknown.
 
-**Three more causes** then showed in the screen of leases.
+**Four more causes** then showed in the screen of leases.
 
 | seed | cause | change |
 | --- | --- | --- |
 | 7013082 | A new, offline home drew 4 kW, and its neighbour's curve answered | The screen also runs with the unread loads |
 | 8003384 | Homes lapsed at different times. One phase's support ended, and another's absorption lowered it | It also runs with each set of MV phases lapsed, if a linear bound is over half the room |
+| 9771005 | A new head energised two homes 4 s after a load had ended, and their curves still answered 0.82 pu | A return must be safe for 10 s |
 | 9650604 | It ignored delta windings, and a curve's last 0.3% of var, on an overloaded MV conductor | Both loadings count, and curves act as if their meters were 0.0025 pu off |
 
 **Cost.** Relief that ends with a lease is not firm, and on the three-phase town every default is now off. Solar curtailed on 3,400 homes with curves, seed 1:

@@ -36,6 +36,7 @@ from cellvpp.numerics.arrays import (
 from cellvpp.protocol.gateway_frames import ENERGISATION_CONTROL, OFFLINE, VOLT_VAR_DISABLED
 
 _MIN_OFF_S: Final = 60.0  # so that a load that comes and goes does not cycle an inverter
+_MIN_SAFE_S: Final = 10.0  # a curve's lag, in which it may still answer an earlier voltage
 
 
 class CurveTracker:
@@ -54,6 +55,7 @@ class CurveTracker:
         self.is_off: BoolArray = ledger.limits[EXPORT] == DE_ENERGISED_W
         self._is_default_off: BoolArray = ledger.defaults[EXPORT] == DE_ENERGISED_W
         self._was_unsafe_s: dict[int, float] = {}  # by home, when it was de-energised
+        self._safe_since_s: dict[int, float] = {}  # by home, while every sample lets it return
 
     @cached_property
     def _correction(self) -> CurveCorrection:
@@ -188,7 +190,16 @@ class CurveTracker:
         may_return[list(self._was_unsafe_s)] = False
         if may_return.any():
             screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU)
-            was_off = was_off & ~(yield from screen.find_returning(rating_va, was_off, may_return))
+            may_return = yield from screen.find_returning(rating_va, was_off, may_return)
+        safe_since_s = self._safe_since_s = {
+            home: self._safe_since_s.get(home, now_s)
+            for home in np.flatnonzero(may_return).tolist()
+        }
+        if returning := [
+            home for home, time_s in safe_since_s.items() if time_s + _MIN_SAFE_S <= now_s
+        ]:
+            was_off = was_off.copy()
+            was_off[returning] = False
         masks = can_switch, was_off, self._is_default_off
         self.is_off, is_uncontrolled = yield from select_lease_inverters(
             solver, unread_w, rating_va, masks
