@@ -16,4 +16,5 @@ Without the fault, fsyncs of 0.4 s and loads of up to 1.2 lose no interval. Fsyn
 **Fixed,** except on overloaded nodes, by [actuation's own deadline](actuation-deadline.md), [shared suspicion](shared-suspicion.md) and [the relay](relay.md).
 The model change's row needed unchanged shards to keep their heads too.
 
-**Tests,** in `tests/control/cluster/test_fault_costs.py`. A load of 1.5 is still an expected failure.
+**Tests,** in `tests/control/cluster/test_fault_costs.py`. At loads of 1.2, 1.4, 1.5 and 1.6, a death now costs up to 1, 5, 1 and 5 intervals,
+so the last three together are still an expected failure.

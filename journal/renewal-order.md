@@ -51,3 +51,6 @@ The risk rule competes with [growth](overload-growth.md). A cluster that starts 
 ## Open
 
 At four times the capacity, a shard's turn comes every 14 to 20 s, and a slow home's token is then 7 s old. Only dropping dispatches would free more time.
+
+Live, `benchmarks.overload nodes --homes 30000 --real` lapsed 1,895 and 5,702 leases, and 5,643 before this change. It delivered 93, 80 and 77% of its target.
+The machine was busy, and at that size heartbeats may take most of the halved processor time. That was not traced, and no larger grid was run.

@@ -82,13 +82,20 @@ def test_shares_are_actuated_on_disks_that_are_too_slow_for_the_report():
 
 
 @pytest.mark.parametrize(
-    ("load", "has_model_change"),
+    ("loads", "has_model_change"),
     [
-        (0.8, True),
-        pytest.param(1.5, False, marks=SLOW_RECOVERY),
+        ([0.8], True),
+        pytest.param([1.4, 1.5, 1.6], False, marks=SLOW_RECOVERY),
     ],
+    ids=str,
 )
-def test_loss_of_a_busy_node_costs_at_most_one_interval(load, has_model_change):
+def test_loss_of_a_busy_node_costs_at_most_one_interval(loads, has_model_change):
+    """A change of timing can make any one overload pass, so only all of them show a fix."""
+    for load in loads:
+        check_loss_of_busy_node(load, has_model_change)
+
+
+def check_loss_of_busy_node(load, has_model_change):
     lost_counts = []
     for node_id in (1, 2):
         cluster = start_twelve_shards("realistic")
