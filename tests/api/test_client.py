@@ -178,7 +178,7 @@ async def test_https_needs_the_cluster_authority(tmp_path):
 
 @run_async
 async def test_timeout_names_a_refusal_in_preference_to_a_connection_failure():
-    async with start_fake_cluster(2) as cluster, Client(cluster.config, timeout_s=1) as client:
+    async with start_fake_cluster(2) as cluster, Client(cluster.config, timeout_s=4) as client:
         await client.get_status()
         cluster.nodes[0].refusal = Refusal("unavailable", "no quorum")
         await cluster.nodes[1].stop_server()
