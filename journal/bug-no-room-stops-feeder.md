@@ -26,7 +26,7 @@ cell usually has such a bus on every phase. The meters cannot tell that state fr
 by each home of any one phase takes it across. An envelope cannot require the other phases to import as well. Giving every row the least
 room restores charging, but fails the second test below.
 
-**Tests.** The first has an expected failure.
+**Tests.** The third has both networks, and asserts that the limits are safe in each.
 
 - `test_overvoltage_in_one_cell_leaves_import_in_other_cells`
 - `test_devices_raise_only_buses_that_are_already_above_their_limit`
