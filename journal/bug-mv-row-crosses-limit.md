@@ -13,6 +13,8 @@ wide, and `ieee-34` delivers all of its solar power.
 **Cost.** An MV bus whose estimate still spans a limit stops all leased power that would worsen it. The other four American test feeders
 pass their tests.
 
+The estimate has [since changed](bugs/unread-power.md).
+
 **The audit** [now checks MV voltages](bug-audit-skips-mv-buses.md) too.
 
 **Tests.** `test_devices_do_not_lower_an_mv_bus_that_may_be_at_its_limit`, `test_estimate_of_unread_mv_phases_encloses_their_ac_voltages`.
