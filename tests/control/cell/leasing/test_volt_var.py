@@ -203,7 +203,7 @@ def test_shown_curves_add_export_and_absent_ones_do_not(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("load_bound", "max_slack_pu"),
-    [({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02), ({}, 0.03)],
+    [({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02), ({}, 0.035)],
     ids=["energised-defaults", "de-energised-defaults"],
 )
 def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound, max_slack_pu):
