@@ -76,6 +76,9 @@ held every polled cell at the planning band. With silent homes, that band has th
 | p1rdt12732, polled, below the fixed limit's 32 to 35% | 47 to 54% | See below |
 | five polled LV feeders at most 45% | 52 to 54% | The two that we examined are at their box rows, where one phase exports alone. Their expected power uses about half of such a row |
 
+Those LV feeders lost 48.9% before this work, and 54.3% after it, with seed 21. On Melbourne, the rise is from 29 to 44.3%, and undoing this page's changes leaves 44.5%.
+Crediting the curves of homes whose default is [de-energised](de-energising.md) gives 33.7%, which is unsafe. We did not trace the rest.
+
 p1rdt12732 is limited by lower MV rows below a regulator. Their limit is 0.94 of the boosted base, or 0.97 of nominal. Using nominal took the unpolled run
 from 34.0 to 12.6%, but it widens the audit's limit, so we left it. IEEE 8500 and EPRI J1 lose 90% and 96%, at such rows too, and J1 also at an unread MV phase.
 
