@@ -54,3 +54,17 @@ target's own step. The swings of the trend give the same feedback for the baseli
 A shortfall that is never understated is overstated whenever the near end is further than the precision from the truth: for about 16 s after a new
 cluster starts or a large step, and through a cloud's ramp. In `dispatch/cloud` a third of the intervals are in a ramp, and the net export errs there by up to 36 W, against a
 precision of 13.3. So the goal of 10% needs better control in a ramp, not another formula.
+
+## Result
+
+`python -m checks.acceptance --first 800 --count 4`, on seeds that nothing was fitted to:
+
+| family | range holds | width, W a home | overstated | understated by over 2% |
+| --- | --- | --- | --- | --- |
+| calm | 100% | 17.8 | 2.9% | 0% |
+| real | 100% | 17.6 | 2.5% | 0.8% |
+| lossy | 100% | 19.1 | 6.7% | 0.8% |
+| cloud | 99.6% | 37.6 | 13.3% | 2.1% |
+| cuts | 98.8% | 111 | 30% | 1.3% |
+
+`dispatch/cloud`, seeds 1 and 2: the range holds in 99.3% of both, and the shortfall is overstated in 32 and 33%.
