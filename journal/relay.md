@@ -46,6 +46,10 @@ traffic between sites would cross twice, which is an estimate.
 
 Seed 2 was on target in all 24 intervals with both designs. Seed 1 had 13 and 8, while its polled homes' first limits still grew; that difference was not traced.
 
+One later run of the same size played five faults, with seed 2 and nodes at 8 to 28% load. It lapsed no lease, and every report was timely and complete.
+A killed head, a lost site and the cut cost no interval on target. Fsyncs of 0.5 s and a loss in a model change cost one each. Its cut, which followed the lost
+site's return, sent 786 kB/s. Its longest steps took 103 to 172 ms of wall time on a machine with more processes than cores.
+
 ## Kept
 
 The relay. It deletes four costs and one timer of `connectivity.py`, about 55 lines, and adds 230. A head still moves for a lost gateway, a slow quorum, a missing
