@@ -24,6 +24,7 @@ from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.control.cell.test_validation import alter_frames
 from tests.envelopes.cable import CABLE_SCRIPT
 from tests.envelopes.curves.opendss import solve_opendss_voltages_pu
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages, start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
@@ -203,8 +204,12 @@ def test_shown_curves_add_export_and_absent_ones_do_not(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("load_bound", "max_slack_pu"),
-    [({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02), ({}, 0.035)],
-    ids=["energised-defaults", "de-energised-defaults"],
+    [
+        ({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02),
+        ({}, 0.035),
+        pytest.param({}, 0.02, marks=mark_known_issue("relief that ends with a lease is not firm")),
+    ],
+    ids=["energised-defaults", "de-energised-defaults", "de-energised-defaults-tight"],
 )
 def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound, max_slack_pu):
     script = CABLE_SCRIPT.replace("x1=0.07", "x1=0.25").replace("x0=0.09", "x0=0.8")
