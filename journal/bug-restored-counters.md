@@ -23,7 +23,7 @@ added between them than seconds passed. Each restore adds 1,000 epochs, so the r
 of two chained restores has lower epochs; the gateways' first telemetry then raises them.
 
 **Tests.** `tests/backup/test_later_changes.py`; `test_homes_order_setpoints_whose_sequences_exceed_32_bits`.
-The tester's script for the ids reads the lost id afterwards, which now gives 404. `checks.model_changes.restored_ids` requires that.
+The independent script for the ids reads the lost id afterwards, which now gives 404. `checks.model_changes.restored_ids` requires that.
 
 **Open.** A home that was added after the backup keeps its stored default, and no ledger charges it until it is added again:
 8.8 kW for six homes in `test_default_of_a_home_that_was_added_after_the_backup_stays_charged`, an expected failure. The backup
