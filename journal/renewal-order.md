@@ -48,6 +48,10 @@ The risk rule competes with [growth](overload-growth.md). A cluster that starts 
 | 25% | nothing | 41% |
 | 25% | one slice in 16; in 32 | 80%; 48% |
 
+A head first waited for a new grant whenever its last summary had been answered and the grant had under 12 s left. That also held when the feeder
+declined to renew, so no limit could fall in a grant's last 12 s. `test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell` caught it. The head now waits only if it has
+sent no summary for two rounds.
+
 ## Open
 
 At four times the capacity, a shard's turn comes every 14 to 20 s, and a slow home's token is then 7 s old. Only dropping dispatches would free more time.
