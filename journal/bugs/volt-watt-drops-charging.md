@@ -1,9 +1,11 @@
-# A home dropped the charging that volt-watt blocked
+# A home drops the charging that volt-watt blocks
 
-A simulated home confirmed a decrease, and its battery's inverter then refused it. An earlier fix moved the power to solar after the devices' lag, so it also moved slow and
-unresponsive inverters at once. The controller now passes it on in the commands, and only in the direction of its setpoints, so an undispatched home is unchanged.
+A simulated home confirms a decrease, and its battery's inverter then refuses it. Seed 8707983 first showed this. It still misses its target, because a cell beside an undervoltage
+offers no decrease.
 
-This improves the simulated home, not the controller, and the gateway protocol now asks the same of real homes. `dispatch/regulation-real` had 98.7% of its intervals on target with it,
-and 98.0% without (seed 1, one run each). A head that predicts the curve from voltages would need nothing of gateways, and was not built.
-
-Seed 8707983 first showed the fault. It still misses its target, now only because a cell beside an undervoltage offers no decrease.
+| option | outcome |
+| --- | --- |
+| The simulator moves that power to solar, after the devices' lag | Wrong: it moved slow and unresponsive inverters at once |
+| The simulated controller passes it on in its commands, and the gateway protocol asks the same of real homes (9301cb53) | `dispatch/regulation-real` had 98.7% on target, for 98.0% (seed 1, one run each). Reverted: it made the field easier, and gateways of 0.5.0 need not do it |
+| The head predicts the curve from voltages | Not built |
+| **Feedback removes the error** | The meters show the missing power as a lower gain of the batteries |

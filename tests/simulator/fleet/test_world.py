@@ -169,30 +169,18 @@ def test_response_relieves_voltage_inside_the_ratings_and_the_envelopes(step_pu,
     assert "expired_lease" not in {violation.kind for violation in head.list_records(Violation)}
 
 
-@pytest.mark.parametrize("unresponsive_fraction", [0, 0.5])
-def test_solar_takes_the_charging_that_volt_watt_blocks_unless_it_is_unresponsive(
-    unresponsive_fraction,
-):
-    field = FieldSettings(
-        volt_watt=True, battery_state_of_charge=0.5, unresponsive_fraction=unresponsive_fraction
-    )
-    head = ScriptedHead(field=field)
+def test_home_does_not_pass_on_the_charging_that_volt_watt_blocks():
+    """The gateway protocol does not require a home's controller to know its inverter's curve."""
+    head = ScriptedHead(field=FieldSettings(volt_watt=True, battery_state_of_charge=0.5))
     head.homes.inverters.response.state.thresholds_pu[REDUCE_CHARGING] = [[1.6], [1.5]]
     head.renew_leases(duration_s=60)
     head.run_for(20)
-    powers = head.powers
-    previous_w = powers.actual_w.copy()
-    rating_w = head.homes.inverters.response.state.battery_va
+    powers, rating_w = head.powers, head.homes.inverters.response.state.battery_va
+    previous_w = powers.actual_w.sum(axis=0)
     is_limited = (rating_w > 0) & (powers.actual_w[BATTERY] < -0.19 * rating_w)
     is_limited &= powers.actual_w[SOLAR] > 2000
     head.poll_homes()
 
     head.send_frame(head.create_setpoints([-500, 0, 0]), wait_s=1)
 
-    is_unresponsive = head.homes.actuators.find_unresponsive_devices()[SOLAR]
-    change_w = powers.actual_w[SOLAR] - previous_w[SOLAR]
-    assert np.median(change_w[is_limited & ~is_unresponsive]) <= -490
-    assert is_limited[is_unresponsive].any() == bool(unresponsive_fraction)
-    assert (change_w[is_limited & is_unresponsive] < -490).sum() <= 0.1 * is_unresponsive[
-        is_limited
-    ].sum()
+    assert np.median((powers.actual_w.sum(axis=0) - previous_w)[is_limited]) > -10

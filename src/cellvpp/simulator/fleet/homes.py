@@ -165,8 +165,7 @@ class SimulatedHomes:
             self.leases.has_new_commands = False
             rates = self.leases.true_s_per_local_s
             self.polled.blocks.apply_terms(powers, self.leases.state, rates, now_s)
-            state = self.inverters.adjust_setpoints(powers, self.leases.state)
-            self.actuators.update_powers(powers, state, now_s, is_step)
+            self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
         # Before the inverters override their commands, which no lease can prevent.
         if checks_leases:
             self.audit.check_homes(now_s)

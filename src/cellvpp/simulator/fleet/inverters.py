@@ -32,12 +32,6 @@ class Inverters:
     def has_overrides(self) -> bool:
         return bool(self.response or len(self.noncompliant_homes))
 
-    def adjust_setpoints(self, powers: HomePowers, state: ControllerState) -> ControllerState:
-        """Return `state` with the setpoints that devices get under the voltage curves."""
-        if not self.response:
-            return state
-        return state._replace(setpoint_w=self.response.pass_on_setpoints(powers, state))
-
     def override_powers(self, powers: HomePowers, state: ControllerState) -> None:
         """Change `powers.actual_w` from what the commands give to what the inverters produce."""
         if self.response:

@@ -9,13 +9,12 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
     DE_ENERGISED_W,
     EXPORT,
-    KIND_COUNT,
     SOLAR,
     BoolArray,
     Float32Array,
@@ -25,7 +24,6 @@ from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
     compute_baseline,
-    compute_command,
     get_devices,
     narrow_devices,
 )
@@ -86,10 +84,6 @@ class VoltageResponse:
             _follow_ramp(thresholds_pu, _FULL_EFFECTS[ramp], voltage_mpu, gain, effects)
         self.state.effects[[SUPPLY_VAR, ABSORB_VAR]] *= self._has_volt_var
 
-    def pass_on_setpoints(self, powers: HomePowers, state: ControllerState) -> Int32Array:
-        """Return `state.setpoint_w`, with what a limited battery cannot take passed on."""
-        return _pass_on_setpoints(self.state, powers, state.applied_w, state.setpoint_w)
-
     def limit_powers(self, powers: HomePowers, state: ControllerState, has_ev_steps: bool) -> None:
         """Reduce `powers.actual_w`, and set the inverters' `solar_limit_w` and `reactive_var`."""
         _limit_powers(self.state, powers, state.applied_w, has_ev_steps)
@@ -114,37 +108,6 @@ def _follow_ramp(
 @inline_kernel
 def _compute_limit_w(rating_va: int, reactive_share: float, reduction: float) -> int:
     return int(rating_va * min(math.sqrt(1 - reactive_share**2), 1 - reduction))
-
-
-@kernel
-def _pass_on_setpoints(
-    inverters: InverterState, powers: HomePowers, limits_w: Int32Array, setpoint_w: Int32Array
-) -> Int32Array:
-    """A controller narrows its battery's range, in the direction of its setpoints."""
-    effects, result_w = inverters.effects, setpoint_w.copy()
-    for home in range(len(powers.load_w)):
-        change_w, rating_va = sum_devices(setpoint_w, home), inverters.battery_va[home]
-        share = effects[SUPPLY_VAR, home] - effects[ABSORB_VAR, home]
-        reduction = effects[REDUCE_OUTPUT if change_w > 0 else REDUCE_CHARGING, home]
-        if not (change_w and rating_va and (share or reduction)):
-            continue
-        limit_w = _compute_limit_w(rating_va, share, reduction)
-        power_w, minimum_w, maximum_w, envelope = compute_baseline(powers, limits_w, home)
-        lowest_w = max(minimum_w[BATTERY], -limit_w) if change_w < 0 else minimum_w[BATTERY]
-        highest_w = min(maximum_w[BATTERY], limit_w) if change_w > 0 else maximum_w[BATTERY]
-        battery_w = min(max(power_w[BATTERY], lowest_w), highest_w)
-        limited = Baseline(
-            narrow_devices((battery_w, power_w[1], power_w[2])),
-            narrow_devices((lowest_w, minimum_w[1], minimum_w[2])),
-            narrow_devices((highest_w, maximum_w[1], maximum_w[2])),
-            envelope,
-        )
-        changes_w = get_devices(setpoint_w, home)
-        changes_w = narrow_devices((changes_w[0] + power_w[BATTERY] - battery_w, *changes_w[1:]))
-        command_w = compute_command(limited, changes_w)
-        for kind in range(KIND_COUNT):
-            result_w[kind, home] = command_w[kind] - power_w[kind]
-    return result_w
 
 
 @kernel
