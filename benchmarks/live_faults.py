@@ -13,6 +13,7 @@ import tempfile
 import time
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -26,6 +27,7 @@ from benchmarks.scorecard.runner import write_scenario
 SITE_COUNT = 3
 FAULT_DURATION_S = 24
 SAMPLE_SPAN_S = 6, 22  # from the start of a fault's period, so inside the fault
+TIMEOUT_S = 6  # of a node's metrics, which wait for a pass over its homes
 # The time from each fault's start to the next fault. It includes the recovery.
 FAULT_PERIODS_S = {
     "none": 48,
@@ -68,16 +70,20 @@ def list_events(name, at_s, node_count):
 
 def read_metrics(config):
     """Return the unlabelled metrics of each node that answers, by URL."""
-    metrics = {}
-    for url in config["urls"]:
+
+    def read_node(url):
         request = urllib.request.Request(
             f"{url}/metrics", headers={"authorization": f"Bearer {config['token']}"}
         )
-        with suppress(OSError), urllib.request.urlopen(request, timeout=1) as response:
+        with suppress(OSError), urllib.request.urlopen(request, timeout=TIMEOUT_S) as response:
             families = text_string_to_metric_families(response.read().decode())
             samples = (sample for family in families for sample in family.samples)
             metrics[url] = {sample.name: sample.value for sample in samples if not sample.labels}
             metrics[url]["time_s"] = time.monotonic()
+
+    metrics = {}
+    with ThreadPoolExecutor(len(config["urls"])) as pool:
+        list(pool.map(read_node, config["urls"]))
     return metrics
 
 
@@ -89,10 +95,12 @@ def describe_load(first, last):
             for url in first.keys() & last.keys()
         ]
 
-    loads = list_rates("process_cpu_seconds_total") or [0]
+    if not (loads := list_rates("process_cpu_seconds_total")):
+        return "no node answered both requests for its metrics"
     step_s = max((each.get("cellvpp_longest_step_seconds", 0) for each in last.values()), default=0)
     return (
-        f"load {min(loads):.0%} to {max(loads):.0%}, longest step {1000 * step_s:.0f} ms, "
+        f"load {min(loads):.0%} to {max(loads):.0%} on {len(loads)} nodes, "
+        f"longest step {1000 * step_s:.0f} ms, "
         f"{sum(list_rates('cellvpp_transport_sent_bytes_total')) / 1000:,.0f} kB/s sent, "
         f"{sum(list_rates('cellvpp_forwarded_messages_total')):,.0f} messages/s forwarded"
     )
