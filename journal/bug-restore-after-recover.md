@@ -8,7 +8,7 @@
 
 **Test.** `test_restore_after_a_recovery_starts_above_its_model_version`.
 
-**Open.** `recover` also skips 100,000 ids, or 28 hours of the clock's minimum, so a later restore can repeat the ids that
+**Open then; [a wait closed it](clock-floors.md).** `recover` also skips 100,000 ids, or 28 hours of the clock's minimum, so a later restore can repeat the ids that
 followed it. The same cap would be worse: one lost model can add more homes than seconds have passed, and `recover` alone would
 then repeat ids. `test_restore_after_a_recovery_starts_above_its_ids` is an expected failure.
 

@@ -25,8 +25,8 @@ of two chained restores has lower epochs; the gateways' first telemetry then rai
 **Tests.** `tests/backup/test_later_changes.py`; `test_homes_order_setpoints_whose_sequences_exceed_32_bits`.
 The independent script for the ids reads the lost id afterwards, which now gives 404. `checks.model_changes.restored_ids` requires that.
 
-**Open.** A home that was added after the backup keeps its stored default, and no ledger charges it until it is added again:
-8.8 kW for six homes in `test_default_of_a_home_that_was_added_after_the_backup_stays_charged`, an expected failure. The backup
+**No fix; now an assumption,** with both histories in `tests/backup/test_unknown_homes.py`. A home that was added after the backup keeps its stored default, and no ledger charges it until it is added again:
+8.8 kW for six homes. The backup
 has neither its place nor its size, and a reserve for any possible home would withhold everything. Two lost clusters can have the same
 backup and have added different homes to different buses. No gateway knows a home's bus, so the restored cluster cannot tell them
 apart. Giving such a home a zero default until a backup has it would make the charge zero, but a cluster that takes no backups

@@ -31,6 +31,15 @@ A restore's decision now says that it has skipped.
 loss to T, so the first known loss is safe for 30 million new elements. Within N seconds of one, a second loss can repeat ids if the lost
 changes added over N elements. Before, `recover` covered that, and a later restore repeated its ids for 28 hours whatever it had added.
 
+**Waiting for ids.** That hole is now closed: a change waits until the floor has passed its last id. After a restore, 240 new homes wait about 3 minutes
+and 10,000 wait 2.8 hours, on a default of zero. The half rate also continued from T / 2, so it gave nothing for decades after a known loss. It now counts from the previous version.
+
+| option | verdict |
+| --- | --- |
+| refuse the change | a script that restores and then applies its model would fail |
+| a random or cyclic block of ids | a repeat becomes unlikely, not impossible, and every retired range must be stored |
+| wait after every re-formation too | it covers an unnoticed loss, but a first start looks the same: a new cluster would wait 33 minutes to add 1,000 homes. Not built; the guarantees state that case |
+
 **Checksums.** A gateway echoes the checksum of each id, which replaces [the logged false ids](bug-false-id-stops-cluster.md) and the
 dispatcher's wait for a gateway. The cluster id is not in it: the leases of a replaced cluster are live too. For a gateway without checksums:
 

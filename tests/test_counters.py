@@ -22,3 +22,13 @@ def test_first_version_rises_with_the_epoch_and_continues_the_stored_ones():
     versions = list(map(counters.compute_first_version, epochs))
     assert versions == sorted(set(versions))
     assert versions[:5] == [LeaseId(epoch, 0).pack() for epoch in epochs[:5]]
+
+
+def test_new_ids_wait_for_the_floor_unless_a_clock_was_wrong():
+    now = datetime(2030, 1, 1, tzinfo=UTC)
+    floor = counters.compute_epoch_floor(now)
+    assert counters.compute_id_wait_s(floor - 60, floor + 40, now) == 40
+    assert counters.compute_id_wait_s(floor + 5, floor + 5, now) == 0
+    assert counters.compute_id_wait_s(floor // 2, floor // 2 + 10**7, now) == 0
+    assert counters.compute_id_wait_s(2 * floor, 2 * floor + 40, now) == 0
+    assert counters.compute_id_wait_s(100, 140, datetime(1970, 1, 1, tzinfo=UTC)) == 0

@@ -46,13 +46,25 @@ def compute_sequence_floor(epoch: int) -> int:
     return SEQUENCES_PER_EPOCH * get_clock_floor(epoch)
 
 
-def compute_id_floor(model_version: int) -> int:
-    """Return the lowest id of an element that `model_version` adds.
+def compute_first_id(next_id: int, previous_version: int, version: int) -> int:
+    """Return the lowest id that `version` may add, if `previous_version` had `next_id`.
 
     Ids have 31 bits, so their floor gains only one a second, and one change can add thousands.
-    Half of the floor leaves tens of millions of ids below the floor of a restore or a recovery.
+    Without a known loss they gain half as much, which saves the other half for such changes.
     """
-    return get_clock_floor(model_version) // 2
+    floor, previous_floor = get_clock_floor(version), get_clock_floor(previous_version)
+    gain = floor // 2 - previous_floor // 2
+    return max(next_id, min(next_id + gain if previous_floor else gain, floor))
+
+
+def compute_id_wait_s(first_id: int, end_id: int, now: datetime) -> int:
+    """Return the time until the floor has passed the new ids in `range(first_id, end_id)`.
+
+    The result is 0 if `first_id` is already far ahead of the floor, as after a wrong clock.
+    """
+    floor = compute_epoch_floor(now)
+    is_limited = floor and first_id < end_id and first_id <= floor + EPOCH_SKIP
+    return max(end_id - floor, 0) if is_limited else 0
 
 
 def compute_first_version(epoch: int) -> int:

@@ -7,23 +7,33 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cellvpp.api.model_changes import format_progress
 from cellvpp.audit.records import Violation
 from cellvpp.backup.restore import restore_logs
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.model_player import upload_model
-from tests.control.model_change.support import apply_change, get_model, list_faults, start_cluster
-from tests.known_issues import mark_known_issue
+from tests.control.model_change.support import (
+    apply_change,
+    compile_change,
+    get_model,
+    list_faults,
+    start_change,
+    start_cluster,
+    wait_for_stage,
+)
 
 TARGET_MW = -0.02
 
 
 class Backup:
-    def __init__(self, cluster, year=2030):
-        self._started_at = datetime(year, 1, 1, tzinfo=UTC)
+    def __init__(self, cluster, year=2030, hour=0):
+        self._started_at = datetime(year, 1, 1, hour, tzinfo=UTC)
         self._cluster, self._created_s, self._checkpoints = cluster, cluster.loop.now_s, []
         for group in range(cluster.topology.group_count):
             self._checkpoints.append(state := RecoveredState())
@@ -142,6 +152,29 @@ def test_no_id_of_the_lost_cluster_is_reused():
     assert len(set(added_ids)) == len(added_ids) == 6
 
 
+@pytest.mark.usefixtures("current_clock")
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_large_change_between_two_restores_waits_for_ids_that_the_second_skips(has_failover):
+    cluster = start_cluster(is_watched=False, grid=GridSpec(homes=240, cells=6, feeders=2))
+    backup = Backup(cluster, hour=12)
+    backup.restore_until_ready()
+    index = compile_change(cluster, added_homes=240)
+    start_change(cluster, index, timeout_s=60)
+    cluster.run_for(90)
+    if has_failover:
+        cluster.kill_node(cluster.find_head_node(DISPATCHER_GROUP))
+        cluster.run_for(5)
+
+    change = get_model(cluster).change
+    assert change.stage == "distributing"
+    assert "waiting 2 min for its new ids" in format_progress(change, 2)
+    check_dispatch(cluster)
+    cluster.run_for(change.id_wait_s)
+    wait_for_stage(cluster, "active")
+    backup.restore_until_ready()
+    assert cluster.fleet.machine.index.next_ids.homes > max(index.ids.homes)
+
+
 @pytest.mark.parametrize("offline_fraction", [0.3, 1])
 def test_lease_that_was_lengthened_after_the_backup_stays_charged(offline_fraction):
     cluster = start_cluster(FieldLink(at_s=60, cells=2, offline=offline_fraction), is_watched=False)
@@ -164,25 +197,3 @@ def test_lease_that_was_lengthened_after_the_backup_stays_charged(offline_fracti
         old_lease_count += np.count_nonzero(leases.is_leased[cell_head.telemetry.status == OFFLINE])
     assert old_lease_count > 0
     assert list_faults(cluster, Violation) == []
-
-
-@mark_known_issue("no backup knows a later home, and only an online one gets a new default")
-def test_default_of_a_home_that_was_added_after_the_backup_stays_charged():
-    def sum_held_defaults_w(ids):
-        simulations, index = cluster.fleet.machine.simulations, cluster.fleet.machine.index
-        return sum(
-            simulations[shard.id].homes.leases.state.default_w[:, np.isin(shard.homes, ids)].sum()
-            for shard in index.shards
-        )
-
-    cluster = start_cluster(is_watched=False)
-    backup, first_ids = Backup(cluster), np.asarray(cluster.topology.index.ids.homes)
-    added_ids = np.setdiff1d(apply_change(cluster, added_homes=6).ids.homes, first_ids)
-    cluster.run_for(60)
-    added_w = sum_held_defaults_w(added_ids)
-    backup.restore_until_ready()
-    cluster.run_for(60)
-
-    heads = [cluster.list_heads(shard.cell_group)[0] for shard in cluster.topology.shards]
-    charged_w = sum(head.state.ledger.default_charges.sum() for head in heads)
-    assert charged_w >= sum_held_defaults_w(first_ids) + added_w

@@ -1,6 +1,7 @@
 """A client's part in a model change: it copies the files, starts the change and follows it."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
@@ -101,6 +102,7 @@ def _mark_as_active(change: ChangeView) -> ChangeView:
         blocking_homes=[],
         unready_gateways=[],
         silent_gateways=(),
+        id_wait_s=0,
     )
 
 
@@ -108,6 +110,11 @@ def format_progress(change: ChangeView, shard_count: int) -> str:
     line = f"version {change.version}: {change.stage}"
     if change.stage in ("distributing", "preparing", "activating"):
         line += f", {change.finished_shard_count} of {shard_count} shards"
+    if change.id_wait_s:
+        line += (
+            f"; waiting {math.ceil(change.id_wait_s / 60)} min for its new ids, because only one "
+            "a second becomes available after a restore or a recovery"
+        )
     if change.unready_gateways:
         line += f"; gateways {change.unready_gateways} are loading it"
     if change.silent_gateways:

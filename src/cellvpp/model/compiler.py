@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.counters import compute_id_floor
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import ABSENT, AXES, create_ids
 from cellvpp.grid.model import Grid, Layout, accumulate_starts
@@ -19,6 +18,7 @@ from cellvpp.model.bundle import load_grid
 from cellvpp.model.directory import NameDirectory, merge_name_tables
 from cellvpp.model.index import COMPILER_VERSION, FIRST_VERSION, GatewayRange, ModelIndex, NextIds
 from cellvpp.model.matching import assign_feeders, list_split_feeders, match_ids
+from cellvpp.model.renumbering import compute_first_ids
 from cellvpp.model.shard_compiler import CompiledShard, ShardJob, compile_shard
 from cellvpp.model.sharding import split_into_shards
 from cellvpp.model.store import MemoryStore, ModelStore, save_record
@@ -95,9 +95,12 @@ def compile_next_version(
     Without a `source`, the grid stays that of the stored bundles, whichever release compiled them.
     """
     timing.check_minimums()
+    version = max(version, previous.version + 1)
+    first_ids = compute_first_ids(previous, version)
     index = replace(
         previous,
-        version=max(version, previous.version + 1),
+        version=version,
+        next_ids=first_ids,
         previous_digest=previous.digest,
         earlier_defaults_kw=previous.largest_defaults_kw,
         planning=planning,
@@ -110,7 +113,6 @@ def compile_next_version(
     else:
         grid = source.build(range(len(source.layout.cell_start) - 1))
         previous_grid = load_whole_grid(previous, store)
-        first_ids = NextIds(*(max(each, compute_id_floor(version)) for each in previous.next_ids))
         ids, next_ids = match_ids(grid, previous_grid, first_ids)
         grid = grid._replace(ids=ids)
         feeders_by_shard = assign_feeders(grid, previous)

@@ -1,13 +1,20 @@
-"""The version that follows a restore or a recovery: the same model, above every lost number."""
+"""Numbers a model's versions and new ids above those that a loss may have hidden."""
 
 from msgspec.structs import replace
 
-from cellvpp.counters import ID_SKIP, MAX_ID, advance_counter, get_clock_floor
+from cellvpp.counters import ID_SKIP, MAX_ID, advance_counter, compute_first_id, get_clock_floor
 from cellvpp.model.index import ModelIndex, NextIds
 
 
+def compute_first_ids(previous: ModelIndex, version: int) -> NextIds:
+    """Return the lowest ids that `version` may add to `previous`."""
+    return NextIds(
+        *(compute_first_id(next_id, previous.version, version) for next_id in previous.next_ids)
+    )
+
+
 def renumber_index(index: ModelIndex, version: int, epoch: int) -> ModelIndex:
-    """Return `index` as `version`. `epoch` is from after the loss."""
+    """Return `index` as `version`, for a restore or a recovery. `epoch` is from after the loss."""
     next_ids = (
         min(advance_counter(next_id, get_clock_floor(epoch), len(ids) + ID_SKIP), MAX_ID)
         for ids, next_id in zip(index.ids, index.next_ids, strict=True)

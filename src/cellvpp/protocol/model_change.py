@@ -74,6 +74,7 @@ class ChangeView(View, frozen=True, kw_only=True):
     error: str | None  # why the change was aborted
     unready_gateways: list[int]  # that have yet to load the model
     silent_gateways: tuple[int, ...] = ()  # of the awaited shards that have made no offer
+    id_wait_s: int = 0  # until no restore could repeat the ids of its new elements
 
 
 class ModelView(View, frozen=True, kw_only=True):

@@ -26,6 +26,8 @@ export function describePendingChange({ change, shard_count }) {
     stage !== "prepared" &&
       `Finished: ${finished_shard_count} of ${formatCount(shard_count, "shard")}.`,
     isHeld(change) && "It waits for an operator to confirm that the network is switched.",
+    change.id_wait_s &&
+      `It waits ${Math.ceil(change.id_wait_s / 60)} min for its new ids, after a restore or a recovery.`,
     blocking_home_count &&
       `It waits for ${formatCount(blocking_home_count, "home")} to acknowledge lower limits.`,
     unready_gateways.length && `Gateways that have yet to load it: ${unready_gateways.join(", ")}.`,

@@ -22,7 +22,7 @@ from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
 from cellvpp.grid.ids import ABSENT
 from cellvpp.model.index import ModelIndex, save_index
-from cellvpp.model.renumbering import renumber_index
+from cellvpp.model.renumbering import compute_first_ids, renumber_index
 from cellvpp.protocol.entries import ModelChange
 from cellvpp.protocol.messages import (
     AbortCommand,
@@ -243,6 +243,8 @@ class ChangeCoordinator:
             error = error or _find_unprepared_removal(context.topology.index, index, change.options)
         if error := error or context.catalog.find_error(change.model):
             self._abort_change(change, error)
+        elif self._compute_id_wait_s(change):
+            self._stage_started_s = context.now_s
         elif not missing and self._has_enough_copies():
             is_forced = change.options.activation == "at_once"
             self._commit_change(replace(change, stage="activating" if is_forced else "preparing"))
@@ -251,6 +253,16 @@ class ChangeCoordinator:
             self._abort_change(change, f"too few {holders} got its files")
         elif index:
             context.broadcast(ModelQuery(change.model))
+
+    def _compute_id_wait_s(self, change: ModelChange) -> int:
+        """Return the time for which `change` waits, so that no loss can repeat its new ids."""
+        context = self._context
+        index = context.catalog.poll_index(change.model) if change.stage == "distributing" else None
+        if index is None:
+            return 0
+        active, now = context.topology.index, context.settings.read_wall_clock()
+        pairs = zip(compute_first_ids(active, index.version), index.next_ids, strict=True)
+        return max(counters.compute_id_wait_s(first, end, now) for first, end in pairs)
 
     def _poll_preparation(self, change: ModelChange) -> None:
         context, progress = self._context, self._list_progress(change)
@@ -401,6 +413,7 @@ class ChangeCoordinator:
             error=node_error if is_blocked else change.error,
             unready_gateways=self._list_unready_gateways() if change.is_open else [],
             silent_gateways=tuple(self._list_silent_gateways(change)),
+            id_wait_s=self._compute_id_wait_s(change),
         )
 
 
