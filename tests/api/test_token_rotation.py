@@ -133,7 +133,11 @@ async def test_wait_succeeds_during_the_restarts_after_a_revocation(operator, re
 @pytest.mark.parametrize("has_new_ca_file", [False, True])
 @pytest.mark.parametrize("node_id", [2, 3])
 @run_async
-async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_id, has_new_ca_file):
+async def test_new_token_is_never_sent_to_a_revoked_certificate(
+    operator, node_id, has_new_ca_file, monkeypatch
+):
+    # A retry that is still in its handshake at the timeout would make the outcome unknown.
+    monkeypatch.setattr("cellvpp.api.failover.RETRY_DELAY_S", 10)
     old_ca_file = shutil.copy(operator.ca_file, operator.path / "old-ca.pem")
     ca_file = operator.ca_file if has_new_ca_file else old_ca_file
     old_tls = load_tls_contexts(get_host_directory(operator, "a"), f"node-{node_id}").api
