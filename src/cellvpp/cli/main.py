@@ -15,34 +15,50 @@ import typer
 from cellvpp.api.errors import ApiError
 from cellvpp.errors import InputError
 
+_SUMMARIES_BY_GROUP: Final = {
+    "Operate": {
+        "status": "Print the nodes, groups and capacity of a running cluster.",
+        "limit": "Set, list and lift limits on the export or import of a region.",
+        "model": "Export, compare and change the model of a running cluster.",
+        "backup": "Copy a running cluster.",
+        "token": "Issue, list and revoke the API tokens of named people.",
+    },
+    "Trade": {
+        "dispatch": "Post a target to a running cluster and print the report.",
+        "schedule": "Set, show and cancel blocks of power that run without a desk.",
+        "export": "Write a running cluster's reports to a CSV file.",
+    },
+    "Study and simulate": {
+        "up": "Run a cluster and a simulated fleet until interrupted.",
+        "simulate": "Play a scenario on a cluster and a simulated fleet, and audit it.",
+        "envelopes": "Compute envelopes for one network file, with no cluster.",
+        "compare": "Set two runs side by side.",
+        "desk": "Play a scenario's targets against a running cluster.",
+        "audit": "Check the collected records of a run against the promises.",
+        "seeds": "Check the promises under random faults in virtual time.",
+    },
+    "Deploy": {
+        "init": "Write the cluster file, certificates and tokens for several machines.",
+        "host": "Run every node and fleet of one machine.",
+        "node": "Run one node of a cluster.",
+        "fleet": "Run one gateway with its simulated homes.",
+        "gateway": "Connect real devices to a cluster.",
+        "wait": "Wait until every group has all of its replicas.",
+        "grow": "Add hosts to a running cluster.",
+        "drain": "Move every replica off a node.",
+        "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
+        "migrate": "Convert the directory of an earlier release.",
+    },
+    "Recover": {
+        "recover": "Continue after a majority of replicas is lost permanently.",
+        "restore": "Make a cluster's data directories from a backup.",
+    },
+}
 COMMAND_SUMMARIES: Final = {
-    "simulate": "Play a scenario on a cluster and a simulated fleet, and audit it.",
-    "up": "Run a cluster and a simulated fleet until interrupted.",
-    "dispatch": "Post a target to a running cluster and print the report.",
-    "schedule": "Set, show and cancel blocks of power that run without a desk.",
-    "status": "Print the nodes, groups and capacity of a running cluster.",
-    "limit": "Set, list and lift limits on the export or import of a region.",
-    "export": "Write a running cluster's reports to a CSV file.",
-    "model": "Export, compare and change the model of a running cluster.",
-    "compare": "Set two runs side by side.",
-    "envelopes": "Compute envelopes for one network file, with no cluster.",
-    "init": "Write the cluster file, certificates and tokens for several machines.",
-    "host": "Run every node and fleet of one machine.",
-    "node": "Run one node of a cluster.",
-    "fleet": "Run one gateway with its simulated homes.",
-    "gateway": "Connect real devices to a cluster.",
-    "grow": "Add hosts to a running cluster.",
-    "drain": "Move every replica off a node.",
-    "recover": "Continue after a majority of replicas is lost permanently.",
-    "backup": "Copy a running cluster.",
-    "restore": "Make a cluster's data directories from a backup.",
-    "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
-    "token": "Issue, list and revoke the API tokens of named people.",
-    "migrate": "Convert the directory of an earlier release.",
-    "wait": "Wait until every group has all of its replicas.",
-    "desk": "Play a scenario's targets against a running cluster.",
-    "audit": "Check the collected records of a run against the promises.",
-    "seeds": "Check the promises under random faults in virtual time.",
+    name: summary for group in _SUMMARIES_BY_GROUP.values() for name, summary in group.items()
+}
+_GROUP_TITLES: Final = {
+    name: title for title, group in _SUMMARIES_BY_GROUP.items() for name in group
 }
 
 
@@ -71,7 +87,7 @@ def create_app(invoked_command: str | None) -> typer.Typer:
     )
     for name, summary in COMMAND_SUMMARIES.items():
         if name != invoked_command:
-            app.command(name, help=summary)(lambda: None)
+            app.command(name, help=summary, rich_help_panel=_GROUP_TITLES[name])(lambda: None)
         elif hasattr(module := import_module(f"cellvpp.cli.{name}"), "app"):
             app.add_typer(module.app, name=name, no_args_is_help=True)
         else:
