@@ -102,4 +102,4 @@ A study removes most of this: see [study-refinement.md](study-refinement.md).
   rating binds on import is loaded to 89 to 95% in AC.
 
 These margins now bound only defaults, and are fitted to two boxes: see [defaults.md](defaults.md). Larger stored defaults
-[need more](bug-uneven-stored-defaults.md).
+[need more](bugs/uneven-stored-defaults.md).

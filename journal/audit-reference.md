@@ -2,7 +2,7 @@
 
 ## Volt-var response
 
-The audit no longer has this exemption: see [the fix](bug-volt-var-moves-other-phase.md).
+The audit no longer has this exemption: see [the fix](bugs/volt-var-moves-other-phase.md).
 
 Seven of 13 failing seeds had standard curves on a three-phase cell of one to six homes. One load of 3 to 7 kW unbalanced the cell.
 Its inverters then supplied or absorbed reactive power, which moved another phase through the neutral. An envelope bounds active
@@ -36,7 +36,7 @@ Rejected:
 
 ## A feeder that load alone overloads
 
-The audit [no longer allows this](bug-audit-loosened.md).
+The audit [no longer allows this](bugs/audit-loosened.md).
 
 In seed 7201245, load alone took a feeder to 133.8% of its rating. Homes on another phase covered their own load. That lowered the
 loaded phases through the neutral, so the same load drew more current: 134.6%. The audit already allowed that for a cell's branches.
@@ -50,7 +50,7 @@ now lowers the other phases' ratings, and a cell does not absorb if its feeder's
 
 ## The response that readings can have seen
 
-The live box [takes only the strongest again](bug-audit-loosened.md).
+The live box [takes only the strongest again](bugs/audit-loosened.md).
 
 The live box took each inverter's strongest absorption of the last 12 to 24 s, as the case most favourable to the controller. On three
 phases it is the worst case for another phase. It failed 8110113 and 8110159 (`--no-reserve`) on absorption that had ended before the

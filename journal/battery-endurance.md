@@ -20,7 +20,7 @@ may sell what the API states. Astronomy would need the site's position, and woul
 Real holds then showed what fixed envelopes hide: morning congestion excludes batteries, and 90% of the capacity at
 08:00 lasted 4,870 of 7,200 s. With a profile of the admitted share it lasts. [The results of 0.3.0](results-0.3.0.md#tracking)
 have the counts. The second day's one miss is 2 hours downward at 19:00, where 90% lasts 5,570 s.
-[Capacity was overstated](bug-capacity-overstated.md) has the causes and their fix.
+[Capacity was overstated](bugs/capacity-overstated.md) has the causes and their fix.
 
 ## Recovery energy
 

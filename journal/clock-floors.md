@@ -27,7 +27,7 @@ A restore's decision now says that it has skipped.
 
 **A gap in model versions** meant lost versions to a cell, which then charged every home its ratings. It now also compares the content.
 
-**Ids.** [With 31 bits](bug-restore-after-recover.md), no rule covers every history. An ordinary re-formation jumps to T / 2, and a known
+**Ids.** [With 31 bits](bugs/restore-after-recover.md), no rule covers every history. An ordinary re-formation jumps to T / 2, and a known
 loss to T, so the first known loss is safe for 30 million new elements. Within N seconds of one, a second loss can repeat ids if the lost
 changes added over N elements. Before, `recover` covered that, and a later restore repeated its ids for 28 hours whatever it had added.
 
@@ -40,7 +40,7 @@ and 10,000 wait 2.8 hours, on a default of zero. The half rate also continued fr
 | a random or cyclic block of ids | a repeat becomes unlikely, not impossible, and every retired range must be stored |
 | wait after every re-formation too | it covers an unnoticed loss, but a first start looks the same: a new cluster would wait 33 minutes to add 1,000 homes. Not built; the guarantees state that case |
 
-**Checksums.** A gateway echoes the checksum of each id, which replaces [the logged false ids](bug-false-id-stops-cluster.md) and the
+**Checksums.** A gateway echoes the checksum of each id, which replaces [the logged false ids](bugs/false-id-stops-cluster.md) and the
 dispatcher's wait for a gateway. The cluster id is not in it: the leases of a replaced cluster are live too. For a gateway without checksums:
 
 | option | verdict |

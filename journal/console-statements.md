@@ -25,7 +25,7 @@ to any other client. That run never reached zero: it stayed near 880 kW, about t
 console said so. Holding zero against a script was rejected, because the plant would alternate between two targets.
 
 On realistic `town` with no fault, a zero target metered a steady +250 to +360 kW, so Stop never finished. For a time the console
-allowed 1% of the baseline for that. [Its cause](bug-zero-target-meters-change.md) is now known, and the tolerance is 2 W per home again.
+allowed 1% of the baseline for that. [Its cause](bugs/zero-target-meters-change.md) is now known, and the tolerance is 2 W per home again.
 
 ## Reloads
 

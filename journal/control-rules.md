@@ -217,7 +217,7 @@ copies of a row, the fullest counts. An element that moved between shards has a 
 The cell charges a lease until its expiry plus `clock_allowance_s` plus `settle_s`, whatever happens to
 the gateway. A control releases older leases sooner only when all of these hold:
 
-- The client has responded that it started, and has [received](bug-default-response-lost.md) the default of that lease.
+- The client has responded that it started, and has [received](bugs/default-response-lost.md) the default of that lease.
 - A reading taken at least `settle_s` later is inside its limits or a later control's, within 50 W.
 - It ends no sooner than a control from before the gateway's start could. The client might resume that one.
 
@@ -234,7 +234,7 @@ capacity.
 
 Polled homes take the slow part of a target through caps on solar generation and EV charging. A home keeps a
 cap until its next poll, so the dispatcher gives them only what the newest target needs beyond 90% of the direct
-homes' offers. They [no longer get a pro rata part](bug-polled-cap-outlives-target.md).
+homes' offers. They [no longer get a pro rata part](bugs/polled-cap-outlives-target.md).
 
 | step | rule |
 | --- | --- |

@@ -34,7 +34,7 @@ the other 29 procedures passed. Refusing every such addition would pass both, un
 to every installation.
 
 That step is narrower than an addition: it gives a reading type that the usage point already has a second mRID. The gateway
-now refuses only that, and only if another device uses the mRID. All 30 procedures pass. It [accepts the change](bug-shared-mrids-refused.md)
+now refuses only that, and only if another device uses the mRID. All 30 procedures pass. It [accepts the change](bugs/shared-mrids-refused.md)
 if the mRID is already shared, or its other user changed to it too.
 
 ## Requests per poll

@@ -3,7 +3,7 @@
 ## The problem
 
 A cell head averaged estimated powers between samples. That average ended with the head, so a neighbouring sample stood in
-for about 12 s at each failover or model change. With changing targets, `dispatched_wh` was [12 to 18% off](bug-history-loses-averages-at-new-head.md).
+for about 12 s at each failover or model change. With changing targets, `dispatched_wh` was [12 to 18% off](bugs/history-loses-averages-at-new-head.md).
 An outage lost its energy, a load between two polls was never seen, and a moved cell counted twice or not at all for some seconds.
 The new shard's seconds were even blended into a row that a client had read as `complete`.
 

@@ -96,7 +96,7 @@ shortfall would cost nothing.
 
 ## One looser rule
 
-This rule was [later removed](bug-audit-loosened.md).
+This rule was [later removed](bugs/audit-loosened.md).
 
 At 18:30, `cre21` and `smr8` had 36 overload findings, all on branches that load alone overloads, such as 130.2% against
 129.0%. No device added power through them. Import elsewhere lowered the voltage, so the same load drew more current. Only

@@ -1,6 +1,6 @@
 # Drains in the dispatcher's log
 
-**Problem.** Drain flags were a last-writer-wins register on wall clocks. [Each node checked the flags that it could hear](bug-concurrent-drains.md),
+**Problem.** Drain flags were a last-writer-wins register on wall clocks. [Each node checked the flags that it could hear](bugs/concurrent-drains.md),
 so two halves of a partition each drained two of six nodes, and no drain ended.
 
 | option | verdict |

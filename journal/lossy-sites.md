@@ -17,7 +17,7 @@ With eight at a time, storing two copies of that takes 42 s.
 
 A partition between two sites, which both still reach the third, disturbs about six intervals,
 three times as many as the loss of a whole site. It recurs when the partition heals.
-[An attempt to fix it](bug-site-partition-moves-replicas.md) failed.
+[An attempt to fix it](bugs/site-partition-moves-replicas.md) failed.
 
 Unresolved: without faults, 2.2 million leases in 80 of 120 shards lapsed within 20 s of the activation.
 A rehearsal with 30,000 homes on loopback had no unforced lapse. Every head restarts at once, and a slow home's

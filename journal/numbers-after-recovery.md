@@ -23,7 +23,7 @@ it, every restart with one empty disk would have stepped. The dispatcher logs ea
 follows a recovered head that died at once still sees the gap and skips sequences. Gateways are believed
 once per process, which covers the loss of every disk.
 
-**Left open.** The loss of every disk has [its own entry](bug-old-disks.md). A group with no
+**Left open.** The loss of every disk has [its own entry](bugs/old-disks.md). A group with no
 survivor needs its old node ids back: after a restart no node knows where that group had moved, so
 forming it elsewhere could create it twice.
 

@@ -16,7 +16,7 @@ Removing polled homes from the audit's feasible range would have hidden it.
 The slow part is the *least* target of a poll interval, not a mean, which would keep caps after the target had
 reversed. A first version had no other bound. When -80 MW fell to -5, direct homes could offset only 21 of 29 MW.
 That is unavoidable for power that the target needed, so only the optional part was bounded. That part has
-[since been removed](bug-polled-cap-outlives-target.md).
+[since been removed](bugs/polled-cap-outlives-target.md).
 
 ## Which homes
 

@@ -520,15 +520,15 @@ once its record was large. Both elections that failed `heads_are_stable` in run 
 
 | # | run | failure | state |
 | --- | --- | --- | --- |
-| 39 | 1 | Twice as many rounds as polls, and a preparation that kept restarting | [fixed](bug-limit-starts-a-round-in-every-shard.md) |
-| 40 | 1 | In the model change, some shards waited 30 s for a round while others had one every 5 s | [fixed](bug-overload-lapses-leases.md) |
-| 41 | 1 | History writers and fleets grew | [fixed](bug-memory-is-not-returned.md) |
-| 42 | 3 | `model apply` starved the nodes | [fixed](bug-compilation-starves-nodes.md) |
-| 43 | 5 | A shard had no round beside a dead gateway | [fixed](bug-dead-gateway-stops-rounds-of-a-busy-head.md) |
-| 44 | 5 | Heads moved with no fault | [fixed](bug-recurring-step-deposes-heads.md) |
+| 39 | 1 | Twice as many rounds as polls, and a preparation that kept restarting | [fixed](bugs/limit-starts-a-round-in-every-shard.md) |
+| 40 | 1 | In the model change, some shards waited 30 s for a round while others had one every 5 s | [fixed](bugs/overload-lapses-leases.md) |
+| 41 | 1 | History writers and fleets grew | [fixed](bugs/memory-is-not-returned.md) |
+| 42 | 3 | `model apply` starved the nodes | [fixed](bugs/compilation-starves-nodes.md) |
+| 43 | 5 | A shard had no round beside a dead gateway | [fixed](bugs/dead-gateway-stops-rounds-of-a-busy-head.md) |
+| 44 | 5 | Heads moved with no fault | [fixed](bugs/recurring-step-deposes-heads.md) |
 | 45 | 4 | A partition began 7 s after another node's pause. One node then headed 11 shards, and all moved to one other | **open:** three nodes have no margin for that |
 | 46 | 3 to 5, 7 | After a node's loss in a preparation, a report or two lack over a tenth of the cells | **open** |
-| 47 | 1 | Just after an outage, `metered_net_export_mw` counted 195 MW for offline homes whose defaults allow 135 | [fixed](bug-offline-homes-get-others-leases.md) |
+| 47 | 1 | Just after an outage, `metered_net_export_mw` counted 195 MW for offline homes whose defaults allow 135 | [fixed](bugs/offline-homes-get-others-leases.md) |
 
 ### A check that was wrong
 

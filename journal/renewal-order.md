@@ -35,7 +35,7 @@ of any timing moves it by tens. Other code changed between the three groups of r
 | with the polls, and no pause at risk | not run, not run, 258 | 0, not run | 0 | 0, not run |
 
 The order alone halves the lapses after a gateway's return, and gains nothing elsewhere. It does not replace the rule that
-[a round just before a model switch](bug-activation-loses-the-newest-round.md) does not count, as a prototype had suggested.
+[a round just before a model switch](bugs/activation-loses-the-newest-round.md) does not count, as a prototype had suggested.
 The kept design lapses 4, 0 and 26 in a model change at 1.9, 2 and 2.1 times the capacity. When that rule was added, none lapsed there.
 
 ## Growth

@@ -53,7 +53,7 @@ the old incarnation, and then one with the new. The voters never fall below half
 4. It commits the return to majority quorums, and serves.
 
 **No voter to spare.** When only the smallest majority has been reachable for 2 s, or as soon as a site
-is lost, the head demotes the others to learners and *seals* the group. [With a spare voter](bug-pause-beside-dead-replica.md) it
+is lost, the head demotes the others to learners and *seals* the group. [With a spare voter](bugs/pause-beside-dead-replica.md) it
 does so after 10 s. Every commit is then on an undamaged voter, so the voters' nodes re-form without the learners, after a crash, a power loss or a lost disk.
 When a learner returns, the head unseals the group and then promotes it.
 

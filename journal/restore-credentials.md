@@ -5,7 +5,7 @@ copy has the same bytes whether or not a revocation followed, so no rule can tel
 
 | option | verdict |
 | --- | --- |
-| copy each change into every backup's `latest/`, and merge the copies by time and lineage (0.5.0) | fails open for a moved copy. It took 239 lines, made backups mutable, and let a [trial restore](bug-trial-restore-credentials.md) change the real one |
+| copy each change into every backup's `latest/`, and merge the copies by time and lineage (0.5.0) | fails open for a moved copy. It took 239 lines, made backups mutable, and let a [trial restore](bugs/trial-restore-credentials.md) change the real one |
 | new tokens, and a higher generation for each gateway | a revoked node's certificate stays valid, and the lost cluster may have issued that generation |
 | **the operator's directory, or else new tokens and a new authority** | chosen, in 70 lines. Every earlier credential is void, including those of hosts that the backup does not know |
 | also omit the secrets from backups | rejected: a backup is often the only second copy of the authority's key |
@@ -15,4 +15,4 @@ copy has the same bytes whether or not a revocation followed, so no rule can tel
 **Outdated copies.** The merge also repaired a `--data-dir` that was older than the backup. That is now refused, by comparing hosts,
 revocations and rotations. A copy that is newer than the backup but older than a revocation cannot be recognised.
 
-This replaces [the first fix](bug-restore-undoes-revocations.md).
+This replaces [the first fix](bugs/restore-undoes-revocations.md).

@@ -24,13 +24,13 @@ but does not prove it. "Later" means a run that is 48 s longer.
 | --- | --- | --- | --- |
 | voltage | a volt-var response that its gateway cannot disable | 17000011, 17000965, 17002955, 17003211, 17003264, 17004258, 17004644, 17004963 | Each passes with `fixed_volt_var_fraction = 0`. In 17004963, only the worst case of the envelopes was found beyond the limit, which ends the run |
 | rating | the same | 17000907 | It passes with `fixed_volt_var_fraction = 0` |
-| voltage | [an unread load](bug-zero-limit-with-unread-load.md) | 17002437 | Load alone gives 1.0691 pu, and devices in two other cells take that to 1.0713, for a limit of 1.07. It has no volt-var response, and passes with `voltage_error_pu = 0` or `meter_gain_error = 0` |
-| rating | [three overloaded conductors](bug-export-beside-three-overloaded-conductors.md) | 17004810 | 5 s after a model change, a round permits 134.3% on a branch that load alone takes to 133.4%. It has the ideal field and no volt-var response. Without the model change, it only misses its target |
+| voltage | [an unread load](bugs/zero-limit-with-unread-load.md) | 17002437 | Load alone gives 1.0691 pu, and devices in two other cells take that to 1.0713, for a limit of 1.07. It has no volt-var response, and passes with `voltage_error_pu = 0` or `meter_gain_error = 0` |
+| rating | [three overloaded conductors](bugs/export-beside-three-overloaded-conductors.md) | 17004810 | 5 s after a model change, a round permits 134.3% on a branch that load alone takes to 133.4%. It has the ideal field and no volt-var response. Without the model change, it only misses its target |
 | headroom | the computed headroom omits old defaults while they are being lowered | 17000051 | Homes hold 21.0 kW, and the last computed headroom is 20.3 kW, after which the feeder publishes nothing for 26 s. It passes without its changes of defaults |
-| exception | [a stopped head logs a sample](bug-stopped-head-logs-a-sample.md) | 17000565 | Fixed by 3a3d5133, and passes now |
-| false reports | [rebooted homes stay offline](bug-reboot-and-lower-limits-in-reports.md) | 17003286 | Seven reports in a row, with -10.6 kW for -2.0. It passes without the reboot |
+| exception | [a stopped head logs a sample](bugs/stopped-head-logs-a-sample.md) | 17000565 | Fixed by 3a3d5133, and passes now |
+| false reports | [rebooted homes stay offline](bugs/reboot-and-lower-limits-in-reports.md) | 17003286 | Seven reports in a row, with -10.6 kW for -2.0. It passes without the reboot |
 | unavailable cell | polled homes return slowly | 17003513, 17004539 | Homes poll every 16 s. Each passes later, and with no polled homes |
-| target | a cell [withdraws its offers](bug-dispatch-ends-relief.md) beside an undervoltage | 17000749, 17000861, 17000930, 17001067, 17001496, 17002128, 17002232, 17002308, 17003891, 17004848 | Downward offers are withdrawn in the last 16 s. Each passes without the withdrawal, and then ends at 0.89 to 0.95 pu |
+| target | a cell [withdraws its offers](bugs/dispatch-ends-relief.md) beside an undervoltage | 17000749, 17000861, 17000930, 17001067, 17001496, 17002128, 17002232, 17002308, 17003891, 17004848 | Downward offers are withdrawn in the last 16 s. Each passes without the withdrawal, and then ends at 0.89 to 0.95 pu |
 | target | polled homes together with a model change | 17000204, 17000717, 17000826, 17000986, 17000997, 17001395, 17001405, 17001465, 17001585, 17002077, 17003308, 17003976 | Each passes later, with no polled homes, and with no model change |
 | target | polled homes | 17002081, 17002188, 17004932 | Each passes later, and with no polled homes |
 | target | polled homes; mechanism not traced | 17003431 | It overshoots: -12.1 kW for -11, and still -11.2 later. It passes with no polled homes |
@@ -53,7 +53,7 @@ Each row is one run of `python -m checks.promises`, on 8 to 12 cores of a busy m
 
 | options | commit | checks passed | failures |
 | --- | --- | --- | --- |
-| `--preset town --seed 9401` | 12d04f2c | 48 of 50 | the shortfall of five reports [exceeds their range](bug-baseline-during-cut.md); `expected_mw` has a median error of 11.1%, for a limit of 10% |
+| `--preset town --seed 9401` | 12d04f2c | 48 of 50 | the shortfall of five reports [exceeds their range](bugs/baseline-during-cut.md); `expected_mw` has a median error of 11.1%, for a limit of 10% |
 | the same | 4eb2ce5d | 48 of 50 | that shortfall, in three reports; one `delivered_mw` of -0.76 MW for a true 8.45, which was not traced |
 | `--preset town --short --seed 9402` | ae029442 | 43 of 44 | a median error of 17.8% |
 | `--preset ruvela --short --nodes 6 --seed 8111` | ae029442 | 42 of 44 | a median error of 10.5%; no report reached most cells for 12 s after a node's loss in a model change |

@@ -7,9 +7,9 @@ Of 7,200 fresh seeds, 28 had a voltage, rating, headroom or lease failure. Most 
 | --- | --- | --- |
 | 7201349 | A cell's residual was charged as a new grant, and outlived a derate's deadline. | It caps the released grants, and expires with them. |
 | 8032464 | A default that moved between cells counted in both under a derate. | It counts only once it fits the feeder's total. |
-| 8031022 | A model change ignored that a cell is charged at least its default grant. | Open in 0.4.0, and [fixed since](bug-default-grant-at-activation.md). Checking that charge blocked a change under a 1% derate. |
+| 8031022 | A model change ignored that a cell is charged at least its default grant. | Open in 0.4.0, and [fixed since](bugs/default-grant-at-activation.md). Checking that charge blocked a change under a 1% derate. |
 | 8120866 | A new model covered slow leases and old defaults separately. | It covers each home's larger one. |
-| 8052485 | A home got its first generator with a default of zero, on an unchanged network. | Open in 0.4.0, and [fixed since](bug-first-generator-default.md). Waiting for the negative default blocked a change in the realistic field. |
+| 8052485 | A home got its first generator with a default of zero, on an unchanged network. | Open in 0.4.0, and [fixed since](bugs/first-generator-default.md). Waiting for the negative default blocked a change in the realistic field. |
 | 8030877 | A new head's first grant assumed no load. | Growth checks the MV ratings in the present state. |
 | 8120052 | After a 44 s outage, lapsed homes got their inherited limits beside an exceeded row. | For a lapsed home that is growth. |
 | 8052539 | At 0.62 pu, a neighbour's effect was three times the linear one. | The least room shrinks to zero from 0.2 to 0.4 pu beyond a limit. |

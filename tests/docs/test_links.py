@@ -2,7 +2,7 @@ import re
 from pathlib import Path
 
 REPOSITORY = Path(__file__).parents[2]
-PAGE_DIRECTORIES = (".", "benchmarks", "docs", "journal")
+PAGE_DIRECTORIES = (".", "benchmarks", "docs", "journal", "journal/bugs")
 
 
 def read_prose(page):
