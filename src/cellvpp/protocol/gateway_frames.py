@@ -111,8 +111,7 @@ class HomeRegister(GatewayFrame, frozen=True):
     solar_w: PerHome
     # The default export limit of a home that has no stored default: 0, or negative. Absent: all 0.
     initial_export_w: OptionalPerHome = None
-    # Only if the gateway has polled homes:
-    polled_timing: LeaseClass | None = None
+    polled_timing: LeaseClass | None = None  # only if the gateway has polled homes
     nominal_voltage_v: Annotated[Float32Array | None, "cells"] = None
     # 1: while the home keeps a volt-var curve, its default is de-energised, also before any lease.
     has_unsafe_curve: Annotated[UInt8Array | None, "homes"] = None

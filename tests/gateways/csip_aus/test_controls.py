@@ -219,8 +219,8 @@ def test_dispatch_is_confirmed_as_zero_and_the_net_export_is_metered(gateway):
     )
     (acknowledgement,) = gateway.uplink.receive_frame(0, frame, gateway.now_s)
     assert acknowledgement.confirmed_w.tolist() == [0, NO_ANSWER, NO_ANSWER]
-    assert not gateway.uplink.pop_due_readings(gateway.now_s + 2)
-    ((_, reading),) = gateway.uplink.pop_due_readings(gateway.now_s + 3)
+    assert not gateway.uplink.pop_due_frames(gateway.now_s + 2)
+    ((_, reading),) = gateway.uplink.pop_due_frames(gateway.now_s + 3)
     assert (reading.sequence, reading.change_w[0], reading.net_export_w[0]) == (8, 0, 1000)
 
 

@@ -35,6 +35,10 @@ class RegisterSender:
         is_text = np.arange(names.itemsize) < name_lengths[:, None]
         initial_export_w = self._model.cells.signed_defaults_w[EXPORT, gateway.homes].clip(max=0)
         has_unsafe_curve = self._model.has_unsafe_curve[gateway.homes].astype(np.uint8)
+        supplies = self._model.grid.supplies
+        default_v = self._model.tiers.planning.nominal_voltage_v
+        cells = np.arange(len(shard.cells))[gateway.cells]
+        nominal_v = [supplies.get_nominal_voltage_v(cell, default_v) for cell in cells]
         frame = HomeRegister(
             *gateway.header,
             settle_s=context.timing.margins.settle_s,
@@ -48,15 +52,10 @@ class RegisterSender:
                 for name in ("lease_class", "battery_w", "battery_wh", "ev_charger_w", "solar_w")
             },
             initial_export_w=initial_export_w if initial_export_w.any() else None,
+            nominal_voltage_v=np.array(nominal_v, np.float32),
             has_unsafe_curve=has_unsafe_curve if has_unsafe_curve.any() else None,
         )
         if register.is_polled[gateway.homes].any():
-            supplies = self._model.grid.supplies
-            default_v = self._model.tiers.planning.nominal_voltage_v
-            cells = np.arange(len(shard.cells))[gateway.cells]
-            nominal_v = np.array(
-                [supplies.get_nominal_voltage_v(cell, default_v) for cell in cells], np.float32
-            )
-            frame = replace(frame, polled_timing=context.timing.polled, nominal_voltage_v=nominal_v)
+            frame = replace(frame, polled_timing=context.timing.polled)
         context.send_to_gateway(gateway.id, frame)
         self._sent_s[gateway.id] = context.now_s

@@ -1,11 +1,11 @@
 """One row per home: its newest lease from the cluster, and its newest report from its client."""
 
-from itertools import pairwise
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.gateways.registers import list_home_names
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int64Array
@@ -105,11 +105,6 @@ def find_block_readings(rows: NDArray[np.void] | np.void, start_s: Any, end_s: A
     return np.asarray((start_s < span_s[..., 1]) & (span_s[..., 0] <= end_s))
 
 
-def _list_names(register: HomeRegister) -> list[str]:
-    spans = pairwise([0, *register.name_lengths.cumsum().tolist()])
-    return [register.names[start:stop].decode() for start, stop in spans]
-
-
 class HomeTable:
     """A home keeps its row across shards and model versions."""
 
@@ -135,7 +130,7 @@ class HomeTable:
         default_w[indices] = np.where(has_round, default_w[indices], initial_w)
         flags = register.has_unsafe_curve
         self.rows["has_unsafe_curve"][indices] = False if flags is None else flags
-        names = _list_names(register)
+        names = list_home_names(register)
         for index, name, lease_class in zip(indices, names, register.lease_class, strict=True):
             if register.model_version < self._version_by_name.get(name, 0):
                 continue
@@ -166,7 +161,7 @@ class HomeTable:
 
     def remove_register(self, register: HomeRegister) -> None:
         """Forget the names that no register newer than `register` has."""
-        for name in _list_names(register):
+        for name in list_home_names(register):
             if self._version_by_name.get(name) == register.model_version:
                 del self._version_by_name[name]
                 self.index_by_name.pop(name, None)

@@ -4,12 +4,10 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable
 from contextlib import closing
-from typing import Any, Final
+from typing import Final
 
-from cellvpp.deployment.announced_nodes import AnnouncedNodes
-from cellvpp.deployment.endpoints import load_endpoint
+from cellvpp.gateways.connections import NodeConnections
 from cellvpp.gateways.csip_aus.access import ClientTableFile
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
 from cellvpp.gateways.csip_aus.controls import ControlIssuer
@@ -20,73 +18,17 @@ from cellvpp.gateways.csip_aus.resources import Resources
 from cellvpp.gateways.csip_aus.server import HttpServer
 from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.uplink import Uplink
-from cellvpp.protocol.gateway_frames import HeadFrame, HomeRegister
-from cellvpp.protocol.model_frames import ShardList, ShardQuery
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import defer_info_records
 from cellvpp.runtime.process.tuning import tune_interpreter
-from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
-from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
+from cellvpp.runtime.transport.transport import Transport
 
-METER_CHECK_INTERVAL_S: Final = 0.05
+LEASE_CHECK_INTERVAL_S: Final = 0.05
 CLIENT_TABLE_CHECK_INTERVAL_S: Final = 1.0
-SHARD_QUERY_INTERVAL_S: Final = 4.0
 FIRST_LEASE_TIMEOUT_S: Final = 20.0
 WARNING_INTERVAL_S: Final = 60.0
 
 _logger = logging.getLogger(__name__)
-
-
-class NodeConnections:
-    """Connects an `Uplink` to every node."""
-
-    def __init__(
-        self, directory: GatewayDirectory, uplink: Uplink, on_register: Callable[[], None]
-    ) -> None:
-        config = directory.cluster.load_config()
-        self._uplink, self._on_register = uplink, on_register
-        self._announced_nodes = AnnouncedNodes(directory.cluster, config, directory.peer)
-        endpoint = load_endpoint(directory.cluster, config, directory.peer)
-        addresses = [*endpoint.dial_addresses, *self._announced_nodes.addresses.values()]
-        self._transport = Transport(
-            endpoint._replace(dial_addresses=addresses),
-            self,
-            {"node": HeadFrame | NodeAddress | ShardList},
-            {"node": is_bulk_frame},
-        )
-
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._transport.run())
-            tasks.create_task(self._announced_nodes.store_changes())
-            tasks.create_task(self._query_shards())
-            while True:
-                await asyncio.sleep(METER_CHECK_INTERVAL_S)
-                for node_id, frame in self._uplink.pop_due_readings(read_monotonic_s()):
-                    self._transport.send_messages(Peer("node", node_id), [frame])
-
-    def handle_message(self, peer: Peer, message: Any) -> None:
-        if isinstance(message, NodeAddress):
-            self._transport.dial_node(message)
-            self._announced_nodes.add_node(message)
-        elif isinstance(message, ShardList):
-            self._uplink.receive_shard_list(message, read_monotonic_s())
-        elif replies := self._uplink.receive_frame(peer.id, message, read_monotonic_s()):
-            self._transport.send_messages(peer, replies)
-        elif isinstance(message, HomeRegister):
-            self._on_register()
-
-    def handle_connect(self, hello: Hello) -> None:
-        """Heads poll, so a gateway has nothing to announce."""
-
-    def handle_disconnect(self, peer: Peer) -> None:
-        """Leases expire by time alone."""
-
-    async def _query_shards(self) -> None:
-        while True:
-            await asyncio.sleep(SHARD_QUERY_INTERVAL_S)
-            for peer in self._transport.list_peers():
-                self._transport.send_messages(peer, [ShardQuery()])
 
 
 async def serve_gateway(
@@ -133,13 +75,13 @@ async def wait_for_leases(
         if clock() >= warning_s:
             _logger.warning("not serving: no head has sent a register with polled homes")
             warning_s = clock() + WARNING_INTERVAL_S
-        await asyncio.sleep(METER_CHECK_INTERVAL_S)
+        await asyncio.sleep(LEASE_CHECK_INTERVAL_S)
     deadline_s = clock() + FIRST_LEASE_TIMEOUT_S
     # No control is issued within the first second, which the previous process may have used.
     while (now_s := clock()) < deadline_s and (
         now_s < started_s + 1 or states.count_unleased_homes(now_s)
     ):
-        await asyncio.sleep(METER_CHECK_INTERVAL_S)
+        await asyncio.sleep(LEASE_CHECK_INTERVAL_S)
 
 
 async def _reload_client_table(table: ClientTableFile, registry: Registry) -> None:

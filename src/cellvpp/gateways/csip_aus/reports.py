@@ -3,7 +3,6 @@
 from typing import Any, Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cellvpp.gateways.csip_aus.evidence import (
     ENERGISE_MODE,
@@ -18,6 +17,7 @@ from cellvpp.gateways.csip_aus.ramps import (
     compute_peak_limits_w,
     get_followed_limits_w,
 )
+from cellvpp.gateways.registers import RegisterOrder, encode_values
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.numerics.arrays import (
@@ -51,27 +51,12 @@ from cellvpp.protocol.gateway_frames import (
 _MAX_AGE_S: Final = 86_400
 
 
-class ShardRegister:
-    """The array orders of one shard in one model version."""
+class ShardRegister(RegisterOrder):
+    """Adds the row index of each home."""
 
     def __init__(self, frame: HomeRegister, homes: HomeTable, now_s: float) -> None:
-        self.frame = frame
-        self.header = (frame.gateway, frame.shard, frame.model_version)
+        super().__init__(frame)
         self.indices = homes.add_register(frame, now_s)
-        self.home_cell = np.arange(len(frame.cell_ids)).repeat(frame.home_counts)
-        nominal_v = frame.nominal_voltage_v
-        self.nominal_voltage_v = np.nan if nominal_v is None else nominal_v[self.home_cell]
-        kinds, device_homes = np.nonzero([frame.battery_w, frame.ev_charger_w, frame.solar_w])
-        order = self.home_cell[device_homes].argsort(kind="stable")
-        self.devices = (kinds[order], device_homes[order])  # indexes a (kinds, homes) array
-        self.lengths = {
-            "cells": len(frame.cell_ids),
-            "homes": len(frame.home_ids),
-            "devices": len(order),
-        }
-
-    def sum_by_cell(self, values: NDArray[Any]) -> Int32Array:
-        return _encode_values(np.bincount(self.home_cell, np.nan_to_num(values)))
 
 
 class ShardReport:
@@ -154,27 +139,27 @@ class ShardReport:
             settled_sequence=settled_id.astype(np.int32),
             default_export_w=default_export_w,
             default_import_w=default_import_w,
-            load_w=_encode_values(np.where(self._has_load, self._load_w, np.nan)),
+            load_w=encode_values(np.where(self._has_load, self._load_w, np.nan)),
             voltage_mpu=voltage_mpu,
-            preferred_w=_encode_values(preferred_w),
-            minimum_w=_encode_values(np.minimum(offered_w, 0)),
-            maximum_w=_encode_values(np.maximum(offered_w, 0)),
+            preferred_w=encode_values(preferred_w),
+            minimum_w=encode_values(np.minimum(offered_w, 0)),
+            maximum_w=encode_values(np.maximum(offered_w, 0)),
             stored_wh=no_energy_wh,
             storable_wh=no_energy_wh,
-            reading_age_ms=_encode_values(self._age_ms),
-            measured_w=_encode_values(measured_w[register.devices]),
-            net_export_w=_encode_values(rows["site_export_w"]),
-            net_export_var=_encode_values(rows["site_export_var"]),
+            reading_age_ms=encode_values(self._age_ms),
+            measured_w=encode_values(measured_w[register.devices]),
+            net_export_w=encode_values(rows["site_export_w"]),
+            net_export_var=encode_values(rows["site_export_var"]),
             capabilities=capabilities,
-            fetch_age_ms=_encode_values(1000 * (token.time_s - fetched_s)),
-            fetched_duration_ms=_encode_values(
+            fetch_age_ms=encode_values(1000 * (token.time_s - fetched_s)),
+            fetched_duration_ms=encode_values(
                 1000 * (rows["started_expiry_s"] - fetched_s).clip(0)
             ),
             export_limit_w=export_w,
             import_limit_w=import_w,
             import_limit_includes_load=np.ones(len(rows), np.uint8),
             needs_defaults=self._needs_defaults(lease_id),
-            estimated_load_w=_encode_values(np.where(self._has_load, np.nan, self._load_w)),
+            estimated_load_w=encode_values(np.where(self._has_load, np.nan, self._load_w)),
             opposite_voltage_mpu=opposite_voltage_mpu,
             default_is_energised=is_energised.astype(np.uint8),
             net_export_ws=np.where(has_counter, counter_ws, UNKNOWN).astype(np.int32),
@@ -195,7 +180,7 @@ class ShardReport:
             if not np.isnan(span_ms).all():
                 limits_w = self._rows["served_block_limits_w"][:, slot]
                 limits_w = np.where(np.isnan(span_ms), UNKNOWN, limits_w)
-                arrays = *_encode_values(span_ms).T.copy(), *limits_w.T.copy()
+                arrays = *encode_values(span_ms).T.copy(), *limits_w.T.copy()
                 fields |= dict(zip(names[:4], arrays, strict=True))
         return fields
 
@@ -230,7 +215,7 @@ class ShardReport:
         lowest_v = np.fmin(self._rows["lowest_voltage_v"], highest_v)  # older records have none
         voltages_pu = np.stack([highest_v, lowest_v]) / self._register.nominal_voltage_v
         is_low = voltages_pu.mean(axis=0) < 1
-        return _encode_values(1000 * np.where(is_low, voltages_pu[::-1], voltages_pu))
+        return encode_values(1000 * np.where(is_low, voltages_pu[::-1], voltages_pu))
 
     def _needs_defaults(self, lease_id: LeaseId) -> bool:
         """Whether a row's default may differ from the ledger's without the head noticing.
@@ -274,8 +259,3 @@ class ShardReport:
         is_solar_limited &= ~(rows["is_disconnected"] & may_generate)
         may_lease = rows["faults"] & (home_faults.UNKNOWN_LIMITS | home_faults.DISABLED_LIMIT) == 0
         return is_solar_limited & may_lease, (-self._site_w >= import_limit_w) & may_lease
-
-
-def _encode_values(values: NDArray[Any]) -> Int32Array:
-    """Round to int32. NaN and values outside its range become `UNKNOWN`."""
-    return np.where(np.abs(values) < 2**31 - 1, np.rint(values), UNKNOWN).astype(np.int32)
