@@ -224,11 +224,8 @@ class ControlNode:
                 self.frame_queue.submit_frame(key, Priority.RENEWAL - is_urgent, deliver, group)
             case MeterReading(sequence=None) if now_s < self._next_reading_s.get(key, now_s):
                 self.frame_queue.submit_frame(key, Priority.METER_FEEDBACK, deliver)
-            case Acknowledgement() if self._may_defer(frame):
-                self.frame_queue.enqueue_frame(key, Priority.METER_FEEDBACK, deliver)
             case Acknowledgement():
-                self.frame_queue.discard_frame(key)  # this one repeats all of its answers
-                deliver()
+                self._submit_acknowledgement(frame, key, deliver)
             case _:
                 self._next_reading_s[key] = now_s + _MIN_READING_GAP_S
                 deliver()
@@ -319,10 +316,18 @@ class ControlNode:
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
 
-    def _may_defer(self, frame: Acknowledgement) -> bool:
+    def _submit_acknowledgement(
+        self, frame: Acknowledgement, key: Hashable, deliver: Callable[[], None]
+    ) -> None:
         head = self.get_head(self.settings.topology.shards[frame.shard].cell_group)
-        is_awaited = isinstance(head, CellHead) and head.dispatch.is_answer_awaited(frame)
-        return self._scheduler.is_renewal_late and not is_awaited
+        sequence = frame.lease_id.sequence
+        loop = head.dispatches.find_loop(sequence) if isinstance(head, CellHead) else None
+        key = key, loop and loop.scope.resource
+        if self._scheduler.is_renewal_late and not (loop and loop.is_answer_awaited(frame)):
+            self.frame_queue.enqueue_frame(key, Priority.METER_FEEDBACK, deliver)
+        else:
+            self.frame_queue.discard_frame(key)  # this one repeats all of its answers
+            deliver()
 
     def _deliver_frame(self, frame: FieldFrame) -> None:
         shard = self.settings.topology.shards[frame.shard]

@@ -59,6 +59,8 @@ class ShareLink:
         present: BoolArray,
         share_w: Int64Array,
         terms: PlanTerms,
+        resource: str,
+        members: BoolArray | None,
     ) -> None:
         if request := self._get_newest_request():
             margins = self._context.timing.margins
@@ -73,6 +75,8 @@ class ShareLink:
                     present,
                     share_w,
                     terms,
+                    resource,
+                    members,
                 )
             )
 

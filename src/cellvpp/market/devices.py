@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.numerics.arrays import KIND_COUNT, Int32Array
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array
 from cellvpp.numerics.compiler import kernel
 
 
@@ -22,6 +22,10 @@ class DeviceRanges(NamedTuple):
     preferred_w: Int32Array
     minimum_w: Int32Array
     maximum_w: Int32Array
+
+
+def expand_to_devices(table: DeviceTable, cell_flags: BoolArray) -> BoolArray:
+    return cell_flags.repeat(np.diff(table.band_start[::KIND_COUNT]))
 
 
 @kernel

@@ -42,6 +42,7 @@ class PlanTerms(NamedTuple):
     retired_deferred_w: int = 0
     # The other shards' irradiance, active chargers, default export, and spread of irradiance.
     surroundings: tuple[float, ...] | None = None
+    home_count: int = 0  # of the resource in all shards; 0 for the whole plant
 
 
 def compute_offset_w(target_w: int, fallback_w: int, low_w: int, high_w: int) -> int:

@@ -117,15 +117,18 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     accepted_at: datetime | None = None  # by the head's wall clock; only 0.5.0 stored it
     has_prompt_answers: bool = False  # homes have answered an earlier dispatch in time
     command: CommandTerms | None = None  # 0.5.0 stored none
+    resource: str = DEFAULT_RESOURCE
+    members: BoolArray | None = None  # (cells,) those of `resource`; None for all
 
 
 class AcceptedRevision(Entry, frozen=True, tag=14):
-    """New commands for the newest dispatch. No home is sent them before this commits."""
+    """New commands for a resource's newest dispatch. No home gets them before this commits."""
 
     sequence: int
     revision: int
     band_w: Int32Array  # (cells, kinds)
     command: CommandTerms | None = None  # 0.5.0 stored none
+    resource: str = DEFAULT_RESOURCE
 
 
 class TrackingState(Entry, frozen=True, tag=15):
@@ -143,10 +146,13 @@ class TrackingState(Entry, frozen=True, tag=15):
     samples: Float64Array | None = None  # see `PlantObserver.describe_samples`
     probe_remaining_s: float = -math.inf
     answer_samples: dict[int, tuple[int, int, float]] = {}  # an `AnswerSample` by gateway id
+    resource: str = DEFAULT_RESOURCE
 
 
 class OpenLoop(Entry, frozen=True, tag=17):
     """Discards the `TrackingState`, because the field is exact or has answered in time."""
+
+    resource: str = DEFAULT_RESOURCE
 
 
 class UnresponsiveDevices(Entry, frozen=True, tag=16):
@@ -439,6 +445,16 @@ DispatcherEntry = (
 )
 
 
+class DispatchLog(msgspec.Struct):
+    """What a cell group has logged of one resource's dispatches."""
+
+    members: BoolArray | None = None  # (cells,) those of the resource; None for all
+    sequence: int = 0  # of its newest dispatch
+    shares: AcceptedShares | None = None  # of that dispatch, until another resource claims a cell
+    commands: list[tuple[CommandTerms, Int32Array]] = []  # each with its `band_w`; oldest first
+    tracking: TrackingState | None = None
+
+
 class CellSnapshot(msgspec.Struct, frozen=True):
     """The only part of a cell group's snapshot."""
 
@@ -449,7 +465,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     limit_table: LimitTable = LimitTable()
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
-    tracking: TrackingState | None = None
+    tracking: TrackingState | None = None  # `dispatch_logs` replaces it, and `commands`
     unresponsive: UnresponsiveDevices | None = None
     energy: EnergyDigest | None = None
     peak_sunlight: float = 1.0
@@ -460,6 +476,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     commands: list[tuple[CommandTerms, Int32Array]] | None = None  # None from 0.5.0 and earlier
     homes: HomeEvidence | None = None
     blocks: AcceptedBlocks | None = None
+    dispatch_logs: dict[str, DispatchLog] | None = None  # by resource
+    history_resources: list[str] = []  # of the newest elements of `history`
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

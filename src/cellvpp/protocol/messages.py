@@ -32,7 +32,7 @@ from cellvpp.protocol.log_time import LogClockQuery, LogClockReply
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
-from cellvpp.protocol.schedule import BlockOffers, BlockPart, BlockPeriod
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, BlockOffers, BlockPart, BlockPeriod
 
 # Columns of `Metering.power_w`.
 METERED_CHANGE: Final = 0  # from the baseline
@@ -103,6 +103,8 @@ class Shares(HeadMessage, frozen=True):
     present: BoolArray
     share_w: Int64Array
     terms: PlanTerms = PlanTerms()
+    resource: str = DEFAULT_RESOURCE
+    members: BoolArray | None = None  # the rows of `resource`, reachable or not; None for all
 
 
 class Outcome(HeadMessage, frozen=True):
@@ -123,6 +125,7 @@ class Metering(HeadMessage, frozen=True):
     sequence: int
     present: BoolArray
     power_w: Int64Array  # (rows, 5) with the METERED columns
+    resource: str = DEFAULT_RESOURCE  # of the dispatch; the rows of other resources are not valid
 
 
 class ChangeSeries(HeadMessage, frozen=True):
@@ -136,13 +139,14 @@ class ChangeSeries(HeadMessage, frozen=True):
 
 
 class MeteredBaseline(HeadMessage, frozen=True):
-    """A shard's present baseline by its meters. While it learns, it sends one a second."""
+    """A resource's present baseline in a shard, by its meters. Sent each second while it learns."""
 
     shard: int
     baseline_w: int
     slope_w_per_s: float
     response_s: float  # in which the shard achieves half of a change in its shares
     acceleration_w_per_s2: float = 0.0
+    members: BoolArray | None = None  # (feeders,) those in `baseline_w`; None for all
 
 
 class ShareReceipt(HeadMessage, frozen=True):

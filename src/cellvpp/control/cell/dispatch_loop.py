@@ -1,4 +1,4 @@
-"""The dispatch loop of a shard's cells, which is the critical path and does no voltage math.
+"""The dispatch loop of one resource's cells in a shard: the critical path, without voltage math.
 
     shares -> commit (accepted) -> setpoints to homes -> acknowledgements -> outcome to feeders
 
@@ -6,19 +6,23 @@ New shares, new offers and an overdue target each lead to a *correction*, by the
 head resumes the logged dispatch with its first offers, until the expiry that the log clock proves.
 """
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking.division import Command
 from cellvpp.control.cell.tracking.tracker import Tracker
+from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.log_clock import Instant
 from cellvpp.control.host.shedding import Priority
@@ -29,7 +33,7 @@ from cellvpp.market.setpoints import sum_clipped_w
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
-from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CommandTerms
+from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CommandTerms, DispatchLog
 from cellvpp.protocol.forecast import create_delivery
 from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
@@ -42,6 +46,7 @@ from cellvpp.protocol.messages import Outcome, ShareQuery, ShareReceipt, Shares
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval, so that the reading precedes the next
 _ANSWER_POINT: Final = 0.8  # of `retry_s`, so that an outcome precedes the dispatcher's retry
+_RECENT_SEQUENCE_COUNT: Final = 16  # of the dispatches whose readings may still arrive
 _PULSE_DELAY_S: Final = 0.25  # by which homes end a pulse late on average, at a control step
 
 
@@ -78,30 +83,58 @@ class DispatchLoop:
         self,
         context: HeadContext,
         state: CellState,
+        log: DispatchLog,
         shard: Shard,
+        scope: ResourceScope,
         telemetry: TelemetryStore,
         offering: CellOffering,
         monitor: GatewayMonitor,
         tracker: Tracker,
         poll_gateway: Callable[[Gateway], None],
+        send_metering: Callable[[int, dict[int, MeterReading]], None],
     ) -> None:
+        """`log` is the resource's with the cells of `scope`, which `state` may not have yet."""
         self._context, self._state, self._shard = context, state, shard
         self._telemetry, self._offering = telemetry, offering
-        self._monitor, self._tracker, self._poll_gateway = monitor, tracker, poll_gateway
-        self._proposed_sequence = state.last_sequence
+        self._monitor, self.tracker, self._poll_gateway = monitor, tracker, poll_gateway
+        self.scope, self._first_log, self.proposed_sequence = scope, log, log.sequence
+        self.sequences = deque([log.sequence], _RECENT_SEQUENCE_COUNT)
+        self._meters = MeterCollector(
+            context, len(scope.gateway_ids), context.timing.retry_s, send_metering
+        )
         self.active: ActiveDispatch | None = None
         self._shares_due_s = -np.inf
         self._is_resuming = False
         self._deferred_shares: Shares | None = None  # the newest that arrived while it was
         self._previous_answers: tuple[int, Int32Array] | None = None  # with their sequence
 
+    @property
+    def _log(self) -> DispatchLog:
+        log = self._state.dispatch_logs.get(self.scope.resource)
+        is_current = log and (
+            log.sequence > self._first_log.sequence or self.scope.has_members(log.members)
+        )
+        return log if log and is_current else self._first_log
+
+    def describe_log(self) -> DispatchLog:
+        """Return the log as a successor of this loop must see it."""
+        log = self._log
+        shares = log.shares if log.sequence == self.proposed_sequence else None
+        return replace(
+            log, members=self.scope.members, sequence=self.proposed_sequence, shares=shares
+        )
+
+    def close(self) -> None:
+        self._context.close()
+
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
-        if deadlines is None or message.sequence < self._proposed_sequence:
+        if deadlines is None or message.sequence < self.proposed_sequence:
             return
         self._offering.record.weather.surroundings[:] = message.terms.surroundings or np.nan
-        accepted, active = self._state.shares, self.active
-        if message.sequence > self._proposed_sequence:
+        self.tracker.resource_home_count = message.terms.home_count
+        accepted, active = self._log.shares, self.active
+        if message.sequence > self.proposed_sequence:
             self._accept_shares(message, deadlines)
         elif active and active.shares.sequence == message.sequence:
             if (
@@ -125,7 +158,7 @@ class DispatchLoop:
             self._send_receipt(active)
 
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
-        active, tracker = self.active, self._tracker
+        active, tracker = self.active, self.tracker
         if not active or frame.lease_id != active.lease_id or gateway.id not in active.is_final:
             return
         if active.is_final[gateway.id] is None:
@@ -135,7 +168,9 @@ class DispatchLoop:
             tracker.record_answers(gateway, frame.confirmed_w, active.started_s)
         may_answer = active.addressed & tracker.find_slow_cells(frame.is_final)
         expiry_s = active.deadlines.expiry_s
-        self._offering.record.record_answers(gateway, frame.confirmed_w, may_answer, expiry_s)
+        self._offering.record.record_answers(
+            gateway, frame.confirmed_w, may_answer, expiry_s, self.scope
+        )
         self._send_outcome(active)
         self._send_receipt(active)
         if frame.is_final and self._offering.record.record_missed_setpoints(gateway):
@@ -152,12 +187,13 @@ class DispatchLoop:
         """Correct if the offers no longer fit the setpoints, or allow more of the share."""
         if active := self.get_unexpired_dispatch():
             offering, goal_w = self._offering, self._compute_goal_w(active)
-            error_w = sum_clipped_w(offering.setpoints_w, offering.flexibility.device_w)
+            setpoints_w = self.scope.mask_devices(offering.setpoints_w)
+            error_w = sum_clipped_w(setpoints_w, offering.flexibility.device_w)
             if is_material_change(
-                error_w + abs(goal_w - active.goal_w), goal_w, len(self._shard.homes)
+                error_w + abs(goal_w - active.goal_w), goal_w, self.scope.home_count
             ):
                 self._correct_setpoints(active, error_w)
-        elif not self.active and (shares := self._state.shares) and shares.command:
+        elif not self.active and (shares := self._log.shares) and shares.command:
             now_s, timing = self._context.now_s, self._context.timing
             left_s = (self._convert_logged_expiry().earliest_s - now_s) / timing.margins.rate_ratio
             if left_s > timing.retry_s and self._offering.is_offering.any():
@@ -175,9 +211,14 @@ class DispatchLoop:
             if is_due or self._context.now_s >= self._shares_due_s:
                 self._correct_setpoints(active)
 
-    def compare_reading(self, gateway: Gateway, frame: MeterReading) -> None:
+    def handle_reading(self, gateway: Gateway, frame: MeterReading, sequence: int) -> None:
+        if self._is_reading_due(sequence):
+            self._meters.add(sequence, gateway.id, frame)
+            self._compare_reading(gateway, frame)
+
+    def _compare_reading(self, gateway: Gateway, frame: MeterReading) -> None:
         """Let the tracker compare the reading that concludes a dispatch with its answers."""
-        active, tracker = self.active, self._tracker
+        active, tracker = self.active, self.tracker
         if tracker.is_learning:
             return
         if active and active.shares.sequence == frame.sequence:
@@ -186,11 +227,11 @@ class DispatchLoop:
             # The gateway read the meters just before it applied the newer dispatch.
             tracker.compare_reading(gateway, frame, previous[1][gateway.homes])
 
-    def is_reading_due(self, sequence: int) -> bool:
+    def _is_reading_due(self, sequence: int) -> bool:
         """An early reading would end the collection before the other gateways' readings arrive."""
         active = self.active
-        if sequence != self._state.last_sequence:
-            return sequence < self._state.last_sequence
+        if sequence != self._log.sequence:
+            return sequence < self._log.sequence
         if active is None or active.shares.sequence != sequence:
             return False
         return self._context.now_s >= active.reading_due_s
@@ -199,12 +240,8 @@ class DispatchLoop:
         active = self.active
         return active if active and self._context.now_s < active.deadlines.expiry_s else None
 
-    def may_have_inherited_setpoints(self) -> bool:
-        """Homes follow the previous head's setpoints until those expire or are replaced."""
-        return not self.active and self._context.now_s < self._convert_logged_expiry().latest_s
-
     def has_inherited_setpoints(self) -> bool:
-        """As `may_have_inherited_setpoints`, by their expected expiry."""
+        """Homes follow the previous head's setpoints until their expected expiry, or new ones."""
         return not self.active and self._context.now_s < self._convert_logged_expiry().expected_s
 
     def list_answers_w(self, homes: Selection) -> Int32Array:
@@ -214,14 +251,15 @@ class DispatchLoop:
         return np.where(has_answer, commands.held_w[homes], NO_ANSWER)
 
     def _accept_shares(self, message: Shares, deadlines: Deadlines) -> None:
-        self._proposed_sequence = message.sequence
+        self.proposed_sequence = message.sequence
+        self.sequences.append(message.sequence)
         self._expect_shares(message.terms)
         context, share_w = self._context, (message.share_w * message.present).astype(np.int32)
-        self._tracker.record_share(total_w := int(share_w.sum()))
+        self.tracker.record_share(total_w := int(share_w.sum()))
         due_s = self._compute_due_s(
             message.terms, context.now_s + context.timing.dispatch_interval_s
         )
-        command = self._tracker.plan_command(total_w, message.present, due_s, deadlines.expiry_s)
+        command = self.tracker.plan_command(total_w, message.present, due_s, deadlines.expiry_s)
         time, duration_s = context.create_log_time(), deadlines.expiry_s - context.now_s
         terms = CommandTerms(
             time, duration_s, message.present, total_w, 0, message.terms.correction, command.pulse
@@ -232,8 +270,10 @@ class DispatchLoop:
             share_w,
             terms=message.terms,
             band_w=command.band_w,
-            has_prompt_answers=self._tracker.has_prompt_answers,
+            has_prompt_answers=self.tracker.has_prompt_answers,
             command=terms,
+            resource=self.scope.resource,
+            members=self.scope.members,
         )
 
         def send_shares() -> None:
@@ -247,12 +287,12 @@ class DispatchLoop:
         self, shares: AcceptedShares, started_s: float, deadlines: Deadlines
     ) -> None:
         """Send the share of the newest logged command, planned for the present offers."""
-        logged = self._state.commands
-        if self._is_resuming or shares.sequence != self._proposed_sequence or not logged:
+        logged = self._log.commands
+        if self._is_resuming or shares.sequence != self.proposed_sequence or not logged:
             return
         active = self._create_dispatch(shares, logged[-1][0], started_s, deadlines)
         due_s = self._compute_due_s(shares.terms, active.end_s)
-        command = self._tracker.plan_command(
+        command = self.tracker.plan_command(
             active.goal_w, active.addressed, due_s, deadlines.expiry_s
         )
 
@@ -285,7 +325,7 @@ class DispatchLoop:
     def _start_dispatch(self, active: ActiveDispatch, command: Command) -> None:
         if self._context.now_s > active.deadlines.start_s:
             return
-        if self.active and not self._tracker.is_learning:
+        if self.active and not self.tracker.is_learning:
             self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
         self.active, active.started_s = active, self._context.now_s
         self._send_commands(active, command)
@@ -299,13 +339,14 @@ class DispatchLoop:
             *(active.addressed, active.share_w, active.stranded_w, active.correction),
             command.pulse,
         )
-        return AcceptedRevision(active.shares.sequence, revision, command.band_w, terms)
+        sequence = active.shares.sequence
+        return AcceptedRevision(sequence, revision, command.band_w, terms, self.scope.resource)
 
     def _convert_logged_expiry(self) -> Instant:
         """Return the expiry of the newest logged command."""
-        if not self._state.commands:
+        if not self._log.commands:
             return Instant(-np.inf, -np.inf, -np.inf)
-        terms, _ = self._state.commands[-1]
+        terms, _ = self._log.commands[-1]
         return self._context.convert_log_time(terms.logged_at).add_duration(terms.duration_s)
 
     def _restart_dispatch(
@@ -316,10 +357,10 @@ class DispatchLoop:
             return
         context, goal_w = self._context, self._compute_goal_w(active)
         self._expect_shares(message.terms)
-        self._tracker.record_share(active.share_w)
+        self.tracker.record_share(active.share_w)
         interval_s = context.timing.dispatch_interval_s
         due_s = self._compute_due_s(message.terms, context.now_s + interval_s)
-        command = self._tracker.plan_command(goal_w, active.addressed, due_s, deadlines.expiry_s)
+        command = self.tracker.plan_command(goal_w, active.addressed, due_s, deadlines.expiry_s)
 
         def send_revision() -> None:
             active.revision, active.is_committing = entry.revision, False
@@ -339,7 +380,7 @@ class DispatchLoop:
         context.commit(entry, send_revision)
 
     def _may_revise(self, active: ActiveDispatch) -> bool:
-        is_newest = active.shares.sequence == self._proposed_sequence
+        is_newest = active.shares.sequence == self.proposed_sequence
         return is_newest and not active.is_committing and active.revision + 1 < REVISION_COUNT
 
     def _apply_correction(self, message: Shares) -> None:
@@ -347,7 +388,7 @@ class DispatchLoop:
         if active and active.shares.sequence == key[0] and active.correction < key[1]:
             active.correction, active.addressed = message.terms.correction, message.present
             active.share_w = int(message.share_w @ message.present)
-            active.stranded_w = self._offering.estimator.sum_stranded_w(active.deadlines.expiry_s)
+            active.stranded_w = self._sum_stranded_w(active)
             self._expect_shares(message.terms)
             active.is_receipt_due = True
             self._correct_setpoints(active)
@@ -365,11 +406,14 @@ class DispatchLoop:
     def _compute_goal_w(self, active: ActiveDispatch) -> int:
         """A home that has stopped offering may still follow its setpoints, which are not moved."""
         offering, share_w = self._offering, active.share_w
-        stranded_w = offering.estimator.sum_stranded_w(active.deadlines.expiry_s)
+        stranded_w = self._sum_stranded_w(active)
         goal_w = min(
             max(share_w + active.stranded_w - stranded_w, min(share_w, 0)), max(share_w, 0)
         )
         return clip_to_offers(goal_w, offering.offers.available_w[active.addressed])
+
+    def _sum_stranded_w(self, active: ActiveDispatch) -> int:
+        return self._offering.estimator.sum_stranded_w(active.deadlines.expiry_s, self.scope.homes)
 
     def _correct_setpoints(self, active: ActiveDispatch, clipped_w: int = 0) -> None:
         """Plan new commands. If they or `clipped_w` are material, log them and then send them."""
@@ -379,11 +423,11 @@ class DispatchLoop:
         next_target_s = active.sent_s + timing.dispatch_interval_s + timing.report_cutoff_s
         if context.is_shed(Priority.METER_FEEDBACK) and context.now_s < next_target_s:
             return
-        tracker, goal_w = self._tracker, self._compute_goal_w(active)
+        tracker, goal_w = self.tracker, self._compute_goal_w(active)
         due_s = self._compute_due_s(active.shares.terms, active.end_s)
         command = tracker.plan_command(goal_w, active.addressed, due_s, active.deadlines.expiry_s)
         change_w = clipped_w + tracker.compute_step_w(command)
-        if not is_material_change(change_w, goal_w, len(self._shard.homes)):
+        if not is_material_change(change_w, goal_w, self.scope.home_count):
             return
         inputs = active.correction, self._offering.offered_s
 
@@ -399,11 +443,17 @@ class DispatchLoop:
         self._context.commit(entry, send_revision)
 
     def _send_commands(self, active: ActiveDispatch, command: Command) -> None:
-        context, tracker, expiry_s = self._context, self._tracker, active.deadlines.expiry_s
-        self._offering.replace_setpoints(command, active.addressed, expiry_s, tracker.is_learning)
+        context, tracker, expiry_s = self._context, self.tracker, active.deadlines.expiry_s
+        self._offering.replace_setpoints(
+            command, self.scope, active.addressed, expiry_s, tracker.is_learning
+        )
         self._offering.record.record_setpoints_id(active.lease_id, active.addressed)
         active.sent_s, requests = context.now_s, self._telemetry.list_requests()
-        active.is_final = {gateway.id: None for gateway, _ in requests if gateway.is_responsive}
+        active.is_final = {
+            gateway.id: None
+            for gateway, _ in requests
+            if gateway.is_responsive and gateway.id in self.scope.gateway_ids
+        }
         active.pulse_s = command.pulse.duration_s - _PULSE_DELAY_S if command.pulse else 0.0
         self._send_frames(active, active.addressed, active.revision)
         tracker.record_command(command, active.addressed, expiry_s)
@@ -420,7 +470,8 @@ class DispatchLoop:
         deadline_s = active.sent_s + timing.report_cutoff_s - timing.retry_s / 2
         if active is not self.active or revision != active.revision or context.now_s >= deadline_s:
             return
-        pulse_w = self._offering.pulse_w
+        mask_devices, pulse_w = self.scope.mask_devices, self._offering.pulse_w
+        pulse_w = mask_devices(pulse_w) if active.pulse_s and pulse_w is not None else None
         for gateway, request in self._telemetry.list_requests():
             if active.is_final.get(gateway.id, True) is None:
                 if context.now_s > active.sent_s:
@@ -432,7 +483,7 @@ class DispatchLoop:
                     timing.margins.compute_duration_s(request, active.deadlines.expiry_s),
                     _METERING_POINT * timing.dispatch_interval_s,
                     addressed[gateway.cells].view(np.uint8),
-                    self._offering.setpoints_w[gateway.devices],
+                    mask_devices(self._offering.setpoints_w)[gateway.devices],
                     revision,
                     pulse_w=None if pulse_w is None else pulse_w[gateway.devices],
                     pulse_s=active.pulse_s,
@@ -476,11 +527,13 @@ class DispatchLoop:
             return
         active.is_outcome_due = False
         answers = offering.estimator.sum_answers(active.addressed)
-        self._tracker.record_late_answers(answers)
+        self.tracker.record_late_answers(answers)
         end_s = active.end_s
-        estimate = offering.estimator.estimate_unreachable(answers, context.now_s, end_s)
+        estimate = offering.estimator.estimate_unreachable(
+            answers, context.now_s, end_s, self.scope.homes
+        )
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
-        self._tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
+        self.tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
         if offering.polled:
             offering.polled.add_estimate(estimate, end_s)
         has_failed = (answers.reachable_count == 0) & (self._telemetry.home_counts > 0)

@@ -15,12 +15,12 @@ from cellvpp.control.cell.leasing.unlogged_defaults import charge_unlogged_defau
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.ranking import Ranker
 from cellvpp.control.cell.register_sender import RegisterSender
+from cellvpp.control.cell.resource_loops import ResourceLoops
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking.listing import list_unresponsive
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.cell.validation import FrameValidator
-from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.limits.scope import has_same_part
@@ -65,6 +65,7 @@ from cellvpp.protocol.requests import (
     RankElements,
     Refusal,
 )
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 
 class CellHead:
@@ -98,22 +99,13 @@ class CellHead:
             self.envelopes.alarms,
             lambda: self.envelopes.handle_poll(is_early=self._poller.is_early),
         )
-        self.tracker = Tracker(
-            context, state, model, self.telemetry, self.envelopes.offering, self._poller
-        )
-        self.dispatch: DispatchLoop = DispatchLoop(
-            context,
-            state,
-            shard,
-            self.telemetry,
-            self.envelopes.offering,
-            self._monitor,
-            self.tracker,
-            self._poller.poll_gateway,
+        self.dispatches: ResourceLoops = ResourceLoops(
+            *(context, state, model, self.telemetry, self.envelopes.offering),
+            *(self._monitor, self._poller, self._send_metering),
         )
         held_limits = HeldLimits(model, self.telemetry, self.envelopes)
         self._inspector = CellInspector(
-            context, model, self.telemetry, self.envelopes, self.dispatch, held_limits
+            context, model, self.telemetry, self.envelopes, self.dispatches, held_limits
         )
         self._history = HistoryRecorder(
             context,
@@ -127,9 +119,6 @@ class CellHead:
         )
         self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
-        self._meters = MeterCollector(
-            context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
-        )
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
         self._poller.needs_home_readings = True
@@ -137,12 +126,21 @@ class CellHead:
         self._poller.needs_device_readings |= self.envelopes.offering.polled is not None
         self._poller.start(shard.stagger)
 
+    @property
+    def dispatch(self) -> DispatchLoop:
+        """The loop of the default resource, which has all cells until another claims any."""
+        return self.dispatches.loops[DEFAULT_RESOURCE]
+
+    @property
+    def tracker(self) -> Tracker:
+        return self.dispatch.tracker
+
     def handle_message(self, message: RoleMessage) -> None:
         match message:
             case Shares():
-                self.dispatch.handle_shares(message)
+                self.dispatches.handle_shares(message)
             case ShareQuery():
-                self.dispatch.handle_query(message)
+                self.dispatches.handle_query(message)
             case PrepareCommand() | AbortCommand():
                 self.envelopes.preparation.handle_command(message)
             case LimitCommand():
@@ -242,17 +240,13 @@ class CellHead:
         self._monitor.record_frame(gateway)
         match frame:
             case Acknowledgement():
-                self.dispatch.handle_acknowledgement(gateway, frame)
+                self.dispatches.handle_acknowledgement(gateway, frame)
             case Telemetry():
                 self._handle_telemetry(gateway, frame)
             case RegisterRequest():
                 self._register_sender.send_register(gateway)
-            case MeterReading(sequence=None) if self.tracker.is_learning:
-                if self.tracker.record_reading(gateway, frame):
-                    self.dispatch.handle_feedback()
-            case MeterReading(sequence=int(sequence)) if self.dispatch.is_reading_due(sequence):
-                self._meters.add(sequence, gateway.id, frame)
-                self.dispatch.compare_reading(gateway, frame)
+            case MeterReading():
+                self.dispatches.handle_reading(gateway, frame)
             case ChangeNotice():
                 self._poller.record_changes(gateway, int(frame.changed_home_count.sum()))
 
@@ -273,15 +267,14 @@ class CellHead:
         return self.envelopes.limits.is_limiting or self.envelopes.anomalies.needs_readings()
 
     def _handle_offers(self) -> None:
-        self.tracker.record_offers()
-        if polled := self.envelopes.offering.polled:
-            polled.responses.direct_gains = self.tracker.observer.model.gains
-        self.dispatch.handle_new_offers()
-        self.envelopes.demand.solar_margin = self.tracker.compute_solar_margin()
+        self.dispatches.handle_new_offers()
+        self.envelopes.demand.solar_margin = self.dispatches.compute_solar_margin()
         self._history.record_round()
         self._changes.send_series()
 
-    def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
+    def _send_metering(
+        self, resource: str, sequence: int, readings: dict[int, MeterReading]
+    ) -> None:
         shard = self.model.shard
         present = np.ones(len(shard.cells), np.bool_)  # a cell without a reading has an estimate
         power_w = np.zeros((len(shard.cells), METERED_COLUMN_COUNT), np.int64)
@@ -301,5 +294,5 @@ class CellHead:
             self.context.now_s,
         )
         self.context.send_to_head(
-            Metering(shard.feeder_group, shard.id, sequence, present, power_w)
+            Metering(shard.feeder_group, shard.id, sequence, present, power_w, resource)
         )

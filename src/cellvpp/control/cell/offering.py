@@ -8,19 +8,31 @@ from cellvpp.control.cell.evidence.memory import EvidenceMemory
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
 from cellvpp.control.cell.polled.estimator import PolledEstimator
 from cellvpp.control.cell.polled.issuer import BlockIssuer
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.division import Command, divide_pulse
-from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import rotate_setpoints
-from cellvpp.market.flexibility import compute_flexibility, create_flexibility, scale_flexibility
+from cellvpp.market.devices import expand_to_devices
+from cellvpp.market.flexibility import (
+    HomeLimits,
+    compute_flexibility,
+    create_flexibility,
+    scale_flexibility,
+)
 from cellvpp.market.offers import create_offers, sum_spans
 from cellvpp.market.setpoints import divide_bands
-from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import (
+    EV_CHARGER,
+    KIND_COUNT,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
 from cellvpp.protocol.forecast import create_forecast
 from cellvpp.protocol.gateway_frames import PULSE_CONTROL
 
@@ -48,7 +60,7 @@ class CellOffering:
             self.polled = PolledEstimator(context, self.record, telemetry, register, terms, held)
             self.blocks = BlockIssuer(context, state, model, telemetry, self.polled)
         self.compliance = ComplianceMonitor(telemetry.table)
-        self.limit_steps = LimitSteps(~register.is_polled, context.timing.renewal_s)
+        self.limits: HomeLimits | None = None  # that the homes hold, as of `offers`
         self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
         self.flexibility = create_flexibility(telemetry.table)
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
@@ -59,7 +71,8 @@ class CellOffering:
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # in force
         self.pulse_w: Int32Array | None = None  # what devices follow before `setpoints_w`
-        self._setpoint_expiry_s = np.inf
+        self._setpoint_expiries_s = np.full(cell_count, np.inf)
+        self._has_pulse = np.zeros(cell_count, np.bool_)
 
     @property
     def is_offering(self) -> BoolArray:
@@ -73,9 +86,8 @@ class CellOffering:
     def update_offers(self, leases: SentLeases) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         telemetry, flexibility, now_s = self._telemetry, self.flexibility, self._context.now_s
-        if now_s >= self._setpoint_expiry_s:
-            self.setpoints_w, self._setpoint_expiry_s = np.zeros_like(self.setpoints_w), np.inf
-            self.pulse_w = None
+        if (is_expired := now_s >= self._setpoint_expiries_s).any():
+            self._store_setpoints(is_expired, np.zeros_like(self.setpoints_w), None, np.inf)
         if self.offered_s == -np.inf:
             self.memory.restore_evidence(leases)
         limits, offers = self.record.record_round(leases), create_offers(len(telemetry.home_counts))
@@ -84,9 +96,8 @@ class CellOffering:
         )
         if (is_reduced := self.offer_fractions < 1).any():
             scale_flexibility(telemetry.table, self.offer_fractions, flexibility, offers)
-        self.limit_steps.record_limits(limits, flexibility.baseline_w, now_s)
         self.compliance.choose_test_setpoints(flexibility, now_s)
-        self.offers, self.offered_s = offers, now_s
+        self.offers, self.limits, self.offered_s = offers, limits, now_s
         self.withdraw_unresponsive()
         self._endurance.update_offers(
             self.offers, flexibility, limits.is_offering, self.setpoints_w
@@ -109,9 +120,13 @@ class CellOffering:
         self._estimate_lease_age()
         self.memory.commit_round(flexibility.lapse_change_w)
 
-    def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
-        """Return the change that setpoints, if they are in force, or a block ask of each device."""
-        setpoints_w: Int32Array = self.setpoints_w[devices] * has_setpoints
+    def list_changes_w(self, devices: slice = np.s_[:]) -> Int32Array:
+        """Return the change that unexpired setpoints or a block ask of each device."""
+        setpoints_w: Int32Array = self.setpoints_w[devices]
+        if (is_expired := self._context.now_s >= self._setpoint_expiries_s).any():
+            setpoints_w = (
+                setpoints_w * expand_to_devices(self._telemetry.table, ~is_expired)[devices]
+            )
         return setpoints_w + self.polled.device_changes_w[devices] if self.polled else setpoints_w
 
     def list_least_setpoints_w(self) -> Int32Array:
@@ -124,9 +139,14 @@ class CellOffering:
         self.offers = self.compliance.withdraw_offers(powers, self.flexibility, self.offers)
 
     def replace_setpoints(
-        self, command: Command, is_addressed: BoolArray, expiry_s: float, has_real_chargers: bool
+        self,
+        command: Command,
+        scope: ResourceScope,
+        is_addressed: BoolArray,
+        expiry_s: float,
+        has_real_chargers: bool,
     ) -> None:
-        """Divide `command` among the devices."""
+        """Divide `command` among the devices of `scope`."""
         table, flexibility, band_w = self._telemetry.table, self.flexibility, command.band_w
         setpoints_w = divide_bands(
             band_w, self.offers.available_w, table.band_start, flexibility.device_w
@@ -134,16 +154,29 @@ class CellOffering:
         if has_real_chargers and band_w[:, EV_CHARGER].any():
             setpoints_w = rotate_setpoints(table, setpoints_w, flexibility, self.offered_s)
         self.compliance.add_test_setpoints(setpoints_w)
-        self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
-        self.pulse_w = None
+        pulse_w = None
         if command.pulse:
             excess_w = command.pulse.band_w - band_w
-            self.pulse_w = divide_pulse(
+            pulse_w = divide_pulse(
                 table, excess_w, setpoints_w, flexibility.device_w, self.has_pulses
             )
             # The range of a home that does not answer then covers both commands.
-            self.record.record_setpoints(self.pulse_w, is_addressed, expiry_s)
+            self.record.record_setpoints(pulse_w, is_addressed, expiry_s)
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
+        self._store_setpoints(scope.cells, setpoints_w, pulse_w, expiry_s)
+
+    def _store_setpoints(
+        self, cells: BoolArray, setpoints_w: Int32Array, pulse_w: Int32Array | None, expiry_s: float
+    ) -> None:
+        """Replace those of `cells`. The arrays are new, because the history keeps the old ones."""
+        self._setpoint_expiries_s[cells], self._has_pulse[cells] = expiry_s, pulse_w is not None
+        if not cells.all():
+            devices = expand_to_devices(self._telemetry.table, cells)
+            if self._has_pulse.any():
+                old_w = self.setpoints_w if self.pulse_w is None else self.pulse_w
+                pulse_w = np.where(devices, setpoints_w if pulse_w is None else pulse_w, old_w)
+            setpoints_w = np.where(devices, setpoints_w, self.setpoints_w)
+        self.setpoints_w, self.pulse_w = setpoints_w, pulse_w
 
     def _estimate_withheld_offers(self) -> None:
         """Sum what the offering devices would add to the offers without limits."""

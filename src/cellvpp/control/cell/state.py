@@ -3,9 +3,11 @@
 from collections import deque
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.cell.dispatch_logs import claim_cells, remap_log
 from cellvpp.control.cell.logged_evidence import HomeTable, LoggedCommands, append_command
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -28,7 +30,6 @@ from cellvpp.leases.image import (
 )
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import Shard
-from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedBlocks,
@@ -37,8 +38,8 @@ from cellvpp.protocol.entries import (
     ActivateModel,
     CellEntry,
     CellSnapshot,
-    CommandTerms,
     CurtailmentDigest,
+    DispatchLog,
     EnergyDigest,
     FrozenReadings,
     HeldBlocks,
@@ -54,6 +55,7 @@ from cellvpp.protocol.entries import (
     TrackingState,
     UnresponsiveDevices,
 )
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(CellSnapshot)
@@ -67,19 +69,25 @@ class CellState:
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.peak_sunlight = 0.0  # of the newest round
         self.sent_id: LeaseId | None = NO_LEASE_ID  # of the newest envelopes; 0.4.0 stored none
-        self.shares: AcceptedShares | None = None  # the newest
+        self.shares: AcceptedShares | None = None  # of the highest sequence
+        self.dispatch_logs = {DEFAULT_RESOURCE: DispatchLog()}  # by resource
         self.blocks: AcceptedBlocks | None = None
-        self.commands: LoggedCommands = []
         self.homes = HomeTable()
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
         self.frozen_readings: FrozenReadings | None = None
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
-        self.tracking: TrackingState | None = None
         self.unresponsive: UnresponsiveDevices | None = None
         self.sample_time: SampleTime | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
+        self.history_resources: deque[str] = deque(maxlen=HISTORY_LENGTH)  # of its newest elements
+
+    @property
+    def commands(self) -> LoggedCommands:
+        """Those of all resources. Each cell's are in order."""
+        logs = sorted(self.dispatch_logs.values(), key=lambda log: log.sequence)
+        return [command for log in logs for command in log.commands]
 
     @property
     def last_sequence(self) -> int:
@@ -98,12 +106,8 @@ class CellState:
                 self._apply_telemetry_record(record)
             case SampleTime() as sample_time:
                 self.sample_time = sample_time
-            case AcceptedShares(sequence) as shares:
-                if sequence <= self.last_sequence:
-                    raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
-                self.shares = shares
-                append_command(self.commands, shares)
-                self.history.append((sequence, int(shares.share_w.sum())))
+            case AcceptedShares() as shares:
+                self._accept_shares(shares)
             case entry if isinstance(entry, TrackingEntry):
                 self._apply_tracking_entry(entry)
             case entry if isinstance(entry, ModelEntry):
@@ -118,10 +122,10 @@ class CellState:
             list(self.history),
             curtailment=self.curtailment,
             limit_table=self.limit_table,
-            commands=self.commands,
+            dispatch_logs=self.dispatch_logs,
+            history_resources=list(self.history_resources),
             homes=self.homes.create_entry(),
             energy=self.energy,
-            tracking=self.tracking,
             unresponsive=self.unresponsive,
             model=self.model,
             home_count=self.ledger.limits.shape[1],
@@ -140,15 +144,20 @@ class CellState:
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.energy = snapshot.shares, snapshot.energy
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
-        self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
+        self.unresponsive = snapshot.unresponsive
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings = snapshot.frozen_readings
         self.blocks = snapshot.blocks
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
-        self.commands, self.homes = snapshot.commands or [], HomeTable()
+        self.history_resources = deque(snapshot.history_resources, maxlen=HISTORY_LENGTH)
+        log = DispatchLog(
+            None, self.last_sequence, self.shares, snapshot.commands or [], snapshot.tracking
+        )
         if self.shares and snapshot.commands is None:
-            append_command(self.commands, self.shares)
+            append_command(log.commands, self.shares)
+        self.dispatch_logs = snapshot.dispatch_logs or {DEFAULT_RESOURCE: log}
+        self.homes = HomeTable()
         if snapshot.homes:
             self.homes.apply_entry(snapshot.homes)
 
@@ -172,19 +181,37 @@ class CellState:
             case AcceptedBlocks():
                 self.blocks = digest
 
+    def _accept_shares(self, shares: AcceptedShares) -> None:
+        sequence, members, resource = shares.sequence, shares.members, shares.resource
+        for log in self.dispatch_logs.values():
+            is_shared = members is None or log.members is None or (members & log.members).any()
+            if is_shared and sequence <= log.sequence:
+                raise SafetyError(f"dispatch {sequence} logged after {log.sequence}")
+        own = self.dispatch_logs.get(resource)
+        if own is None or not np.array_equal(np.asarray(own.members), np.asarray(members)):
+            self.dispatch_logs = claim_cells(self.dispatch_logs, resource, members)
+        log = self.dispatch_logs[resource]
+        log.sequence, log.shares = sequence, shares
+        self.shares = shares if sequence > self.last_sequence else self.shares
+        append_command(log.commands, shares)
+        self.history.append((sequence, int(shares.share_w.sum())))
+        self.history_resources.append(resource)
+
     def _apply_tracking_entry(self, entry: TrackingEntry) -> None:
+        if isinstance(entry, UnresponsiveDevices):
+            self.unresponsive = entry
+            return
+        log = self.dispatch_logs.get(entry.resource) or DispatchLog()
         match entry:
-            case AcceptedRevision(sequence) if sequence != self.last_sequence:
-                raise SafetyError(f"dispatch {sequence} revised after {self.last_sequence}")
+            case AcceptedRevision(sequence) if sequence != log.sequence:
+                raise SafetyError(f"dispatch {sequence} revised after {log.sequence}")
             case AcceptedRevision():
-                append_command(self.commands, entry)
-            case TrackingState() as tracking:
-                self.tracking = tracking
+                append_command(log.commands, entry)
+            case TrackingState():
+                log.tracking = entry
             case OpenLoop():
-                self.tracking = None
-                self.shares = self.shares and replace(self.shares, has_prompt_answers=True)
-            case UnresponsiveDevices() as unresponsive:
-                self.unresponsive = unresponsive
+                log.tracking = None
+                log.shares = log.shares and replace(log.shares, has_prompt_answers=True)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         homes = find_old_positions(entry.old_ids.homes, entry.ids.homes)
@@ -201,10 +228,9 @@ class CellState:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
             self.shares = remap_shares(self.shares, cells, homes)
-        self.commands = [
-            (_remap_terms(terms, cells), remap_array(band_w, cells))
-            for terms, band_w in self.commands
-        ]
+        self.dispatch_logs = {
+            resource: remap_log(log, cells, homes) for resource, log in self.dispatch_logs.items()
+        }
         if self.blocks and (held := self.blocks.held):
             sums_w = (remap_array(each, cells) for each in (held.change_w, held.committed_w))
             self.blocks = replace(
@@ -212,8 +238,3 @@ class CellState:
             )
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
-
-
-def _remap_terms(terms: CommandTerms, old_cells: Int32Array) -> CommandTerms:
-    pulse = terms.pulse and terms.pulse._replace(band_w=remap_array(terms.pulse.band_w, old_cells))
-    return terms._replace(addressed=remap_array(terms.addressed, old_cells), pulse=pulse)

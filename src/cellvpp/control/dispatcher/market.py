@@ -157,7 +157,7 @@ class Market:
             )
             present = np.ones_like(share_w[feeders], np.bool_)
             self.links[shard].send_shares(
-                plan.sequence, deadlines, present, share_w[feeders], terms
+                plan.sequence, deadlines, present, share_w[feeders], terms, plan.resource, None
             )
 
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:

@@ -35,6 +35,7 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
+    Selection,
 )
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
@@ -92,7 +93,7 @@ class OfferTable:
         valid_until_s = offered_s + self._timing.offer_validity_s + summary.grace_s
         self._valid_until_s[children] = np.where(summary.present, valid_until_s, -np.inf)
 
-    def withdraw_offers(self, children: slice) -> None:
+    def withdraw_offers(self, children: Selection) -> None:
         """Treat `children` as unreachable until their next summary."""
         self._valid_until_s[children] = -np.inf
 
@@ -124,19 +125,25 @@ class OfferTable:
         return OfflineHomes(home_count, initial_count, returned_count, cohorts)
 
     def record_shares(
-        self, children: slice, share_w: Int64Array, expiry_s: float, now_s: float
+        self, children: Selection, share_w: Int64Array, expiry_s: float, now_s: float
     ) -> None:
         """Widen the ranges of `children` to the shares that were sent to them."""
         is_live = self._range_expiry_s[children] > now_s
         self._low_w[children] = np.minimum(self._low_w[children] * is_live, share_w)
         self._high_w[children] = np.maximum(self._high_w[children] * is_live, share_w)
-        self._range_expiry_s[children][share_w != 0] = expiry_s
+        self._range_expiry_s[children] = np.where(share_w, expiry_s, self._range_expiry_s[children])
         self._share_w[children] = share_w
 
     def complete_estimate(
-        self, estimate: Estimate, has_answered: BoolArray, end_s: float, expiry_s: float
+        self,
+        estimate: Estimate,
+        has_answered: BoolArray,
+        end_s: float,
+        expiry_s: float,
+        members: BoolArray | bool = True,
     ) -> None:
-        """Store the children's own rows of `estimate`, and fill in those that gave no outcome."""
+        """Store the `members`' own rows of `estimate`, and fill in those that gave no outcome."""
+        has_answered, is_silent = has_answered & members, ~has_answered & members
         setpoint_w = estimate.expected_w - estimate.fallback_w - estimate.polled_w
         # Of the earlier shares, only what the child's unreachable homes may hold stays in doubt.
         up_w, down_w = (estimate.common_w + estimate.independent_w).T[[UP, DOWN]]
@@ -150,12 +157,10 @@ class OfferTable:
         np.copyto(self._low_w, low_w, where=has_answered)
         np.copyto(self._high_w, high_w, where=has_answered)
         self._setpoint_expiry_s[has_answered] = self._range_expiry_s[has_answered] = expiry_s
-        if not has_answered.all():
-            holders, count = self._list_holders(~has_answered), int((~has_answered).sum())
-            copy_rows(
-                estimate, ~has_answered, estimate_holders(holders, count, self._timing, end_s)
-            )
-            is_late = ~has_answered & (self._setpoint_expiry_s > end_s)
+        if is_silent.any():
+            holders, count = self._list_holders(is_silent), int(is_silent.sum())
+            copy_rows(estimate, is_silent, estimate_holders(holders, count, self._timing, end_s))
+            is_late = is_silent & (self._setpoint_expiry_s > end_s)
             estimate.late_w[is_late] = self._late_w[is_late]
 
     def find_reachable(self, now_s: float) -> BoolArray:
@@ -182,11 +187,13 @@ class OfferTable:
     def get_available_w(self, now_s: float) -> Int64Array:
         return self._offers.available_w * self.find_reachable(now_s)[:, None, None]
 
-    def get_offers(self, now_s: float) -> Offers:
-        """An unreachable child offers nothing, and has no baseline once its lapse expires."""
-        if (is_reachable := self.find_reachable(now_s)).all():
+    def get_offers(self, now_s: float, members: BoolArray | bool = True) -> Offers:
+        """An unreachable child offers nothing, and has no baseline once its lapse expires.
+
+        Only the rows of `members` are valid, here and in `compute_forecast`.
+        """
+        if not (is_unreachable := ~self.find_reachable(now_s) & members).any():
             return self._offers
-        is_unreachable = ~is_reachable
         holders, count = self._list_holders(is_unreachable), int(is_unreachable.sum())
         is_counting = holders.expected_expiry_s + self._timing.baseline_memory_s > now_s
         is_known = np.bincount(holders.rows, is_counting, count) > 0
@@ -224,7 +231,11 @@ class OfferTable:
         return np.where(self._setpoint_expiry_s > now_s, self._setpoint_w, 0)
 
     def compute_forecast(
-        self, now_s: float, times_s: Float64Array, is_prediction: bool = False
+        self,
+        now_s: float,
+        times_s: Float64Array,
+        is_prediction: bool = False,
+        members: BoolArray | bool = True,
     ) -> Forecast:
         """Return the forecast at `times_s` that belongs to `get_offers(now_s)`.
 
@@ -239,7 +250,7 @@ class OfferTable:
             lambda values: values.take(steps) * (1 - weights) + values.take(steps + 1) * weights,
             self._forecast,
         )
-        if (is_unreachable := ~self.find_reachable(now_s)).any():
+        if (is_unreachable := ~self.find_reachable(now_s) & members).any():
             holders = self._list_holders(is_unreachable, is_prediction)
             count = int(is_unreachable.sum())
             estimate = forecast_holders(holders, count, self._timing, np.append(times_s, now_s))

@@ -24,6 +24,8 @@ class _Division(NamedTuple):
     addressed: BoolArray  # (cells,)
     share_w: Int64Array  # (cells,)
     terms: PlanTerms
+    resource: str
+    members: BoolArray | None  # (cells,)
 
 
 class DispatchLoop:
@@ -33,41 +35,61 @@ class DispatchLoop:
         index = context.topology.index
         self._context, self._shard = context, model.shard
         self._cell_start = model.grid.mv.connection_start
-        self._division: _Division | None = None
-        self._end_s = 0.0  # of its interval
+        self._divisions: dict[str, _Division] = {}  # by resource, the newest
+        self._ends_s: dict[str, float] = {}  # of their intervals
+        self._sequences = np.zeros(len(model.shard.feeders), np.int64)  # by feeder, the newest
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
         own_start = np.arange(len(model.shard.cells) + 1, dtype=np.int32)  # each cell is a child
         self.offers = OfferTable(index, index.get_positions(model.shard, "cells"), own_start)
 
     def handle_shares(self, message: Shares) -> None:
-        now_s, previous = self._context.now_s, self._division
-        deadlines = read_deadlines(self._context, message)
-        if deadlines is None or (previous and message.sequence < previous.sequence):
+        now_s, resource = self._context.now_s, message.resource
+        feeders = self.all_feeders if message.members is None else message.members
+        deadlines, previous = read_deadlines(self._context, message), self._divisions.get(resource)
+        if deadlines is None or message.sequence < self._sequences[feeders].max():
             return
+        self._sequences[feeders] = message.sequence
         if not previous or message.sequence > previous.sequence:
-            previous, self._end_s = None, now_s + self._context.timing.dispatch_interval_s
+            self._remove_old_divisions()
+            previous = None
+            self._ends_s[resource] = now_s + self._context.timing.dispatch_interval_s
+        members = feeders.repeat(np.diff(self._cell_start))
         if previous and message.terms.correction <= previous.terms.correction:
-            self._division = previous._replace(deadlines=deadlines)
-            self.offers.record_shares(slice(None), previous.share_w, deadlines.expiry_s, now_s)
+            division = previous._replace(deadlines=deadlines)
         else:
             available_w = self.offers.get_available_w(now_s)
-            share_w = clear_offers(message.share_w, available_w, self._cell_start)
-            self.offers.record_shares(slice(None), share_w, deadlines.expiry_s, now_s)
-            addressed = self.offers.find_available(now_s)
-            self._division = _Division(
-                message.sequence, deadlines, addressed, share_w, message.terms
+            division = _Division(
+                *(message.sequence, deadlines, self.offers.find_available(now_s) & members),
+                clear_offers(message.share_w, available_w, self._cell_start),
+                *(message.terms, resource, None if message.members is None else members),
             )
-        self.send_shares()
+        self._divisions[resource], cells = division, np.flatnonzero(members)
+        self.offers.record_shares(cells, division.share_w[cells], deadlines.expiry_s, now_s)
+        self._send_division(division)
 
     def send_shares(self) -> None:
-        if self._division and self._context.now_s < self._division.deadlines.start_s:
-            self.link.send_shares(*self._division)
+        for division in self._divisions.values():
+            self._send_division(division)
+
+    def count_resources(self) -> int:
+        return len(self._divisions)
+
+    def _send_division(self, division: _Division) -> None:
+        if self._context.now_s < division.deadlines.start_s:
+            self.link.send_shares(*division)
+
+    def _remove_old_divisions(self) -> None:
+        """Remove those that newer dispatches have replaced at all of their feeders."""
+        for resource, division in list(self._divisions.items()):
+            if division.sequence not in self._sequences:
+                del self._divisions[resource], self._ends_s[resource]
 
     def handle_outcome(self, message: Outcome) -> None:
-        division, present = self._division, message.present
-        if not division or message.sequence != division.sequence:
+        divisions = (each for each in self._divisions.values() if each.sequence == message.sequence)
+        if not (division := next(divisions, None)):
             return
+        present, members = message.present, division.members
         delivery = map_fields(lambda values: values * present, message.delivery)
         has_failed = division.addressed & (~present | (delivery.failed_cell_count > 0))
         delivery = delivery._replace(
@@ -75,7 +97,8 @@ class DispatchLoop:
             failed_cell_count=has_failed.astype(np.int64),
         )
         estimate = map_fields(np.copy, message.estimate)
-        self.offers.complete_estimate(estimate, present, self._end_s, division.deadlines.expiry_s)
+        times_s = self._ends_s[division.resource], division.deadlines.expiry_s
+        self.offers.complete_estimate(estimate, present, *times_s, members is None or members)
         self._context.send_to_head(
             Outcome(
                 *(DISPATCHER_GROUP, self._shard.id, message.sequence, self.all_feeders),

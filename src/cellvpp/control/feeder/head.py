@@ -50,7 +50,8 @@ class FeederHead:
         self._memory.restore_table(state.cells, state.baselines_w)
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
-        self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
+        # Two for each resource, as an old parent may not have logged them.
+        self._meterings: deque[Metering] = deque()
         self._outcome_due_s = np.inf  # a later outcome may miss the report
         self._offered_s = -np.inf  # when the cells computed their newest offers
         self._lease_age_s = self._grace_s = 0.0  # at that time
@@ -127,8 +128,10 @@ class FeederHead:
             offers = self.dispatch.offers.get_offers(self.context.now_s)
             power_w[is_cut, METERED_OFFLINE_LEASED] = -offers.unreachable_lapse_change_w[is_cut]
         power_w = sum_by_parent(power_w, self._cell_start)
-        metering = Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
+        metering = replace(message, group=DISPATCHER_GROUP, present=present, power_w=power_w)
         self._meterings.append(metering)
+        while len(self._meterings) > 2 * max(self.dispatch.count_resources(), 1):
+            self._meterings.popleft()
         self.context.send_to_head(metering)
 
     def _send_summary(self) -> None:

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import Final
+from typing import Any, Final, cast
 
 from msgspec.structs import replace
 
@@ -171,3 +171,30 @@ class HeadContext:
         if isinstance(message, Summary):
             self._scheduler.urgent_groups.discard(self.group)
         self._outbox.send_to_head(replace(message, model_version=self.topology.index.version))
+
+
+class ChildContext:
+    """The context of a part of a head. After `close`, none of its callbacks runs again."""
+
+    def __init__(self, parent: HeadContext) -> None:
+        self._parent, self._is_closed = parent, False
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._parent, name)
+
+    def commit(self, entry: Entry, on_commit: Callable[[], None]) -> None:
+        self._parent.commit(entry, partial(self._run_callback, on_commit))
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._parent.call_later(delay_s, partial(self._run_callback, callback))
+
+    def close(self) -> None:
+        self._is_closed = True
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        if not self._is_closed:
+            callback()
+
+
+def create_child_context(parent: HeadContext) -> HeadContext:
+    return cast("HeadContext", ChildContext(parent))

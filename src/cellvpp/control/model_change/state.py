@@ -74,7 +74,9 @@ def remap_shares(
     is_added = old_homes == ABSENT
     if shares.added_homes is not None:
         is_added |= np.isin(old_homes, shares.added_homes)
-    shares = remap_fields(shares, old_cells, "addressed", "share_w", "offered_w", "band_w")
+    shares = remap_fields(
+        shares, old_cells, "addressed", "share_w", "offered_w", "band_w", "members"
+    )
     return replace(shares, added_homes=np.flatnonzero(is_added).astype(np.int32))
 
 

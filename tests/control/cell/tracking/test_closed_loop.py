@@ -137,7 +137,7 @@ def test_learning_stops_once_the_links_are_fast():
     report = run.play_to_end().desk[-1].report
     assert report.expected_mw == -0.2
     assert report.expected_range_mw == pytest.approx((-0.2, -0.2), abs=0.006)
-    assert get_cell_head(run).state.tracking is None
+    assert get_cell_head(run).state.dispatch_logs["default"].tracking is None
 
 
 @pytest.mark.parametrize("factor", [0.5, 1, 2])

@@ -83,7 +83,7 @@ def test_range_holds_late_homes_whose_earlier_setpoints_have_expired(target_mw):
 
 def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     cluster = post_targets_over_slow_links()
-    tracker = cluster.list_heads(CELL_GROUP)[-1].dispatch._tracker
+    tracker = cluster.list_heads(CELL_GROUP)[-1].tracker
     tracker._answer_samples.clear()  # as after a failover, which keeps only the mean delay
     report = cluster.post_target(0.04)
     cluster.run_for(3.6)

@@ -139,18 +139,21 @@ class HomeEstimator:
         _sum_answers(home_start, record.evidence.commands, answers)
         return answers
 
-    def sum_stranded_w(self, expiry_s: float) -> int:
+    def sum_stranded_w(self, expiry_s: float, members: BoolArray) -> int:
         """Sum the setpoints until `expiry_s` that homes may hold although they no longer offer."""
-        commands, homes = self._record.evidence.commands, np.flatnonzero(~self._record.is_offering)
+        commands = self._record.evidence.commands
+        homes = np.flatnonzero(members > self._record.is_offering)
         homes = homes[commands.sent_expiry_s[homes] >= expiry_s]
         return int(commands.low_w[homes].sum() + commands.high_w[homes].sum())
 
-    def estimate_unreachable(self, answers: Answers, now_s: float, end_s: float) -> Estimate:
+    def estimate_unreachable(
+        self, answers: Answers, now_s: float, end_s: float, members: BoolArray | bool = True
+    ) -> Estimate:
         """A reachable home may lapse too, if it reports so or its leases arrive too late."""
         record, is_reachable = self._record, answers.is_reachable
         may_lapse = self._find_late_leases() | (record.evidence.readings.status == LAPSED)
         may_lapse |= self._find_expiring_before_poll(is_reachable, now_s, end_s)
-        is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s)
+        is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s) & members
         holders, _ = self._list_holders(is_listed, is_reachable, now_s)
         # A home that has timed out is offline, although no telemetry has said so yet.
         has_timed_out = record.evidence.commands.state[is_listed] == TIMED_OUT

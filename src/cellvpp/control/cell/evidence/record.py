@@ -9,6 +9,7 @@ from cellvpp.control.cell.evidence.lease_series import LeaseSeries
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.restarts import RestartEvents
 from cellvpp.control.cell.evidence.weather import Weather
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
@@ -123,12 +124,20 @@ class EvidenceRecord:
         self._sent_ids[is_addressed] = lease_id.pack()
 
     def record_answers(
-        self, gateway: Gateway, confirmed_w: Int32Array, may_answer: BoolArray, expiry_s: float
+        self,
+        gateway: Gateway,
+        confirmed_w: Int32Array,
+        may_answer: BoolArray,
+        expiry_s: float,
+        scope: ResourceScope,
     ) -> None:
         """In the cells `may_answer`, an offering home without an answer is only slow."""
         may_answer = self._telemetry.expand_to_homes(may_answer) & self.is_offering
+        homes = gateway.home_indices
+        if scope.members is not None:
+            homes, confirmed_w = homes[scope.homes[homes]], confirmed_w[scope.homes[homes]]
         arrays.store_answers(
-            gateway.home_indices, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
+            homes, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
         )
 
     def record_missed_setpoints(self, gateway: Gateway) -> bool:

@@ -1,5 +1,7 @@
 """The recent commands of a shard, from which the power that is still to come is predicted."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve
@@ -32,6 +34,16 @@ class CommandHistory:
         """Add the step to zero, if the newest command has expired by `now_s`."""
         if self.expiry_s <= now_s and self.band_w.any():
             self._append_step(np.zeros_like(self.band_w), max(self.expiry_s, self.sent_s[-1]))
+
+    def merge_histories(self, histories: Sequence["CommandHistory"], cells: BoolArray) -> None:
+        """Replace all steps by those that `histories`, of disjoint cells, have for `cells`."""
+        sources = [each for each in histories if each.steps_w[:, cells].any()]
+        sent_s = np.concatenate([np.zeros(0), *(each.sent_s for each in sources)])
+        steps_w = np.concatenate([self.steps_w[:0], *(each.steps_w for each in sources)])
+        order = sent_s.argsort(kind="stable")
+        self.sent_s, self.steps_w = sent_s[order], steps_w[order] * cells[:, None]
+        self.band_w = self.steps_w.sum(axis=0)
+        self.expiry_s = max((each.expiry_s for each in sources), default=np.inf)
 
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""

@@ -9,13 +9,14 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.late_homes import AnswerSample
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import (
+    DispatchLog,
     OpenLoop,
     TrackingState,
     UnresponsiveDevices,
@@ -32,24 +33,24 @@ class TrackerMemory:
     def __init__(
         self,
         context: HeadContext,
-        state: CellState,
+        log: DispatchLog,
+        scope: ResourceScope,
         observer: PlantObserver,
         law: ControlLaw,
         compliance: ComplianceMonitor,
     ) -> None:
-        self._context, self._home_count = context, state.ledger.limits.shape[1]
+        self._context, self._home_count = context, len(scope.homes)
+        self._resource = scope.resource
         self._observer, self._law, self._compliance = observer, law, compliance
         self.answer_samples: dict[int, AnswerSample] = {}  # by gateway id; the tracker writes them
-        if state.unresponsive:
-            compliance.restore_flags(state.unresponsive.home_flags)
         self._logged_devices, self._flags_logged_s = compliance.unresponsive, context.now_s
         sent_s = -math.inf
-        for terms, band_w in state.commands:
+        for terms, band_w in log.commands:
             sent_s = max(context.convert_log_time(terms.logged_at).expected_s, sent_s)
             expiry_s = sent_s + terms.duration_s
             observer.commands.record_command(band_w, sent_s, expiry_s, terms.pulse)
-        if state.tracking:
-            self._restore_state(state.tracking)
+        if log.tracking:
+            self._restore_state(log.tracking)
 
     def commit_state(self) -> None:
         observer, now_s = self._observer, self._context.now_s
@@ -64,6 +65,7 @@ class TrackerMemory:
             samples=observer.describe_samples(now_s),
             probe_remaining_s=self._law.probe_end_s - now_s,
             answer_samples=dict(self.answer_samples),
+            resource=self._resource,
         )
         self._context.commit(entry, lambda: None)
         self._commit_flags()
@@ -71,7 +73,7 @@ class TrackerMemory:
     def commit_exact_field(self) -> None:
         self._flags_logged_s = -np.inf
         self._commit_flags()
-        self._context.commit(OpenLoop(), lambda: None)
+        self._context.commit(OpenLoop(self._resource), lambda: None)
 
     def _restore_state(self, entry: TrackingState) -> None:
         model, logged_s = self._observer.model, self._context.now_s

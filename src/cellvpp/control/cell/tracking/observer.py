@@ -82,6 +82,9 @@ class PlantObserver:
     def reset_response(self) -> None:
         """Assume an instant response, until readings contradict it."""
         self.model = ResponseModel()
+        self.discard_samples()
+
+    def discard_samples(self) -> None:
         self._samples.clear()
 
     def describe_samples(self, now_s: float) -> Float64Array:

@@ -1,4 +1,4 @@
-"""Chooses the commands of one shard, and predicts what its reachable homes make of them.
+"""Chooses the commands of one resource in a shard, and predicts what its reachable homes do.
 
     exact --late answers, or readings that keep contradicting the answers--> learning
     learning --an exact and instant response, large enough to refute those readings--> exact
@@ -7,6 +7,7 @@ Both states use the same control law. While the field is exact, the response is 
 residual zero, so setpoints sum to the shares. While it learns, it reads the meters every second.
 """
 
+from collections.abc import Callable, Iterable
 from copy import copy
 from typing import Final
 
@@ -16,7 +17,7 @@ from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED
 from cellvpp.control.cell.evidence.estimator import Answers
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
-from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking import doubt
 from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
@@ -31,6 +32,7 @@ from cellvpp.control.cell.tracking.late_homes import (
     compute_prompt_fraction,
     estimate_link_delay_s,
 )
+from cellvpp.control.cell.tracking.limit_steps import LimitSteps
 from cellvpp.control.cell.tracking.memory import TrackerMemory
 from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.cell.tracking.readings import (
@@ -43,7 +45,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import DOWN, UP, split_by_side, sum_spans
+from cellvpp.market.offers import DOWN, UP, Offers, split_by_side, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -53,7 +55,7 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
 )
-from cellvpp.protocol.entries import OpenLoop
+from cellvpp.protocol.entries import DispatchLog, OpenLoop
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
 from cellvpp.protocol.messages import MeteredBaseline
@@ -69,29 +71,38 @@ class Tracker:
     def __init__(
         self,
         context: HeadContext,
-        state: CellState,
+        log: DispatchLog,
         model: ShardModel,
+        scope: ResourceScope,
         telemetry: TelemetryStore,
         offering: CellOffering,
         poller: Poller,
+        request_readings: Callable[[], None],
     ) -> None:
+        """Offers and readings count only in `scope`. `request_readings` follows `is_learning`."""
+        self._scope, self._request_readings = scope, request_readings
+        self.resource_home_count = 0  # see `PlanTerms.home_count`
         self._poller, self._is_direct = poller, ~model.register.is_polled
         self._context, self._shard = context, model.shard
         self._telemetry, self._offering = telemetry, offering
-        home_counts = telemetry.home_counts.astype(np.int64)
+        home_counts = scope.mask_cells(telemetry.home_counts.astype(np.int64))
         self._has_polled_homes = telemetry.count_homes(model.register.is_polled) > 0
         self.observer = PlantObserver(len(home_counts))
-        self._law = ControlLaw(self.observer, len(model.shard.homes))
+        self._law = ControlLaw(self.observer, scope.home_count)
         self._share_w = 0  # of the newest plan
         self._pulse_fractions = np.zeros((len(home_counts), KIND_COUNT))  # of the offers
         self._trend = BaselineTrend(home_counts)
-        self._memory = TrackerMemory(context, state, self.observer, self._law, offering.compliance)
+        self._limit_steps = LimitSteps(scope.mask_homes(self._is_direct), context.timing.renewal_s)
+        self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
+        self._memory = TrackerMemory(
+            context, log, scope, self.observer, self._law, offering.compliance
+        )
         self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
         # Unresponsive devices are tested against the readings, which only learning asks for.
-        self.is_learning = bool(state.tracking or len(offering.compliance.unresponsive))
-        offering.record.link_delay_s = self.observer.model.link_delay_s
-        self._is_addressed: BoolArray = np.ones(len(home_counts), np.bool_)  # by the newest command
-        self._request_readings()
+        self.is_learning = bool(log.tracking) or self._has_unresponsive_devices()
+        if self.is_learning:
+            offering.record.link_delay_s = self.observer.model.link_delay_s
+        self._is_addressed: BoolArray = scope.cells  # by the newest command
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
         self._detector = FieldDetector(self._is_direct, context.timing.dispatch_interval_s)
@@ -103,15 +114,32 @@ class Tracker:
         self._totals = CellTotals(*np.zeros((5, len(home_counts)), np.int64))
         self._totals_s = self._planned_s = self._metered_s = -np.inf
         self.has_prompt_answers = bool(
-            state.shares and state.shares.has_prompt_answers and not state.tracking
+            log.shares and log.shares.has_prompt_answers and not log.tracking
         )
+
+    @property
+    def _offers(self) -> Offers:
+        offers = self._offering.offers
+        if not self._masked_offers or self._masked_offers[0] is not offers:
+            self._masked_offers = offers, self._scope.mask_record(offers)
+        return self._masked_offers[1]
+
+    def adopt_commands(self, predecessors: Iterable["Tracker"]) -> None:
+        """Continue from the trackers that have had this one's cells, whose sums do not apply."""
+        histories = [each.observer.commands for each in predecessors]
+        for history in histories:
+            history.record_expiry(self._context.now_s)
+        self.observer.commands.merge_histories(histories, self._scope.cells)
+        self.observer.discard_samples()
+        self._compared_s = self._context.now_s  # the predecessors have compared this round
+        self.record_offers()
 
     def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, started_s: float) -> None:
         """Estimate the link delay from the first final acknowledgement of a dispatch."""
         if not self.is_learning or self._timed_dispatches_s.get(gateway.id) == started_s:
             return
         self._timed_dispatches_s[gateway.id], waited_s = started_s, self._context.now_s - started_s
-        is_offering = self._offering.is_offering[gateway.homes] & self._is_direct[gateway.homes]
+        is_offering = self._find_offering_homes()[gateway.homes] & self._is_direct[gateway.homes]
         home_count = int(np.count_nonzero(is_offering))
         answer_count = int(np.count_nonzero(is_offering & (confirmed_w != NO_ANSWER)))
         self._answer_samples[gateway.id] = AnswerSample(home_count, answer_count, waited_s)
@@ -129,13 +157,15 @@ class Tracker:
             self._set_link_delay(_TYPICAL_LINK_DELAY_S)
             self._memory.commit_state()
         elif not self.has_prompt_answers:
-            self._context.commit(OpenLoop(), lambda: None)
+            self._context.commit(OpenLoop(self._scope.resource), lambda: None)
         self.has_prompt_answers = True
 
     def compare_reading(self, gateway: Gateway, frame: MeterReading, answers_w: Int32Array) -> None:
         """Start to learn if a gateway's homes have not made the change that they confirmed."""
-        answers_w = np.where(self._offering.is_offering[gateway.homes], answers_w, NO_ANSWER)
-        reading = merge_readings([(gateway, frame, 0.0)], self._has_polled_homes, 0.0)
+        answers_w = np.where(self._find_offering_homes()[gateway.homes], answers_w, NO_ANSWER)
+        reading = self._mask_reading(
+            merge_readings([(gateway, frame, 0.0)], self._has_polled_homes, 0.0)
+        )
         if self._detector.detect_mismatch(gateway, reading, answers_w, self._context.now_s):
             self._start_learning()
 
@@ -160,7 +190,8 @@ class Tracker:
 
     def record_command(self, command: Command, is_addressed: BoolArray, expiry_s: float) -> None:
         # Feedback compares each cell's reading with its own command.
-        band_w = locate_charging(self._telemetry.table, command.band_w, self._offering.setpoints_w)
+        setpoints_w = self._scope.mask_devices(self._offering.setpoints_w)
+        band_w = locate_charging(self._telemetry.table, command.band_w, setpoints_w)
         if pulse := command.pulse:
             pulse = pulse._replace(band_w=pulse.band_w + band_w - command.band_w)
         self.observer.commands.record_command(band_w, self._context.now_s, expiry_s, pulse)
@@ -170,9 +201,11 @@ class Tracker:
 
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
+        offering, now_s = self._offering, self._context.now_s
+        if offering.limits:
+            self._limit_steps.record_limits(offering.limits, offering.flexibility.baseline_w, now_s)
         if not self.is_learning:
             return
-        offering, now_s = self._offering, self._context.now_s
         self._pulse_fractions = compute_pulse_fractions(
             self._telemetry.table, offering.flexibility.device_w, offering.has_pulses
         )
@@ -192,7 +225,7 @@ class Tracker:
                 self._telemetry.measured_w,
                 offering.flexibility.device_baseline_w,
                 self._telemetry.powers.preferred_w,
-                offering.is_offering,
+                self._find_offering_homes(),
                 self._find_timely_homes(),
             ),
             self.observer.commands.find_steady_kinds(now_s - RESPONSE_TIMEOUT_S),
@@ -210,7 +243,8 @@ class Tracker:
         if not is_repeat and len(frames) < len(self._telemetry.list_requests()):
             return False
         self._pending_frames = {}
-        self._update_estimates(merge_readings(frames.values(), self._has_polled_homes, now_s))
+        reading = merge_readings(frames.values(), self._has_polled_homes, now_s)
+        self._update_estimates(self._mask_reading(reading), reading.home_count)
         return True
 
     def compute_solar_margin(self) -> float:
@@ -239,7 +273,7 @@ class Tracker:
         self, estimate: Estimate, answers: Answers, end_s: float, moving_goal_w: int | None
     ) -> None:
         """Add the reachable homes' change at `end_s`, with corrections towards any moving goal."""
-        offers, commands = self._offering.offers, self.observer.commands
+        offers, commands = self._offers, self.observer.commands
         fractions = answers.reachable_count / offers.leased_home_count.clip(1)
         if self.is_learning:
             self.observer.commands = copy(commands)
@@ -262,9 +296,8 @@ class Tracker:
         if reading := self._get_fresh_reading():
             offline_counts = self._totals.offline_count
             missing = fractions - reading.home_count / offers.leased_home_count.clip(1)
-            returned = 1 - (self._telemetry.home_counts - reading.home_count) / offline_counts.clip(
-                1
-            )
+            home_counts = self._scope.mask_cells(self._telemetry.home_counts)
+            returned = 1 - (home_counts - reading.home_count) / offline_counts.clip(1)
             doubt.add_unreported_homes(
                 estimate, offers, missing.clip(0), returned.clip(0, offline_counts)
             )
@@ -278,7 +311,7 @@ class Tracker:
         follows_baseline: bool,
     ) -> None:
         """`fractions` are the reachable parts of the cells' offering homes."""
-        observer, offers = self.observer, self._offering.offers
+        observer, offers = self.observer, self._offers
         home_count = int(offers.leased_home_count.sum())
         weights = answers.reachable_count / max(home_count, 1)
         present_w = observer.predict_bands_w(self._context.now_s)
@@ -296,7 +329,9 @@ class Tracker:
         overlap_w = min(release_w, loss_w + stopped * max(residual_w, 0))
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
         delivered_w += weights * (residual_w + loss_w - overlap_w)
-        plant_home_count = int(self._context.topology.layout.home_start[-1])
+        plant_home_count = self.resource_home_count or int(
+            self._context.topology.layout.home_start[-1]
+        )
         bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
         # A ramp may also end early. A cloud can end no more curtailment than remains.
         trend_w = self._trend.compute_errors_w(end_s)
@@ -318,8 +353,10 @@ class Tracker:
             bias_w += split_by_side(late_w - delivered_w)
         estimate.delivered_w[:] = delivered_w
         estimate.bias_w[:] += bias_w
-        error_w = np.minimum(bias_w.sum(axis=0), home_w * len(self._shard.homes))
-        estimate.error_w[:] = error_w / len(weights) + drift_w
+        error_w = np.minimum(bias_w.sum(axis=0), home_w * self._scope.home_count)
+        estimate.error_w[:] = (
+            np.outer(self._scope.cells, error_w) / self._scope.cells.sum() + drift_w
+        )
         estimate.trend_w[:] = np.outer(weights, trend_w)
 
     def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
@@ -339,6 +376,16 @@ class Tracker:
         error_w = fraction * (range_w - np.outer(estimate.delivered_w, (1, -1))).clip(0)
         estimate.error_w[:] += error_w
         estimate.bias_w[:] += error_w
+
+    def _find_offering_homes(self) -> BoolArray:
+        return self._scope.mask_homes(self._offering.is_offering)
+
+    def _has_unresponsive_devices(self) -> bool:
+        return bool(self._scope.devices[self._offering.compliance.unresponsive].any())
+
+    def _mask_reading(self, reading: ShardReading) -> ShardReading:
+        time_s, *arrays = reading
+        return ShardReading._make([time_s, *map(self._scope.mask_cells, map(np.asarray, arrays))])
 
     def _find_timely_homes(self) -> BoolArray:
         """Mark the homes that have acknowledged the newest setpoints, or whose readings are recent.
@@ -380,15 +427,16 @@ class Tracker:
             estimate.bias_w[:] += split_by_side(lost_w * fractions)
 
     def _compute_command(self, share_w: float, addressed: BoolArray, times: FrameTimes) -> Command:
-        available_w = self._offering.offers.available_w * addressed[:, None, None]
+        available_w = self._offers.available_w * addressed[:, None, None]
         ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
         kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
         commands = self._law.compute_commands(
             share_w, available_w.sum(axis=0), kind_fractions, times
         )
-        return divide_commands(commands, available_w, fractions, len(self._shard.homes))
+        return divide_commands(commands, available_w, fractions, self._scope.home_count)
 
-    def _update_estimates(self, reading: ShardReading) -> None:
+    def _update_estimates(self, reading: ShardReading, metered_counts: Float64Array) -> None:
+        """`metered_counts` has the homes in the reading of each cell, also outside the scope."""
         self.observer.commands.record_expiry(self._context.now_s)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
         is_usable = find_usable_cells(reading, self._reading, self._totals)
@@ -403,7 +451,9 @@ class Tracker:
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
         error_w = reading.direct_change_w - predicted_w.sum(axis=1)
         failing_w = self._offering.estimator.estimate_failing_w(now_s)
-        self._offering.record.series.record_reading(error_w, reading.home_count, failing_w)
+        self._offering.record.series.record_reading(
+            np.where(self._scope.cells, error_w, np.nan), metered_counts, failing_w
+        )
         self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )
@@ -416,7 +466,7 @@ class Tracker:
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
         round_trip_s = self.observer.model.link_delay_s + age_s
-        steps_w = self._offering.limit_steps.sum_metered_w(now_s, round_trip_s)
+        steps_w = self._limit_steps.sum_metered_w(now_s, round_trip_s)
         self._trend.record_reading(reading, is_usable, age_s, steps_w)
         self._metered_s = now_s
         self._send_baseline()
@@ -424,17 +474,18 @@ class Tracker:
     def _send_baseline(self) -> None:
         now_s, response_s = self._context.now_s, self._compute_response_s()
         effect_s = now_s + CORRECTION_PERIOD_S / 2 + response_s
-        steps_w = self._offering.limit_steps.predict_sum_w(effect_s)
+        steps_w = self._limit_steps.predict_sum_w(effect_s)
         mean_w = self._totals.baseline_w / self._totals.offering_count.clip(1)
         drift_w = self._trend.compute_drift_w(mean_w, now_s, steps_w)
         ramp = self._trend.predict_ramp(now_s)
         baseline = MeteredBaseline(
             DISPATCHER_GROUP,
             self._shard.id,
-            round(self._offering.offers.baseline_w.sum() + drift_w),
+            round(self._offers.baseline_w.sum() + drift_w),
             ramp.slope_w_per_s,
             response_s,
             ramp.acceleration_w_per_s2,
+            self._scope.feeder_members,
         )
         self._context.send_to_head(baseline)
 
@@ -452,7 +503,7 @@ class Tracker:
         self.observer.reset_response()
         self._answer_samples.clear()
         self._set_link_delay(0.0)
-        if not len(self._offering.compliance.unresponsive):
+        if not self._has_unresponsive_devices():
             self.is_learning, self._law.probe_end_s = False, -np.inf
             self._request_readings()
             self._memory.commit_exact_field()
@@ -460,18 +511,15 @@ class Tracker:
     def _set_link_delay(self, delay_s: float) -> None:
         self.observer.model.link_delay_s = self._offering.record.link_delay_s = delay_s
 
-    def _request_readings(self) -> None:
-        self._poller.needs_device_readings |= self.is_learning
-        self._poller.meter_period_s = CORRECTION_PERIOD_S * self.is_learning
-
     def _sum_telemetry(self) -> None:
         offering, telemetry = self._offering, self._telemetry
         home_start = telemetry.table.home_start
         self._totals_s = self._context.now_s
-        self._totals = CellTotals(
-            offering.offers.leased_home_count,
+        totals = CellTotals(
+            self._offers.leased_home_count,
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
             telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
             sum_spans(telemetry.compute_expected_load_w() * offering.is_offering, home_start),
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
+        self._totals = self._scope.mask_record(totals)

@@ -24,16 +24,18 @@ class LogChecker:
         self._group, self._shard_id = shard.cell_group, shard.id
         self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
         self._checked_shares: dict[int, object] = {}  # by node
-        self._durable_sequence = 0
+        self._durable_sequences: set[int] = set()
         cluster.environment.step_observers.append(self._check_history)
         cluster.network.add_observer(Setpoints, self._check_disks)
         cluster.network.add_observer(Setpoints, self._check_revision)
 
     def _check_history(self, address: int, _output: object) -> None:
         state = self._cluster.get_replicated_state(address, self._group)
-        if not isinstance(state, CellState) or state.shares is self._checked_shares.get(address):
+        if not isinstance(state, CellState) or not state.history:
             return
-        self._checked_shares[address] = state.shares
+        if state.history[-1] is self._checked_shares.get(address):
+            return
+        self._checked_shares[address] = state.history[-1]
         for applied, accepted in zip(state.history, self._accepted, strict=False):
             if applied != accepted:
                 raise SafetyError(
@@ -55,7 +57,7 @@ class LogChecker:
 
     def _check_majority(self, sequence: int) -> None:
         cluster = self._cluster
-        if sequence <= self._durable_sequence:
+        if sequence in self._durable_sequences:
             return
         copy_count = sum(self._could_have_logged(node, sequence) for node in cluster.nodes)
         if copy_count <= cluster.scenario.cluster.replicas // 2:
@@ -63,7 +65,7 @@ class LogChecker:
                 f"P3: group {self._group} sent dispatch {sequence} to homes "
                 f"while it was on {copy_count} disks"
             )
-        self._durable_sequence = sequence
+        self._durable_sequences.add(sequence)
 
     def _check_revision(self, packet: Packet) -> None:
         frame, cluster = packet.message, self._cluster

@@ -1,0 +1,59 @@
+"""The part of a shard that belongs to one resource."""
+
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.market.devices import expand_to_devices
+from cellvpp.market.offers import map_fields
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+
+_Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
+_Array = TypeVar("_Array", bound=NDArray[Any])
+
+
+class ResourceScope:
+    """Arrays keep the shard's shape. The `mask_*` methods zero the rows of other resources."""
+
+    def __init__(
+        self,
+        resource: str,
+        members: BoolArray | None,
+        telemetry: TelemetryStore,
+        cell_start: Int32Array,
+    ) -> None:
+        """`members` marks the cells, or is None for all. `cell_start` divides them by feeder."""
+        self.resource, self.members = resource, members
+        self.cells = np.ones(len(telemetry.home_counts), np.bool_) if members is None else members
+        self.feeder_members = None if members is None else members[cell_start[:-1]]
+        self.homes = telemetry.expand_to_homes(self.cells)
+        self.devices = expand_to_devices(telemetry.table, self.cells)
+        self.home_count = int(np.count_nonzero(self.homes))
+        self.gateway_ids = {
+            each.id for each in telemetry.gateways.values() if self.cells[each.cells].any()
+        }
+
+    def has_members(self, members: BoolArray | None) -> bool:
+        return bool(self.cells.all() if members is None else np.array_equal(self.cells, members))
+
+    def mask_cells(self, values: _Array) -> _Array:
+        return self._mask_rows(values, self.cells)
+
+    def mask_homes(self, values: _Array) -> _Array:
+        return self._mask_rows(values, self.homes)
+
+    def mask_devices(self, values: _Array) -> _Array:
+        return self._mask_rows(values, self.devices)
+
+    def mask_record(self, record: _Record) -> _Record:
+        """Apply `mask_cells` to each field of `record`."""
+        return record if self.members is None else map_fields(self.mask_cells, record)
+
+    def _mask_rows(self, values: _Array, is_kept: BoolArray) -> _Array:
+        if self.members is None:
+            return values
+        masked: _Array = np.zeros_like(values)
+        np.copyto(masked.T, values.T, where=is_kept)
+        return masked
