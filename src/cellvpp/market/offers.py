@@ -6,7 +6,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.numerics.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, Float64Array, Int32Array, Int64Array
 
 UP: Final = 0  # more export
 DOWN: Final = 1
@@ -71,6 +71,14 @@ def compute_baseline_range_w(offers: Offers) -> Int64Array:
     lapse_w = offers.fallback_w + offers.lapse_change_w
     lapse_range_w = offers.lapse_range_w[:, ::-1] + np.outer(lapse_w, (1, -1))
     return np.asarray(offers.sun_range_w + lapse_range_w.clip(0))
+
+
+def scale_battery_offers(available_w: Int64Array, fraction: float) -> Int64Array:
+    """Return `available_w` (rows, 2, KIND_COUNT) with `fraction` of the batteries' offers up."""
+    if fraction < 1:
+        available_w = available_w.copy()
+        available_w[:, UP, BATTERY] = available_w[:, UP, BATTERY] * fraction
+    return available_w
 
 
 def split_by_side(change_w: ArrayLike) -> Float64Array:

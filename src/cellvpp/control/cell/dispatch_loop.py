@@ -132,7 +132,7 @@ class DispatchLoop:
         if deadlines is None or message.sequence < self.proposed_sequence:
             return
         self._offering.record.weather.surroundings[:] = message.terms.surroundings or np.nan
-        self.tracker.resource_home_count = message.terms.home_count
+        self.tracker.terms = message.terms
         accepted, active = self._log.shares, self.active
         if message.sequence > self.proposed_sequence:
             self._accept_shares(message, deadlines)
@@ -405,12 +405,11 @@ class DispatchLoop:
 
     def _compute_goal_w(self, active: ActiveDispatch) -> int:
         """A home that has stopped offering may still follow its setpoints, which are not moved."""
-        offering, share_w = self._offering, active.share_w
-        stranded_w = self._sum_stranded_w(active)
+        share_w, stranded_w = active.share_w, self._sum_stranded_w(active)
         goal_w = min(
             max(share_w + active.stranded_w - stranded_w, min(share_w, 0)), max(share_w, 0)
         )
-        return clip_to_offers(goal_w, offering.offers.available_w[active.addressed])
+        return clip_to_offers(goal_w, self.tracker.get_available_w(active.addressed))
 
     def _sum_stranded_w(self, active: ActiveDispatch) -> int:
         return self._offering.estimator.sum_stranded_w(active.deadlines.expiry_s, self.scope.homes)

@@ -9,7 +9,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
 from cellvpp.market.clearing import clear_offers
-from cellvpp.market.offers import map_fields, sum_children
+from cellvpp.market.offers import map_fields, scale_battery_offers, sum_children
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import BoolArray, Int64Array
@@ -58,7 +58,9 @@ class DispatchLoop:
         if previous and message.terms.correction <= previous.terms.correction:
             division = previous._replace(deadlines=deadlines)
         else:
-            available_w = self.offers.get_available_w(now_s)
+            available_w = scale_battery_offers(
+                self.offers.get_available_w(now_s), message.terms.battery_fraction
+            )
             division = _Division(
                 *(message.sequence, deadlines, self.offers.find_available(now_s) & members),
                 clear_offers(message.share_w, available_w, self._cell_start),

@@ -45,7 +45,8 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import DOWN, UP, Offers, split_by_side, sum_spans
+from cellvpp.market.offers import DOWN, UP, Offers, scale_battery_offers, split_by_side, sum_spans
+from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -54,6 +55,7 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
 from cellvpp.protocol.entries import DispatchLog, OpenLoop
 from cellvpp.protocol.forecast import Estimate
@@ -81,7 +83,7 @@ class Tracker:
     ) -> None:
         """Offers and readings count only in `scope`. `request_readings` follows `is_learning`."""
         self._scope, self._request_readings = scope, request_readings
-        self.resource_home_count = 0  # see `PlanTerms.home_count`
+        self.terms = log.shares.terms if log.shares else PlanTerms()  # of the newest shares
         self._poller, self._is_direct = poller, ~model.register.is_polled
         self._context, self._shard = context, model.shard
         self._telemetry, self._offering = telemetry, offering
@@ -168,6 +170,11 @@ class Tracker:
         )
         if self._detector.detect_mismatch(gateway, reading, answers_w, self._context.now_s):
             self._start_learning()
+
+    def get_available_w(self, addressed: BoolArray) -> Int64Array:
+        """Return the offers that commands to the `addressed` cells may use."""
+        available_w = self._offers.available_w * addressed[:, None, None]
+        return scale_battery_offers(available_w, self.terms.battery_fraction)
 
     def record_share(self, share_w: int) -> None:
         self._law.record_share(share_w, self._context.now_s)
@@ -329,7 +336,7 @@ class Tracker:
         overlap_w = min(release_w, loss_w + stopped * max(residual_w, 0))
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
         delivered_w += weights * (residual_w + loss_w - overlap_w)
-        plant_home_count = self.resource_home_count or int(
+        plant_home_count = self.terms.home_count or int(
             self._context.topology.layout.home_start[-1]
         )
         bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
@@ -427,7 +434,7 @@ class Tracker:
             estimate.bias_w[:] += split_by_side(lost_w * fractions)
 
     def _compute_command(self, share_w: float, addressed: BoolArray, times: FrameTimes) -> Command:
-        available_w = self._offers.available_w * addressed[:, None, None]
+        available_w = self.get_available_w(addressed)
         ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
         kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
         commands = self._law.compute_commands(
