@@ -92,7 +92,7 @@ def test_defaults_fit_the_next_model_although_load_alone_leaves_no_room():
     bounds = MeasuredBounds(model, model, homes)
     readings = Readings.from_load(model.tiers, np.full_like(homes, 5000))
     observation = Observation(readings, readings.voltage_pu, head.envelopes.sample.rows)
-    list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool)))
+    list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool), defaults_w))
 
     feeders = np.arange(model.grid.feeder_count, dtype=np.int32)
     rating_factor = np.ones(len(feeders), np.float32)
@@ -111,7 +111,7 @@ def test_leases_tolerate_more_noise_the_longer_a_preparation_lasts():
     def run_round(rise_pu):
         residual_pu = np.full(len(homes), 0.01 + rise_pu, np.float32)
         observation = Observation(sample.readings, residual_pu, sample.rows)
-        list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool)))
+        list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool), defaults_w))
         return bounds.reduce_leases(rating_factor, defaults_w, model.register.installed_w)
 
     def find_tolerated_rise_pu(limits_w):

@@ -53,7 +53,11 @@ class ShardChange:
         old_homes = find_old_positions(self.active.shard.homes, self.model.shard.homes)
         bounds = MeasuredBounds(self.active, self.model, old_homes)
         is_same = np.full(self.model.grid.cell_count, has_same_supply)
-        list(bounds.update_rows(self.create_observation(residual_pu), is_same))
+        list(
+            bounds.update_rows(
+                self.create_observation(residual_pu), is_same, self.model.register.installed_w
+            )
+        )
         return bounds._rows.state.cells.voltage_room_pu[self.model.grid.lv.bus_start[:-1], 0]
 
     def assess_charges(self, image, observation=None, is_reachable=True, arrivals=None):
@@ -126,7 +130,11 @@ def test_load_that_either_model_does_not_measure_counts_at_its_bound(was_measure
     homes = np.arange(change.model.grid.home_count, dtype=np.int32)
     bounds = MeasuredBounds(change.active, change.model, homes)
     list(
-        bounds.update_rows(change.create_observation(0), np.ones(len(index.shards[0].cells), bool))
+        bounds.update_rows(
+            change.create_observation(0),
+            np.ones(len(index.shards[0].cells), bool),
+            change.model.register.installed_w,
+        )
     )
     home_counts = np.diff(change.model.grid.lv.connection_start)
     flow_w = bounds._rows.state.cells.flow_w[change.model.grid.lv.bus_start[:-1], 0, IMPORT]

@@ -37,7 +37,6 @@ def compute_effect_pu(
         unset,
         charges_w,
         largest_w,
-        ~unset,
         unset,
         unset | is_default_off,
     )

@@ -12,7 +12,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.control.cell.state import CellState
+from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.limits.identity import list_replaced_feeders
 from cellvpp.control.limits.transition import LimitTransition, ShardHomes
 from cellvpp.control.model_change.next_bounds import Observation
@@ -41,6 +44,7 @@ class ModelPreparation:
         self._limit_transitions: dict[int, LimitTransition] = {}
         self._assessments: dict[int, Assessment] = {}
         self._fitted_tables: dict[int, LimitTable] = {}
+        self._screening = CoalescingTask(context, self._screen_old_defaults, Priority.REPLANNING)
 
     def handle_command(self, command: PrepareCommand | AbortCommand) -> None:
         pending = self._state.model.pending
@@ -92,6 +96,8 @@ class ModelPreparation:
             pending,
         )
         self._assessments = {pending.change_id: assessment}
+        if next_model.old_defaults.has_request:
+            self._screening.request()
         if assessment.is_ready and fits_limits and pending.arrivals is None:
             entry = replace(pending, arrivals=neighbours.departures)
             self._context.commit(entry, self.send_progress)
@@ -113,6 +119,12 @@ class ModelPreparation:
         pending = self._state.model.pending
         transition = self._limit_transitions.get(pending.change_id) if pending else None
         return transition.list_next_homes() if transition else {}
+
+    def _screen_old_defaults(self) -> Task:
+        for next_model in list(self._next_models.values()):
+            if next_model.old_defaults.has_request:
+                yield from next_model.old_defaults.screen_request()
+        self._screening.finish()
 
     def _get_neighbours(self, pending: PrepareModel) -> Neighbours:
         """Once the shard is ready, it reserves the logged arrivals, which activation charges."""

@@ -42,6 +42,7 @@ class Observation(NamedTuple):
     rows: CellRows
     responses: Responses | None = None
     can_switch: BoolArray | bool = False  # it may keep a curve that can be de-energised
+    has_curve: BoolArray | bool = False  # its gateway has not reported its curves as disabled
 
 
 class PlannedBounds:
@@ -84,6 +85,8 @@ class MeasuredBounds:
         self._estimators = defaultdict[int, StateEstimator](lambda: StateEstimator(model.tiers))
         self._margin_pu = _FIRST_MARGIN_PU
         self._rows: CellRows
+        old_w = remap_array(active.register.installed_w[EXPORT], old_homes)
+        self.added_va = (model.register.installed_w[EXPORT] - old_w).clip(0).astype(np.float32)
         # The homes whose leases the next model needs de-energised.
         self.is_off: BoolArray = np.zeros(len(old_homes), np.bool_)
 
@@ -91,8 +94,18 @@ class MeasuredBounds:
     def _curves(self) -> CurveCorrection:
         return CurveCorrection(self._model.tiers)
 
-    def update_rows(self, observation: Observation, has_same_supply: BoolArray) -> Task:
-        """`has_same_supply` marks the cells whose MV network is unchanged."""
+    def mark_curves(self, observation: Observation) -> BoolArray:
+        """Mark the homes that may have a curve. A new home starts with an unsafe one off."""
+        has_curve = np.broadcast_to(observation.has_curve, self._active.grid.home_count)
+        return np.asarray(remap_array(has_curve, self._old_homes, ~self._model.has_unsafe_curve))
+
+    def update_rows(
+        self, observation: Observation, has_same_supply: BoolArray, largest_w: Int32Array
+    ) -> Task:
+        """`has_same_supply` marks the cells whose MV network is unchanged.
+
+        `largest_w` has the charges, and the limits that the next round may issue.
+        """
         model, old_homes, tiers = self._model, self._old_homes, self._model.tiers
         self._margin_pu = min(self._margin_pu + _MARGIN_GROWTH_PU, _MAX_MARGIN_PU)
         readings = self._remap_readings(observation.readings)
@@ -103,10 +116,8 @@ class MeasuredBounds:
         idle_w = self._active.register.installed_w - observation.rows.reach.capacity_w
         capacity_w = model.register.installed_w - remap_array(idle_w, old_homes, axis=1)
         capacity_w = np.maximum(capacity_w, model.register.battery_w).astype(np.float32)
-        if observation.responses:
-            responses = Responses._make(
-                remap_array(values, old_homes, axis=-1) for values in observation.responses
-            )
+        responses = self._remap_responses(observation, largest_w)
+        if responses.rating_va.any():
             solver = CurveSolver.from_state(tiers, states[-1])
             responses = yield from self._screen_curves(solver, responses, readings.unknown_load_w)
             state = yield from self._curves.correct_state(solver, state, capacity_w, responses)
@@ -153,24 +164,31 @@ class MeasuredBounds:
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
+    def _remap_responses(self, observation: Observation, largest_w: Int32Array) -> Responses:
+        """Return the next model's curves, which include those of the inverters that it adds."""
+        model, old_homes = self._model, self._old_homes
+        is_absorbing = observation.rows.trees.base_w < np.inf
+        sampled = observation.responses or Responses.create_empty(is_absorbing)
+        responses = Responses._make(remap_array(values, old_homes, axis=-1) for values in sampled)
+        can_switch = np.broadcast_to(observation.can_switch, len(is_absorbing))
+        return responses._replace(
+            rating_va=responses.rating_va + self.added_va * self.mark_curves(observation),
+            largest_w=np.maximum(responses.largest_w, largest_w),
+            can_switch=remap_array(can_switch, old_homes),
+            is_default_off=responses.is_default_off | model.has_unsafe_curve,
+        )
+
     def _screen_curves(
         self, solver: CurveSolver, responses: Responses, unread_w: Float32Array
     ) -> Generator[None, None, Responses]:
-        """Select the homes to de-energise. Return `responses` with the inverters that are added."""
-        model, old_homes, can_switch = self._model, self._old_homes, responses.can_switch
-        # A new home may have a curve. It starts de-energised if that is unsafe on its default.
-        has_curve = responses.has_curve | ((old_homes < 0) & ~model.has_unsafe_curve)
-        added_w = model.register.installed_w[EXPORT] - remap_array(
-            self._active.register.installed_w[EXPORT], old_homes
-        )
-        rating_va = responses.rating_va + (added_w.clip(0) * has_curve).astype(np.float32)
+        """Select the homes to de-energise, and return `responses` without them."""
+        model, rating_va = self._model, responses.rating_va
         unread_w = unread_w * model.register.installed_w.any(axis=0)
-        masks = can_switch, self.is_off, model.has_unsafe_curve
+        masks = responses.can_switch, self.is_off, model.has_unsafe_curve
         self.is_off, _ = yield from select_lease_inverters(solver, unread_w, rating_va, masks)
         return responses._replace(
             rating_va=rating_va * ~self.is_off,
             credited_va=responses.credited_va * ~self.is_off,
-            is_default_off=responses.is_default_off | model.has_unsafe_curve,
         )
 
     def _remap_readings(self, readings: Readings) -> Readings:

@@ -2,13 +2,15 @@
 
 Envelopes fit the next model if its feeders can honour the least grants that they need there. A cell
 head has every cell of those feeders, so it needs no grant of that model to know this. A feeder
-with unchanged physics always fits, because the active model's ledgers already keep it safe.
+with unchanged physics always fits, because the active model's ledgers already keep it safe, unless
+it gains an inverter that may have a volt-var curve.
 
 Each horizon is checked under its own bounds. New readings can make charges that once fitted exceed
 them. Rule 6 then keeps the feeder safe, as in the active model, so it stays ready.
 
 On any feeder, a home's own charges must also fit its ceiling: a lowered contractual cap, the
 negative default of a home that gets its first generator, or the end of an unsafe volt-var curve.
+On a changed feeder, its default must also be safe with the curves that stay energised.
 """
 
 from collections.abc import Generator
@@ -18,6 +20,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation, PlannedBounds
+from cellvpp.control.model_change.next_curves import OldDefaultScreen
 from cellvpp.control.model_change.state import find_old_positions, remap_array, scatter_limits
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.grid.ids import ABSENT
@@ -99,13 +102,13 @@ class NextModel:
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
         is_unchanged = mark_unchanged_feeders(old, new)
         self._is_unchanged = is_unchanged[first_feeders]
-        self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
         self._largest_w = model.register.cap_w
         self._ceiling_w = self._compute_ceilings_w()
         self._was_reachable = np.zeros(len(new.homes), np.bool_)  # at the previous assessment
         self._rating_factor = np.ones(len(new.feeders), np.float32)
         self._planned = PlannedBounds(model)
         self._measured = MeasuredBounds(active, model, self._old_homes)
+        self.old_defaults = OldDefaultScreen(model, self._homes_by_feeder)
         has_same_supply = [
             is_same or self._has_same_mv_network(feeder)
             for feeder, is_same in enumerate(is_unchanged)
@@ -123,6 +126,10 @@ class NextModel:
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), default_w, with_curve_w
         )
+
+    @property
+    def _changed(self) -> Int32Array:
+        return self._cells_by_feeder.parents[~self._is_unchanged]
 
     def assess_charges(
         self,
@@ -143,7 +150,12 @@ class NextModel:
         arrival_w = np.maximum(reported_w, np.minimum(default_w, 0))
         arrival_w[..., unreported] = default_w[:, unreported]
         new_image = remap_image(image, self._old_homes, Arrivals(*arrival_w))
+        is_energised = self._mark_energised_homes(image, is_reachable)
         is_reachable = remap_array(is_reachable, self._old_homes, False)
+        has_curve = self._measured.mark_curves(observation)
+        feeders = self._homes_by_feeder.find_parents(has_curve & (self._measured.added_va > 0))
+        self._has_fitted[feeders] &= ~self._is_unchanged[feeders]
+        self._is_unchanged[feeders] = False
         can_switch = np.broadcast_to(observation.can_switch, len(self._new_homes))
         self._has_fitted &= (arrival_w[..., self._arriving] <= self._arrival_w).all()
         self._has_fitted |= pending.arrivals is not None  # an earlier head may have logged that
@@ -151,7 +163,9 @@ class NextModel:
         yield
         horizons = self._list_horizons(image)
         if len(self._changed):
-            yield from self._measured.update_rows(observation, self._has_same_supply)
+            desired_w = remap_array(desired.limits, self._old_homes, default_w, axis=1)
+            largest_w = np.maximum(compute_total_charges(new_image), desired_w)
+            yield from self._measured.update_rows(observation, self._has_same_supply, largest_w)
         caps, fits = yield from self._plan_horizons(horizons, new_image, desired, is_reachable)
         ceilings = self._add_de_energised_homes(can_switch)
         caps = Caps(*map(np.minimum, caps, ceilings))
@@ -166,8 +180,10 @@ class NextModel:
         fixed_w = compute_fixed_charges(new_image, is_reachable, default_w)
         default_charges_w = compute_total_charges(select_horizon(new_image, Horizon.DEFAULT))
         is_above = compute_total_charges(new_image) > ceilings.limits
+        has_curve &= self._homes_by_feeder.mark_holders(self._changed)
         above_ceiling = np.flatnonzero(
             (is_above | (default_charges_w > ceilings.defaults)).any(axis=0)
+            | self.old_defaults.find_blocking_homes(default_charges_w, fixed_w, has_curve)
         )
         kept = np.union1d(
             self._find_blocking_homes(new_image, fixed_w, self._has_fitted | fits), above_ceiling
@@ -176,8 +192,7 @@ class NextModel:
             neighbours.requested_defaults, self._active.shard.homes, NO_CEILING
         )
         requested_w = np.where(can_switch, requested.charges, requested.defaults)
-        is_unsafe = (requested_w[EXPORT] == DE_ENERGISED_W) & ~self._active.has_unsafe_curve
-        energised = np.flatnonzero(is_unsafe & (charges_w[EXPORT] > DE_ENERGISED_W))
+        energised = np.flatnonzero((requested_w[EXPORT] == DE_ENERGISED_W) & is_energised)
         is_waiting = len(unreported) + len(above_ceiling) + len(energised) > 0
         return Assessment(
             self._convert_caps(caps, image, requested_w),
@@ -208,6 +223,15 @@ class NextModel:
         ceilings.defaults[EXPORT, is_off | (was_safe & self._is_unsafe)] = DE_ENERGISED_W
         ceilings.limits[EXPORT, is_off] = DE_ENERGISED_W
         return ceilings
+
+    def _mark_energised_homes(self, image: LedgerImage, is_reachable: BoolArray) -> BoolArray:
+        """Mark the active model's homes whose lease or default may be energised.
+
+        A register can have de-energised the default of a home that has never acknowledged one.
+        """
+        default_w = compute_total_charges(select_horizon(image, Horizon.DEFAULT))[EXPORT]
+        off_w = np.where(self._active.has_unsafe_curve & ~is_reachable, default_w, DE_ENERGISED_W)
+        return np.asarray(compute_total_charges(image)[EXPORT] > off_w)
 
     def _mark_observed(
         self, image: LedgerImage, is_reachable: BoolArray, observation: Observation

@@ -20,7 +20,14 @@ from cellvpp.envelopes.safety.estimation import State
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, Reach, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, SIDE_SIGNS
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import (
+    DE_ENERGISED_W,
+    EXPORT,
+    IMPORT,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
 
 # The part of a row's relief that counts. The rest covers inverters that reboot.
 _RELIEF_FRACTION: Final = np.float32(0.85)
@@ -34,9 +41,15 @@ class Responses(NamedTuple):
     is_absorbing: BoolArray  # on command, in proportion to its net export
     charges_w: Int32Array  # (2, homes)
     largest_w: Int32Array  # (2, homes) the most that the round may issue; at least `charges_w`
-    has_curve: BoolArray  # even if its inverters are not running
     can_switch: BoolArray  # it can be de-energised
     is_default_off: BoolArray  # so its curve stops when its lease ends
+
+    @classmethod
+    def create_empty(cls, is_absorbing: BoolArray) -> "Responses":
+        """Return the responses of homes that have no curve and no power."""
+        zero_va, is_set = np.zeros(len(is_absorbing), np.float32), np.zeros_like(is_absorbing)
+        limits_w = np.full((2, len(is_absorbing)), DE_ENERGISED_W, np.int32)
+        return cls(zero_va, zero_va, is_absorbing, limits_w, limits_w, is_set, is_set)
 
 
 class CurveCorrection:

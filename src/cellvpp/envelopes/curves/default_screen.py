@@ -37,19 +37,20 @@ class _LoadShape(NamedTuple):
 
 
 def find_unsafe_curves(
-    tiers: Tiers, installed_w: Int32Array, defaults_w: Int32Array
+    tiers: Tiers, installed_w: Int32Array, defaults_w: Int32Array, was_off: BoolArray | bool = False
 ) -> Generator[None, None, BoolArray]:
-    """Mark the homes whose default must be de-energised if they keep a curve."""
+    """Mark the homes whose default must be de-energised if they keep a curve, and `was_off`."""
     capacity_w = installed_w.astype(np.float32)
     can_switch = capacity_w[EXPORT] > 0
     # A home with no generator is marked too, so that it can get one while it is offline, unless
     # its default lets a charger import.
     is_off: BoolArray = (defaults_w[EXPORT] < 0) & (can_switch | (defaults_w[IMPORT] == 0))
+    is_off |= was_off
     while (can_switch & ~is_off).any():
-        was_off = is_off
+        off_count = is_off.sum()
         for screen in _iterate_screens(tiers, capacity_w, defaults_w):
             is_off, _ = yield from screen.select_inverters(capacity_w[EXPORT], can_switch, is_off)
-        if np.array_equal(is_off, was_off):  # else an earlier case may have lost its relief
+        if is_off.sum() == off_count:  # else an earlier case may have lost its relief
             break
     return is_off
 

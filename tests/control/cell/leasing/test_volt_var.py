@@ -37,9 +37,8 @@ ONE_PHASE_STREET = [1] * 6, 600, 200, 50
 FULL_TRANSFORMER = [1, 2, 3] * 2, 10, 15, 2200
 
 
-def start_plant(directory, monkeypatch, field, phases, length_m, rating_kva, load_w, **planning):
-    """Return a home with solar and a battery on each of `phases`, at the end of one line."""
-    script = f"""
+def format_street(phases, length_m, rating_kva):
+    return f"""
 new circuit.street basekv=11 isc3=3000 isc1=2500
 new transformer.t buses=[sourcebus b0] conns=[delta wye] kvs=[11 0.43]
 ~ kvas=[{rating_kva} {rating_kva}] xhl=1
@@ -48,7 +47,11 @@ new line.l bus1=b0 bus2=b1 r1=0.5 x1=0.3 r0=2.5 x0=1.2 c1=0 c0=0 length={length_
         f"new load.h{index} phases=1 bus1=b1.{phase} kv=0.23 kw=1 pf=0.95\n"
         for index, phase in enumerate(phases)
     )
-    (path := directory / "street.dss").write_text(script)
+
+
+def start_plant(directory, monkeypatch, field, phases, length_m, rating_kva, load_w, **planning):
+    """Return a home with solar and a battery on each of `phases`, at the end of one line."""
+    (path := directory / "street.dss").write_text(format_street(phases, length_m, rating_kva))
     spec = GridSpec(network=str(path), solar_penetration=1.0, battery_penetration=1.0)
     spec, planning = prepare_grid(spec, Planning(**planning), directory)
 

@@ -65,11 +65,15 @@ class CurveTracker:
     def _evidence(self) -> CurveEvidence:
         return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
 
+    def find_curves(self) -> BoolArray:
+        """Mark the homes whose curves are not reported as disabled."""
+        return np.asarray(self._telemetry.capabilities & VOLT_VAR_DISABLED == 0)
+
     def find_switchable_homes(self) -> BoolArray:
         """Mark the homes that keep a curve and can be de-energised, or are offline and may."""
         capabilities, is_offline = self._telemetry.capabilities, self._telemetry.status == OFFLINE
         may_switch = (capabilities & ENERGISATION_CONTROL > 0) | (is_offline & (capabilities == 0))
-        return np.asarray(may_switch & (capabilities & VOLT_VAR_DISABLED == 0))
+        return np.asarray(may_switch & self.find_curves())
 
     def include_curves(
         self,
@@ -88,7 +92,7 @@ class CurveTracker:
         (state, measured), (capacity_w, running_va, is_absorbing) = states, devices
         telemetry, (charges_w, desired_w) = self._telemetry, limits_w
         is_online = telemetry.status != OFFLINE
-        has_curve = telemetry.capabilities & VOLT_VAR_DISABLED == 0
+        has_curve = self.find_curves()
         can_switch = has_curve & (telemetry.capabilities & ENERGISATION_CONTROL > 0)
         self.is_off = self.is_off & (can_switch | ~is_online)
         is_default_off = can_switch | (self._is_default_off & ~is_online)
@@ -122,7 +126,6 @@ class CurveTracker:
             is_absorbing,
             charges_w,
             largest_w,
-            has_curve,
             can_switch,
             is_default_off | self._is_default_off,
         )
