@@ -3,11 +3,13 @@
 The MV sweeps carry the positive sequence. Each of the other two has these equations:
 
 J[bus]  = I[its cells, line charging and fixed power] + sum(J[joined children])
-V[bus]  = V[parent, if joined] + Z[bus] J[bus] + T[bus]
+V[bus]  = V[parent, if joined] + Z[bus] J[bus] + T[bus] + C[bus]
 E[cell] = V[its bus] - sum(Z on its path) I[cell]
 
 E leaves out the cell's own current, because its first branch already includes that path. T comes
-from a regulator's unequal taps. A delta winding does not join the zero sequence.
+from a regulator's unequal taps. A delta winding does not join the zero sequence. C is the
+sequence's part of the voltage across an untransposed branch's asymmetry. The positive sequence's
+part is added to the MV sweeps.
 
 Relative to its own no-load voltage, a conductor with the true unit phasor u changes by V conj(u^2)
 in the negative sequence and by V u^2 in the zero sequence. The latter is conj(u) times a factor
@@ -22,6 +24,7 @@ from numpy.typing import NDArray
 
 from cellvpp.audit.sweeps import ComplexArray, Flow, Phasors, square_magnitude
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.grid.transposition import split_asymmetry
 from cellvpp.numerics.arrays import BoolArray, Float32Array
 from cellvpp.numerics.compiler import inline_kernel
 
@@ -29,11 +32,12 @@ NO_IMBALANCE: Final = (np.complex64(0),) * 3
 
 
 class SequenceNetwork(NamedTuple):
-    impedance_pu: ComplexArray  # (MV buses,) as are the next six
+    impedance_pu: ComplexArray  # (MV buses,) as are the next seven
     path_impedance_pu: ComplexArray
     current_pu: ComplexArray
     voltage_pu: ComplexArray
     tap_source_pu: ComplexArray  # T
+    coupled_pu: ComplexArray  # C
     charging_current_pu: ComplexArray
     is_joined: BoolArray  # to the parent bus
     fixed_current_pu: ComplexArray  # (2, MV buses) of all fixed load and generation, at 1 pu
@@ -48,6 +52,8 @@ class Imbalance(NamedTuple):
     zero: SequenceNetwork
     is_polyphase: BoolArray  # (MV buses,) false for the equivalent of a single-phase branch
     has_zero_sequence: bool  # if false, the voltages and currents of `zero` stay zero
+    asymmetry_pu: ComplexArray  # (MV buses, P, P), or empty if every branch is transposed
+    positive_pu: ComplexArray  # (MV buses,) what that adds to phase A's positive sequence
 
     def sum_bus_voltages_pu(self, buses: slice) -> ComplexArray:
         """Return what the MV sweeps omit from each phase's voltage, of shape (buses, P)."""
@@ -59,8 +65,13 @@ class Imbalance(NamedTuple):
 
 
 def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
-    """Also return `grid.mv` without the imbalance of fixed power that these networks carry."""
-    mv, grounding, unit = grid.mv, grid.grounding, np.array(phasors)
+    """Also return `grid.mv` without the asymmetry and fixed imbalance that these networks carry."""
+    (mv, asymmetry_pu), grounding, unit = (
+        split_asymmetry(grid.mv),
+        grid.grounding,
+        np.array(phasors),
+    )
+    matrices_pu = asymmetry_pu[: None if asymmetry_pu.any() else 0].astype(np.complex64)
     bus_count = len(mv.parent)
     bus_squares = _square_phasors(unit, grounding.get_shifts_deg(), bus_count)
     cell_squares = _square_phasors(unit, grid.supplies.get_shifts_deg(), grid.cell_count)
@@ -79,13 +90,14 @@ def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
         bus_responses: ComplexArray,
         cell_responses: ComplexArray,
     ) -> SequenceNetwork:
-        by_bus = np.zeros((4, bus_count), np.complex64)
+        by_bus = np.zeros((5, bus_count), np.complex64)
         return SequenceNetwork(
             impedance_pu=impedance_pu.astype(np.complex64),
             path_impedance_pu=by_bus[0],
             current_pu=by_bus[1],
             voltage_pu=by_bus[2],
             tap_source_pu=by_bus[3],
+            coupled_pu=by_bus[4],
             charging_current_pu=(-1j / 3 * charging_var).astype(np.complex64),
             is_joined=is_joined,
             fixed_current_pu=(fixed_va * bus_responses).conj().mean(axis=2).astype(np.complex64),
@@ -109,7 +121,8 @@ def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
     )
     self_pu = np.hypot(mv.resistance_pu[:, 0, 0], mv.reactance_pu[:, 0, 0])
     is_polyphase = abs(negative_pu) >= 1e-3 * self_pu
-    return Imbalance(negative, zero, is_polyphase, bool(is_grounded.any())), mv
+    has_zero_sequence, positive_pu = bool(is_grounded.any()), np.zeros(bus_count, np.complex64)
+    return Imbalance(negative, zero, is_polyphase, has_zero_sequence, matrices_pu, positive_pu), mv
 
 
 def _square_phasors(
@@ -125,15 +138,49 @@ def _square_phasors(
 
 @inline_kernel
 def solve_imbalance(
-    mv: Forest, lv: Forest, feeder: int, flows: tuple[Flow, Flow], imbalance: Imbalance
+    mv: Forest,
+    lv: Forest,
+    phasors: Phasors,
+    feeder: int,
+    flows: tuple[Flow, Flow],
+    imbalance: Imbalance,
 ) -> None:
     """Update the feeder's part of `imbalance` from the currents in its cells' first branches."""
     for index in range(1 + imbalance.has_zero_sequence):
-        _solve_sequence(mv, lv, feeder, flows, imbalance.zero if index else imbalance.negative)
+        _sum_currents(mv, lv, feeder, flows, imbalance.zero if index else imbalance.negative)
+    if len(imbalance.asymmetry_pu):
+        _couple_sequences(mv, phasors, feeder, flows[0], imbalance)
+    for index in range(1 + imbalance.has_zero_sequence):
+        _sum_voltages(mv, feeder, flows[0], imbalance.zero if index else imbalance.negative)
 
 
 @inline_kernel
-def _solve_sequence(
+def _couple_sequences(
+    mv: Forest, phasors: Phasors, feeder: int, mv_flow: Flow, imbalance: Imbalance
+) -> None:
+    """Divide the voltage across each branch's asymmetry among the three sequences."""
+    negative, zero, start = imbalance.negative, imbalance.zero, mv.bus_start[feeder]
+    for bus in range(start, mv.bus_start[feeder + 1]):
+        positive_pu = negative_pu = zero_pu = 0j
+        for other in range(len(phasors)):
+            current_pu = mv_flow.current_pu[3 * bus + other] + _get_current_pu(
+                imbalance, bus, other
+            )
+            for phase in range(len(phasors)):
+                voltage_pu = imbalance.asymmetry_pu[bus, phase, other] * current_pu / 3
+                positive_pu += voltage_pu * phasors[phase].conjugate()
+                negative_pu += voltage_pu * negative.bus_phasors[bus, phase].conjugate()
+                zero_pu += voltage_pu * zero.bus_phasors[bus, phase].conjugate()
+        if mv.parent[bus] >= 0:
+            positive_pu += imbalance.positive_pu[start + mv.parent[bus]]
+        imbalance.positive_pu[bus] = positive_pu
+        negative.coupled_pu[bus], zero.coupled_pu[bus] = negative_pu, zero_pu
+        for phase in range(len(phasors)):
+            mv_flow.voltage_pu[3 * bus + phase] += positive_pu * phasors[phase]
+
+
+@inline_kernel
+def _sum_currents(
     mv: Forest, lv: Forest, feeder: int, flows: tuple[Flow, Flow], state: SequenceNetwork
 ) -> None:
     mv_flow, lv_flow = flows
@@ -157,14 +204,20 @@ def _solve_sequence(
     for bus in range(stop - 1, start - 1, -1):
         if state.is_joined[bus]:
             state.current_pu[start + mv.parent[bus]] += state.current_pu[bus]
-    for bus in range(start, stop):
+
+
+@inline_kernel
+def _sum_voltages(mv: Forest, feeder: int, mv_flow: Flow, state: SequenceNetwork) -> None:
+    start = mv.bus_start[feeder]
+    for bus in range(start, mv.bus_start[feeder + 1]):
         state.path_impedance_pu[bus] = state.impedance_pu[bus]
         state.voltage_pu[bus] = state.impedance_pu[bus] * state.current_pu[bus]
+        state.voltage_pu[bus] += state.coupled_pu[bus]
         state.voltage_pu[bus] += state.tap_source_pu[bus] * _get_direction(mv_flow, bus)
         if state.is_joined[bus]:
             state.path_impedance_pu[bus] += state.path_impedance_pu[start + mv.parent[bus]]
             state.voltage_pu[bus] += state.voltage_pu[start + mv.parent[bus]]
-    for cell in cells:
+    for cell in range(mv.connection_start[feeder], mv.connection_start[feeder + 1]):
         bus = start + mv.connection_bus[cell]
         own_pu = state.path_impedance_pu[bus] * state.cell_current_pu[cell]
         state.cell_source_pu[cell] = (state.voltage_pu[bus] - own_pu) * _get_direction(
@@ -195,10 +248,16 @@ def get_cell_sources_pu(imbalance: Imbalance, phasors: Phasors, cell: int) -> Ph
 
 @inline_kernel
 def add_imbalance_currents(mv: Forest, feeder: int, imbalance: Imbalance, mv_flow: Flow) -> None:
-    negative, zero = imbalance.negative, imbalance.zero
     for bus in range(mv.bus_start[feeder], mv.bus_start[feeder + 1]):
         for phase in range(3 * imbalance.is_polyphase[bus]):
-            mv_flow.current_pu[3 * bus + phase] += (
-                negative.bus_phasors[bus, phase] * negative.current_pu[bus]
-                + zero.bus_phasors[bus, phase] * zero.current_pu[bus]
-            )
+            mv_flow.current_pu[3 * bus + phase] += _get_current_pu(imbalance, bus, phase)
+
+
+@inline_kernel
+def _get_current_pu(imbalance: Imbalance, bus: int, phase: int) -> complex:
+    """Return the part of a conductor's current that the MV sweeps omit."""
+    negative, zero = imbalance.negative, imbalance.zero
+    return complex(
+        negative.bus_phasors[bus, phase] * negative.current_pu[bus]
+        + zero.bus_phasors[bus, phase] * zero.current_pu[bus]
+    )

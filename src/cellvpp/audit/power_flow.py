@@ -238,7 +238,8 @@ def _solve_feeders(
             sweep_backward(mv, phasors, feeder, solution.mv)
             sweep_forward(mv, phasors, feeder, source_pu[feeder], NO_IMBALANCE, solution.mv)
             if len(phasors) > 1:
-                solve_imbalance(mv, lv, feeder, (solution.mv, solution.lv), solution.imbalance)
+                flows = solution.mv, solution.lv
+                solve_imbalance(mv, lv, phasors, feeder, flows, solution.imbalance)
             is_converged = is_bounded = True
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]

@@ -35,6 +35,7 @@ class TappedGrid:
         self._voltage_pu = voltage_pu.reshape(len(mv.parent), -1)
         self._negative_pu = imbalance.negative.impedance_pu.copy()
         self._zero_pu = imbalance.zero.impedance_pu.copy()
+        self._asymmetry_pu = imbalance.asymmetry_pu.copy()
         self._is_grounded = grid.grounding.mark_grounded(len(mv.parent))
         self._feeders = mv.bus_start.searchsorted(self._buses, side="right") - 1
         parents = mv.parent + mv.bus_start[:-1].repeat(np.diff(mv.bus_start))
@@ -77,7 +78,9 @@ class TappedGrid:
         )
         cell_ratio = lv.voltage_ratio * zone_gain[self._cell_zone]
         self.lv = lv._replace(voltage_ratio=cell_ratio.astype(np.float32))
-        negative, zero, is_polyphase, _ = self._imbalance
+        negative, zero, is_polyphase, *_ = self._imbalance
+        if self._asymmetry_pu.size:
+            self._imbalance.asymmetry_pu[:] = scale[:, None, None] * self._asymmetry_pu
         reactor_pu = 1j * added_pu * is_polyphase
         negative.impedance_pu[:] = scale * (self._negative_pu + reactor_pu)
         zero.impedance_pu[:] = scale * (self._zero_pu + reactor_pu * self._is_grounded)

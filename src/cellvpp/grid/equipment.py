@@ -111,7 +111,7 @@ class VoltageMargins(NamedTuple):
 
 
 class Grounding(NamedTuple):
-    """By MV bus: the zero-sequence network, which the matrices of `Grid.mv` leave out.
+    """By MV bus: the zero-sequence network, of which `Grid.mv` has only the coupling to others.
 
     A bus is *grounded* if its zero sequence reaches a cell. A grid from an earlier release has no
     such record, and has the magnitude of that impedance added to its negative sequence.

@@ -17,7 +17,6 @@ from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from checks.workloads.american_feeders import format_script
 from tests.envelopes.safety.test_voltage_band import REACTIVE_RATIO, plan_device_power_w
-from tests.known_issues import mark_known_issue
 
 LOAD_W = 500
 SOURCE = """
@@ -143,11 +142,10 @@ def test_large_customer_leaves_the_export_of_its_feeder(tmp_path):
         ("ieee-13", 0.5),
         ("ieee-34", 0.5),
         ("ieee-123", 1.0),
-        pytest.param("ieee-34", 1.0, marks=mark_known_issue("cells take MV lines as transposed")),
+        ("ieee-34", 1.0),
     ],
 )
 def test_estimate_is_near_or_beyond_every_mv_voltage(tmp_path, name, max_load_share):
-    """Only the audit's MV voltages have the imbalance of balanced load on untransposed lines."""
     tiers = import_script(tmp_path, format_script(name))
     for shares in product((0.0, max_load_share), (0.0, 1.0)):
         readings, solution = read_homes(tiers, shares)

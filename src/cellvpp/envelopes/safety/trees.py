@@ -23,8 +23,13 @@ from cellvpp.envelopes.safety.network import (
     sum_subtrees,
 )
 from cellvpp.envelopes.safety.ports import Coupling
+from cellvpp.envelopes.safety.sequence_coupling import (
+    bound_couplings_pu,
+    compute_couplings_pu,
+    refer_couplings_pu,
+)
 from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
-from cellvpp.grid.port_phases import assign_port_phases
+from cellvpp.grid.port_phases import assign_port_phases, compute_port_turns
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
@@ -113,8 +118,9 @@ class Tier(NamedTuple):
     unmetered_pu: Float32Array  # the effect on each side of the bus's own branch
     unmetered_w: Float32Array  # the flow in each direction
     unmetered_var: Float32Array
-    # (buses, 1, 1) the part of `unmetered_pu` from a zero sequence that `trees` has no term for
-    zero_sequence_bound_pu: Float32Array | float = 0.0
+    # The part of `unmetered_pu` that differs by phase, besides that of unbalanced power in `trees`:
+    # from the couplings that `trees` omits, and from balanced power on untransposed lines.
+    imbalance_bound_pu: Float32Array | float = 0.0
     # MV only. The parts of `unmetered_pu` from all capacitors, from those of any one bus, and from
     # the other power of any one bus.
     switching_pu: tuple[Float32Array, ...] = ()
@@ -133,7 +139,8 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     Cells exchange all three sequences. A cell's first branch already has the path of its own
     negative and zero sequence, so the branch to its ports subtracts that path. A tree has the exact
     zero sequence if all of its cells share one, and otherwise a bound. A grid with no `Grounding`
-    stores it as the excess of the negative sequence's magnitude over the positive's.
+    stores it as the excess of the negative sequence's magnitude over the positive's. Such a grid
+    also has no bus angles, so the coupling between its sequences has a bound too.
     """
     mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
     rotation = _ROTATION[:phase_count, :phase_count]
@@ -158,18 +165,30 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     impedance_pu = np.multiply.outer(negative_pu * ~is_mixed, rotation**2)
     impedance_pu += positive_pu[:, None, None]
     exact_pu = np.multiply.outer(zero_pu * is_exact, rotation)
+    asymmetry_pu, balanced_bound_pu, port_bound_pu = _model_asymmetry(
+        grid, buses, is_mixed, is_exact
+    )
+    impedance_pu += asymmetry_pu
     spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_mixed
+    spread_pu += accumulate_paths(forest, port_bound_pu)
     bounded_pu = folded_pu + zero_pu * ~is_exact
     coupling = Coupling(accumulate_paths(forest, bounded_pu), spread_pu, is_mixed)
     tier = _build_tier(forest, impedance_pu + exact_pu, coupling, IMPORT_VA_PER_W, planning)
     parts, bound_pu = [(forest, impedance_pu)], np.zeros((len(forest.parent), 1, 1), np.float32)
+    imbalance_bound_pu = bound_pu
     if phase_count > 1 and forest.fixed_power.any():  # only unbalanced power has other sequences
         balanced, unbalanced = _split_unmetered_power(grid, forest, buses, port_buses)
-        balanced_pu = np.multiply.outer(positive_pu, np.ones((3, 3)))
+        skew_pu = asymmetry_pu.mean(axis=2, keepdims=True).repeat(3, axis=2)
+        balanced_pu = positive_pu[:, None, None] + skew_pu
         parts = [(balanced, balanced_pu), (unbalanced, impedance_pu + exact_pu)]
-        _, flow_w, flow_var = _bound_unmetered_power(unbalanced, impedance_pu)
-        flow_va = np.hypot(flow_w.sum(axis=2), flow_var.sum(axis=2)).sum(axis=1)
-        bound_pu[buses, 0, 0] = (abs(bounded_pu) * flow_va)[buses]
+        for part, per_va in (
+            (unbalanced, abs(bounded_pu) + port_bound_pu),
+            (balanced, balanced_bound_pu),
+        ):
+            _, flow_w, flow_var = _bound_unmetered_power(part, impedance_pu)
+            flow_va = np.hypot(flow_w.sum(axis=2), flow_var.sum(axis=2)).sum(axis=1)
+            bound_pu[buses, 0, 0] += (per_va * flow_va)[buses]
+        imbalance_bound_pu = bound_pu + _bound_unmetered_power(balanced, skew_pu)[0]
     is_capacitor = np.arange(FIXED_ROW_COUNT) == FIXED_GENERATION_VAR
     unmetered_pu, *switching_pu = (
         sum((_bound_unmetered_power(*part, rows, is_single)[0] for part in parts), bound_pu)
@@ -181,7 +200,9 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
         )
     )
     tier = tier._replace(
-        unmetered_pu=unmetered_pu, zero_sequence_bound_pu=bound_pu, switching_pu=tuple(switching_pu)
+        unmetered_pu=unmetered_pu,
+        imbalance_bound_pu=imbalance_bound_pu,
+        switching_pu=tuple(switching_pu),
     )
 
     slots = tier.trees.slots
@@ -190,6 +211,26 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     is_equivalent = (abs(negative_pu) < 1e-3 * abs(positive_pu))[slots["bus"]]
     slots["share"][is_equivalent] = 1 / phase_count
     return tier
+
+
+def _model_asymmetry(
+    grid: Grid, buses: Int64Array, is_mixed: BoolArray, is_exact: BoolArray
+) -> tuple[ComplexArray, Float64Array, Float64Array]:
+    """Return what untransposed lines add to each branch's matrix, and two bounds on the rest.
+
+    The bounds are per VA of balanced power, and per VA of one port. `buses` selects the MV buses.
+    """
+    phase_count, couplings_pu = grid.mv.resistance_pu.shape[1], compute_couplings_pu(grid)
+    impedance_pu = np.zeros((len(is_mixed), phase_count, phase_count), complex)
+    balanced_pu, unbalanced_pu = np.zeros((2, len(is_mixed)))
+    if couplings_pu.any():
+        turns = compute_port_turns(grid).repeat(np.diff(grid.mv.bus_start))
+        has_phases = ~is_mixed[buses] & bool(grid.grounding.bus_shift_a_deg.size)
+        impedance_pu[buses], omitted_pu = refer_couplings_pu(
+            couplings_pu, turns, has_phases, is_exact[buses]
+        )
+        balanced_pu[buses], unbalanced_pu[buses] = bound_couplings_pu(omitted_pu / 3)
+    return impedance_pu, balanced_pu, balanced_pu + unbalanced_pu
 
 
 def mark_single_ground(grid: Grid) -> BoolArray:
@@ -335,7 +376,7 @@ def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Flo
         tier.forest._replace(fixed_power=power),
         tier.trees.branches["impedance_pu"],
     )
-    effect_pu = _bound_unmetered_power(forest, impedance_pu.mT)[0] + tier.zero_sequence_bound_pu
+    effect_pu = _bound_unmetered_power(forest, impedance_pu.mT)[0] + tier.imbalance_bound_pu
     return np.asarray(accumulate_paths(forest, effect_pu))
 
 

@@ -49,6 +49,7 @@ from cellvpp.grid.model import (
 )
 from cellvpp.grid.names import Names, encode_names
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.grid.transposition import compute_asymmetry
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
@@ -94,7 +95,7 @@ def assemble_grid(
         _amplify_zero_sequence(table, compute_loop_gains(network, radial))
         all_roots = np.r_[cell_roots, connections.uncontrolled_roots].astype(np.int32)
         _add_upstream_imbalance(table, radial, all_roots)
-        zero_pu = _extract_feeder_zero_sequence(table)
+        zero_pu = compute_sequence_impedances(table.impedance_pu)[:, ZERO_SEQUENCE]
     charging_rise_pu, charging_flow_var = _apply_line_charging(table, connections.charging_var)
 
     ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
@@ -126,9 +127,11 @@ def assemble_grid(
     feeder_buses = [traced_buses[bus] for bus in mv_buses]
     grounding, primaries = Grounding(), Primaries()
     if zero_pu is not None:
+        is_untransposed = bool(compute_asymmetry(table.impedance_pu[mv_buses]).any())
         grounding, primaries = tabulate_grounding(
-            traced_buses, zero_pu, mv_buses.tolist(), cell_roots.tolist()
+            traced_buses, zero_pu, mv_buses.tolist(), cell_roots.tolist(), is_untransposed
         )
+        _replace_zero_sequence(table, mv_buses, grounding.mark_grounded(len(mv_buses)))
     grid = Grid(
         ids=create_ids((len(sources), len(cell_roots), len(home_cell))),
         mv=_build_forest(table, mv, network.phase_count),
@@ -316,19 +319,19 @@ def _add_upstream_imbalance(
     )
 
 
-def _extract_feeder_zero_sequence(table: _BusTable) -> ComplexArray:
-    """Return each branch's zero-sequence impedance. Feeders get the positive sequence's instead.
+def _replace_zero_sequence(table: _BusTable, buses: IndexArray, is_grounded: BoolArray) -> None:
+    """Give the MV `buses` the positive sequence's impedance in the zero sequence.
 
     The MV sweeps draw no zero-sequence current. The true value is kilohms for an ungrounded source,
-    which would make a power flow with constant-power cells diverge.
+    which would make a power flow with constant-power cells diverge. The zero sequence keeps its
+    coupling to the others where it reaches a cell, which `is_grounded` marks.
     """
-    zero_pu = compute_sequence_impedances(table.impedance_pu)[:, ZERO_SEQUENCE]
-    is_mv = table.cell_root < 0
-    impedance_pu, projector = table.impedance_pu[is_mv], SEQUENCE_PROJECTORS[ZERO_SEQUENCE]
+    impedance_pu, projector = table.impedance_pu[buses], SEQUENCE_PROJECTORS[ZERO_SEQUENCE]
     positive_pu = compute_sequence_impedances(impedance_pu)[:, POSITIVE_SEQUENCE, None, None]
     complement = np.eye(3) - projector
-    table.impedance_pu[is_mv] = complement @ impedance_pu @ complement + positive_pu * projector
-    return zero_pu
+    coupling_pu = projector @ impedance_pu @ complement + complement @ impedance_pu @ projector
+    table.impedance_pu[buses] = complement @ impedance_pu @ complement + positive_pu * projector
+    table.impedance_pu[buses] += coupling_pu * is_grounded[:, None, None]
 
 
 class _Selection(NamedTuple):

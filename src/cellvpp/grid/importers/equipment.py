@@ -38,11 +38,11 @@ def choose_nominal_voltages_v(buses: Sequence[TracedBus], default_v: float) -> F
 
 
 def tabulate_supplies(
-    buses: Sequence[TracedBus], cell_roots: Sequence[int], default_v: float, is_grounded: bool
+    buses: Sequence[TracedBus], cell_roots: Sequence[int], default_v: float, has_grounding: bool
 ) -> Supplies:
-    """`is_grounded` is whether the grid has a zero-sequence network, which needs true angles."""
+    """`has_grounding` is whether the grid has a `Grounding` record, which needs true angles."""
     supplies = Supplies()
-    if is_grounded or any(_needs_true_angles(bus) for bus in buses):
+    if has_grounding or any(_needs_true_angles(bus) for bus in buses):
         supplies = Supplies(supplies.nominal_voltage_v, *compute_shifts_deg(buses, cell_roots))
     nominal_v = choose_nominal_voltages_v(buses, default_v).take(cell_roots)
     if (nominal_v != default_v).any():

@@ -26,10 +26,12 @@ def tabulate_grounding(
     zero_pu: ComplexArray,
     mv_buses: Sequence[int],
     cell_roots: Sequence[int],
+    needs_angles: bool,
 ) -> tuple[Grounding, Primaries]:
     """Return the rows of `mv_buses` and `cell_roots`, or none if no cell's primary is grounded.
 
-    `zero_pu` is the impedance of each of `buses`. A source at low voltage has no primary.
+    `zero_pu` is the impedance of each of `buses`. A source at low voltage has no primary. If
+    `needs_angles`, the rows are always returned.
     """
     has_delta = np.array([bus.branch.blocks_zero_sequence for bus in buses])
     networks = np.arange(len(buses))  # the first bus of each bus's zero-sequence network
@@ -38,7 +40,7 @@ def tabulate_grounding(
             networks[index] = networks[bus.parent]
     cell_networks = networks.take(cell_roots)
     has_grounded_primary = cell_networks != cell_roots
-    if not has_grounded_primary.any():
+    if not (has_grounded_primary.any() or needs_angles):
         return Grounding(), Primaries()
     is_grounded = np.isin(networks.take(mv_buses), cell_networks)
     impedance_pu = zero_pu.take(mv_buses) * is_grounded

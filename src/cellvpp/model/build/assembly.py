@@ -28,6 +28,7 @@ from cellvpp.envelopes.withholding import (
     withhold_defaults,
 )
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid
+from cellvpp.grid.transposition import split_asymmetry
 from cellvpp.model.build.calibration import Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
 from cellvpp.model.build.defaults import compute_defaults, compute_signed_defaults
@@ -173,7 +174,7 @@ def _build_mv_network(
     has_imbalance: bool,
 ) -> Network:
     """Build the MV network, with each cell's fixed power and losses attached to its bus."""
-    mv = grid.mv
+    mv, _ = split_asymmetry(grid.mv)  # `add_cell_imbalance` bounds the asymmetry
     bus_count, phase_count, _ = mv.resistance_pu.shape
     rise, drop = lv.max_squared_pu - lv_pu[EXPORT] ** 2, lv_pu[IMPORT] ** 2 - lv.min_squared_pu
     base_losses, factors = bound_cell_losses(lv, np.stack([rise, drop]))

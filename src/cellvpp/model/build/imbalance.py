@@ -4,6 +4,8 @@ A feeder sees only budgets, and a cell may put all of its export on one phase an
 on another. Its negative-sequence current is then (export + import) / (3 V) at most. Through a
 shared branch, that can move any phase of another cell either way, by |Z2| + |Z0| times the current.
 Where export lowers a voltage or import raises one, its own positive sequence cancels R of that.
+
+An untransposed branch also turns each sequence's current into the voltages of the other two.
 """
 
 from typing import Final
@@ -17,6 +19,7 @@ from cellvpp.envelopes.safety.network import (
     get_connection_buses,
     sum_subtrees,
 )
+from cellvpp.envelopes.safety.sequence_coupling import bound_couplings_pu, compute_couplings_pu
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     compute_sequence_impedances,
@@ -66,12 +69,20 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     opposed, opposed_var = (aligned - 2 / 3 * np.stack([positive_pu.real, positive_pu.imag])).clip(
         0
     )
-    branches["imbalance_pu"] = (np.stack([aligned, opposed]) * (home_count > 0)).T
+    balanced_pu, unbalanced_pu = bound_couplings_pu(
+        2 / 3 * voltage_ratio * compute_couplings_pu(grid)
+    )
+    for per_va in (rise_per_va, aligned, opposed, opposed_var):
+        per_va += unbalanced_pu
+    branches["imbalance_pu"] = (np.stack([aligned, opposed]) * (home_count > 0) + balanced_pu).T
+    # The rows of `flow` are the watts and the var of load, and then those of generation.
+    flow_w, flow_var = branches["flow"].sum(axis=1).reshape(-1, 2, 2).max(axis=1).T
+    skew = balanced_pu * np.hypot(flow_w, flow_var)
     load_w, ratio = planning.compute_load_bound_w(home_count), planning.reactive_ratio
     per_load_w = np.stack([opposed + ratio * opposed_var, (1 + ratio) * aligned])
-    deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va
+    deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va + skew
     branches["deviation"] += deviation.T[:, None]
-    return np.asarray(rise_per_va * (np.hypot(1, ratio) * load_w + fixed_va + feeder_va))
+    return np.asarray(rise_per_va * (np.hypot(1, ratio) * load_w + fixed_va + feeder_va) + skew)
 
 
 def _sum_aligned_power(grid: Grid, power: Float64Array, shares: Float64Array) -> Float32Array:
