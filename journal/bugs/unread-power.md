@@ -15,8 +15,7 @@
 4. A wrong estimate of power counted by its effect at each bus, now. It reaches a bus through the readings, at their time. Once all polled
    homes had reported a cloud, older readings still hid 0.009 pu. A bus near the transformer got less than its readings' error.
 
-**What remains** is the imbalance of balanced load on untransposed lines. The audit's MV voltages have it, and neither the rows nor the simulated
-cells do. It explains the difference between a simulated cell and its MV bus to 0.0002 pu. The weak street of `test_polled_solar.py` also shows a second-order error: with silent load and
+**What remained** was the imbalance of balanced load on [untransposed lines](untransposed-lines.md). The weak street of `test_polled_solar.py` also shows a second-order error: with silent load and
 much export, a phase with one reading can have 0.008 pu less room at zero power than its estimate.
 
 **Cost.** The IEEE 34 look-alike serves 20% of its solar power, not 36%. Its first regulator's input has no reading, and reaches its limit when the
@@ -25,7 +24,7 @@ Treating three-phase elements as balanced, and settled regulators as within thei
 
 **Tests.**
 
-- `test_estimate_is_near_or_beyond_every_mv_voltage`, with an expected failure at full load
+- `test_estimate_is_near_or_beyond_every_mv_voltage`
 - `test_export_takes_no_unread_bus_above_a_regulator_across_its_limit`
 - `test_change_bound_covers_all_capacitors_switching_together`
 - `test_reading_under_a_cloud_that_neighbours_have_not_reported_adds_no_room`
