@@ -38,7 +38,7 @@ async def test_stream_is_aborted_when_its_token_expires():
 async def test_stream_ends_when_its_connection_closes(next_request, monkeypatch):
     is_ended = asyncio.Event()
 
-    async def follow_reports(backend, cursor):
+    async def follow_reports(backend, cursor, resource):
         try:
             yield []
             await asyncio.Event().wait()

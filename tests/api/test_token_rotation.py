@@ -202,7 +202,7 @@ def test_personal_token_names_its_owner_until_it_is_revoked(operator, capsys):
 
     host = get_host_directory(operator, "a")
     assert run_token("issue", "Operator 1", "--permission", "dispatch") == 0
-    token, expected = capsys.readouterr().out.strip(), (["read", "dispatch"], "Operator 1")
+    token, expected = capsys.readouterr().out.strip(), (["read", "dispatch"], "Operator 1", None)
     assert host.load_tokens().identify_caller(token) == expected
     assert token not in host.tokens_file.read_text()
     for name in ("operator 1", "", "line\nbreak"):

@@ -102,7 +102,8 @@ def test_refused_renewal_stays_refused_after_its_client_posts_and_after_a_failov
         restart_every_node(cluster)
     restored = DispatcherState()
     restored.restore_snapshot(cluster.list_heads(DISPATCHER_GROUP)[-1].state.create_snapshot())
-    assert [restored.get_other_client_sequence(name) for name in ("desk", "other")] == [1, 3]
+    resource = restored.resources["default"]
+    assert [resource.get_other_client_sequence(name) for name in ("desk", "other")] == [1, 3]
     assert cluster.send_request(replace(renewal, seen_sequence=1), Report).sequence == 4
 
 

@@ -21,6 +21,7 @@ from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, crea
 from cellvpp.api.errors import ApiError
 from cellvpp.api.openapi import create_openapi_document
 from cellvpp.api.operation_recorder import OperationRecorder
+from cellvpp.api.resource_access import check_access, find_resource
 from cellvpp.api.routes import (
     anomalies,
     dispatches,
@@ -33,6 +34,7 @@ from cellvpp.api.routes import (
     operations,
     operator_log,
     rankings,
+    resources,
     schedules,
     unresponsive,
 )
@@ -51,6 +53,7 @@ ENDPOINTS: Final = (
     *operator_log.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
+    *resources.ENDPOINTS,
     *schedules.ENDPOINTS,
     *unresponsive.ENDPOINTS,
     *history.ENDPOINTS,
@@ -109,6 +112,13 @@ class RequestPipeline:
             request.is_disconnected,
             is_overdue,
         )
+        try:
+            check_access(endpoint, call)
+            if endpoint.permission == "dispatch":
+                self.admission.check_resource_rate(authorization, find_resource(call))
+        except ApiError:
+            await self.admission.throttle_refusal()
+            raise
         if endpoint.reads_operator_log:
             await self.recorder.wait_for_stored_operations()
         if endpoint.logged_as is None:

@@ -24,6 +24,7 @@ from cellvpp.protocol.history import RepairStatus
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.operator_log import Operation, OperationPage
+from cellvpp.protocol.resources import ResourceList, ResourceView
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
@@ -59,9 +60,23 @@ def _format_limit_path(name: str) -> str:
     return f"/v1/limits/{quote(_validate_input(schemas.LimitParameters, name=name).name)}"
 
 
+def validate_resource_name(name: str) -> str:
+    """Return `name`, or raise `InputError`."""
+    return _validate_input(schemas.ResourceParameters, name=name).name
+
+
+def _format_resource_path(name: str) -> str:
+    return f"/v1/resources/{validate_resource_name(name)}"
+
+
 def _format_schedule_path(resource: str) -> str:
-    name = _validate_input(schemas.ResourceParameters, name=resource).name
-    return f"/v1/resources/{quote(name, safe='')}/schedule"
+    return f"{_format_resource_path(resource)}/schedule"
+
+
+def _format_query(parameters: schemas.Input) -> str:
+    """Defaults are omitted, so that a node of 0.5.0 accepts a query of the default resource."""
+    query = urlencode(msgspec.to_builtins(parameters))
+    return query and f"?{query}"
 
 
 def _check_stream_errors(errors: Collection[ApiError], node_count: int) -> None:
@@ -93,7 +108,7 @@ class Client:
         self._session = ClusterSession(config, timeout_s, hedge_delay_s)
         self._client_id = secrets.token_hex(8)
         self._client_sequences = itertools.count(1)
-        self._unresolved_sequences: dict[str, int] = {}  # by the caller's request_id
+        self._unresolved_sequences: dict[tuple[str, str], int] = {}  # by resource and request_id
         self._head_lookup: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -113,6 +128,7 @@ class Client:
         *,
         net_export_mw: float | None = None,
         request_id: str | None = None,
+        resource: str = DEFAULT_RESOURCE,
     ) -> views.Report:
         """Dispatch a change from the baseline, or an absolute net export, and return the report.
 
@@ -122,7 +138,9 @@ class Client:
         """
         client_sequence = next(self._client_sequences)
         if request_id is not None:
-            client_sequence = self._unresolved_sequences.setdefault(request_id, client_sequence)
+            client_sequence = self._unresolved_sequences.setdefault(
+                (resource, request_id), client_sequence
+            )
         target = _validate_input(
             schemas.Target,
             request_id=f"{self._client_id}-{client_sequence}" if request_id is None else request_id,
@@ -130,11 +148,12 @@ class Client:
             net_export_mw=None if net_export_mw is None else float(net_export_mw),
             client_id=self._client_id,
             client_sequence=client_sequence,
+            resource=resource,
         )
         content = await self._session.send_request(
             "/v1/dispatches", msgspec.json.encode(target), is_conflict_permanent=True
         )
-        self._unresolved_sequences.pop(target.request_id, None)
+        self._unresolved_sequences.pop((resource, target.request_id), None)
         if self._head_lookup is None or self._head_lookup.done():
             self._head_lookup = asyncio.create_task(self._connect_to_head_later())
         return msgspec.json.decode(content, type=views.Report)
@@ -162,15 +181,22 @@ class Client:
             await asyncio.sleep(FINAL_POLL_INTERVAL_S)
         raise ApiError("unavailable", f"report {sequence} has no final value")
 
-    async def find_report(self, request_id: str) -> views.Report | None:
-        query = _validate_input(schemas.PageParameters, request_id=request_id)
+    async def find_report(
+        self, request_id: str, resource: str = DEFAULT_RESOURCE
+    ) -> views.Report | None:
+        query = _validate_input(schemas.PageParameters, request_id=request_id, resource=resource)
         return next(iter((await self._get_page(query)).dispatches), None)
 
     async def iterate_reports(
-        self, since: datetime | None = None, until: datetime | None = None
+        self,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        resource: str = DEFAULT_RESOURCE,
     ) -> AsyncIterator[views.Report]:
         """Yield the stored reports with `since <= issued_at < until`, in sequence order."""
-        query = _validate_input(schemas.PageParameters, since=since, until=until, limit=250)
+        query = _validate_input(
+            schemas.PageParameters, since=since, until=until, limit=250, resource=resource
+        )
         while True:
             page = await self._get_page(query)
             for report in page.dispatches:
@@ -179,17 +205,22 @@ class Client:
                 return
             query = msgspec.structs.replace(query, cursor=page.next_cursor)
 
-    async def stream_reports(self, cursor: int | None = None) -> AsyncGenerator[views.Report, None]:
+    async def stream_reports(
+        self, cursor: int | None = None, resource: str = DEFAULT_RESOURCE
+    ) -> AsyncGenerator[views.Report, None]:
         """Yield each report after sequence `cursor` (default: the newest) once and in order.
 
         The stream resumes at another node after a failure, and waits through an outage.
         """
+        validate_resource_name(resource)
         if cursor is None:
-            cursor = await self._find_stream_start()
+            cursor = await self._find_stream_start(resource)
         urls = self._session.order_urls()
         errors_by_url: dict[str, ApiError] = {}  # since the last line was received
         for url in itertools.cycle(urls):
-            path = f"/v1/dispatches/stream?cursor={cursor}"
+            path = (
+                f"/v1/dispatches/stream{_format_query(schemas.StreamParameters(resource, cursor))}"
+            )
             try:
                 async with contextlib.aclosing(self._session.stream_lines(url, path)) as lines:
                     async for line in lines:
@@ -206,6 +237,33 @@ class Client:
                 _check_stream_errors(errors_by_url.values(), len(set(urls)))
             await asyncio.sleep(RETRY_DELAY_S)
 
+    async def list_resources(self) -> ResourceList:
+        return await self._get("/v1/resources", ResourceList)
+
+    async def get_resource(self, name: str) -> ResourceView:
+        return await self._get(_format_resource_path(name), ResourceView)
+
+    async def set_resource(
+        self, name: str, feeders: Iterable[int | str], *, read_version: int | None = None
+    ) -> ResourceView:
+        """Create a resource, or replace its `feeders`, which are ids or names.
+
+        It is a conflict if the resource has changed after `read_version`, by default the present.
+        """
+        if isinstance(feeders, str):
+            raise InputError(f"feeders={feeders!r} must be a list of ids or names")
+        values = [each if isinstance(each, str) else operator.index(each) for each in feeders]
+        for value in values:
+            _check_text(value)
+        body = msgspec.json.encode(_validate_input(schemas.ResourceTerms, feeders=values))
+        content = await self._change_resource("PUT", name, body, read_version)
+        return msgspec.json.decode(content, type=ResourceView)
+
+    async def delete_resource(self, name: str, *, read_version: int | None = None) -> ResourceList:
+        """Return its feeders to the default resource. Its reports remain readable."""
+        content = await self._change_resource("DELETE", name, None, read_version)
+        return msgspec.json.decode(content, type=ResourceList)
+
     async def get_schedule(self, resource: str = DEFAULT_RESOURCE) -> views.ScheduleView:
         return await self._get(_format_schedule_path(resource), views.ScheduleView)
 
@@ -214,22 +272,29 @@ class Client:
         blocks: Iterable[Block],
         resource: str = DEFAULT_RESOURCE,
         *,
+        minimum_stored_mwh: float = 0.0,
         read_version: int | None = None,
     ) -> views.ScheduleView:
-        """Replace all blocks. If this request is delayed, it cannot undo a later one.
+        """Replace all blocks and the reserve. A delayed request cannot undo a later one.
 
         It is a conflict unless the schedule has `read_version`, by default the present one.
         """
         terms = [_validate_input(schemas.BlockTerms, **asdict(block)) for block in blocks]
-        body = _validate_input(schemas.ScheduleTerms, blocks=terms)
+        body = _validate_input(
+            schemas.ScheduleTerms, blocks=terms, minimum_stored_mwh=float(minimum_stored_mwh)
+        )
         return await self._change_schedule("PUT", resource, "", body, read_version)
 
     async def cancel_block(self, resource: str = DEFAULT_RESOURCE) -> views.ScheduleView:
         """Remove the running block. Polled homes may follow it until `committed_until`."""
         return await self._change_schedule("POST", resource, "/cancel", schemas.Input(), None)
 
-    async def get_capacity(self, horizon_s: float = 0.0) -> views.Capacity:
-        query = f"?{urlencode({'horizon_s': horizon_s})}" if horizon_s else ""
+    async def get_capacity(
+        self, horizon_s: float = 0.0, resource: str = DEFAULT_RESOURCE
+    ) -> views.Capacity:
+        query = _format_query(
+            schemas.CapacityParameters(validate_resource_name(resource), horizon_s)
+        )
         return await self._get(f"/v1/capacity{query}", views.Capacity)
 
     async def list_feeders(self) -> views.FeederTable:
@@ -401,6 +466,14 @@ class Client:
                 if table.version == previous.version or is_named:
                     raise
 
+    async def _change_resource(
+        self, method: str, name: str, body: bytes | None, version: int | None
+    ) -> bytes:
+        path = _format_resource_path(name)
+        if version is None:
+            version = (await self.list_resources()).version
+        return await self._session.send_once(method, f"{path}?read_version={version:d}", body)
+
     async def _change_schedule(
         self, method: str, resource: str, suffix: str, body: schemas.Input, version: int | None
     ) -> views.ScheduleView:
@@ -418,13 +491,13 @@ class Client:
         with contextlib.suppress(ApiError):
             await self.connect_to_head()
 
-    async def _find_stream_start(self) -> int:
+    async def _find_stream_start(self, resource: str) -> int:
         """Return the sequence of the newest report as of this call, or 0.
 
         If the cluster is slow to answer, this host's clock decides which reports are older.
         """
         started_at = datetime.now(UTC)
-        query = schemas.PageParameters(limit=1, descending=True)
+        query = schemas.PageParameters(limit=1, descending=True, resource=resource)
         timeout_s: float | None = STREAM_START_TIMEOUT_S
         while True:
             try:
@@ -438,8 +511,7 @@ class Client:
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def _get_page(self, query: schemas.PageParameters) -> views.ReportPage:
-        query_string = urlencode(msgspec.to_builtins(query))
-        return await self._get(f"/v1/dispatches?{query_string}", views.ReportPage)
+        return await self._get(f"/v1/dispatches{_format_query(query)}", views.ReportPage)
 
     async def _get(self, path: str, view_type: type[StructT]) -> StructT:
         return msgspec.json.decode(await self._session.send_request(path), type=view_type)

@@ -66,6 +66,7 @@ class Endpoint:
     max_body_bytes: int | None = None  # instead of the server's limit
     logged_as: OperationKind | None = None  # in the operator log
     reads_operator_log: bool = False
+    admits_limited_tokens: bool = False  # without naming a resource; see `resource_access`
 
     def get_input_types(self) -> tuple[type[Input], type[Input] | type[bytearray] | None]:
         """Return the structs of the parameters and the body, from the handler's annotation."""

@@ -1,6 +1,6 @@
 """Follows the dispatcher's reports, through changes of its head.
 
-The dispatcher stores a report before it opens the next dispatch, so a cursor never skips one.
+The dispatcher stores a report before it opens the resource's next dispatch, so no cursor skips one.
 """
 
 import asyncio
@@ -15,19 +15,25 @@ from cellvpp.protocol.views import Report
 POLL_INTERVAL_S: Final = 0.2
 
 
-async def fetch_newest_sequence(backend: Backend) -> int:
-    page = await fetch_report_page(backend, ListReports(limit=1, descending=True))
+async def fetch_newest_sequence(backend: Backend, resource: str) -> int:
+    page = await fetch_report_page(
+        backend, ListReports(limit=1, descending=True, resource=resource)
+    )
     return page.dispatches[0].sequence if page.dispatches else 0
 
 
-async def follow_reports(backend: Backend, cursor: int) -> AsyncIterator[list[Report]]:
+async def follow_reports(
+    backend: Backend, cursor: int, resource: str
+) -> AsyncIterator[list[Report]]:
     """Yield the reports after sequence `cursor`, as one list per poll, empty if none is new.
 
     Ends when this node cannot reach the dispatcher, so that the client resumes at another node.
     """
     while True:
         try:
-            reports = (await fetch_report_page(backend, ListReports(cursor=cursor))).dispatches
+            reports = (
+                await fetch_report_page(backend, ListReports(cursor=cursor, resource=resource))
+            ).dispatches
         except ApiError:
             return
         yield reports

@@ -8,9 +8,15 @@ from msgspec import Meta
 
 from cellvpp.market.offers import HORIZONS_S
 from cellvpp.protocol.model_change import Activation
-from cellvpp.protocol.schedule import MAX_BLOCK_COUNT, MAX_SCHEDULE_HORIZON_S, MIN_BLOCK_DURATION_S
+from cellvpp.protocol.schedule import (
+    DEFAULT_RESOURCE,
+    MAX_BLOCK_COUNT,
+    MAX_SCHEDULE_HORIZON_S,
+    MIN_BLOCK_DURATION_S,
+)
 
 MAX_TARGET_MW: Final = 1e6
+MAX_RESOURCE_FEEDER_COUNT: Final = 10_000
 _MIN_TIMESTAMP: Final = datetime.min.replace(tzinfo=UTC)
 _MAX_TIMESTAMP: Final = datetime.max.replace(tzinfo=UTC)
 
@@ -19,6 +25,16 @@ RequestId = Annotated[str, Meta(min_length=1, max_length=128)]
 TargetMw = Annotated[float, Meta(ge=-MAX_TARGET_MW, le=MAX_TARGET_MW)]
 LimitMw = Annotated[float, Meta(ge=0, le=MAX_TARGET_MW)]
 ElementIds = tuple[Annotated[int, Meta(ge=0, lt=2**31)], ...]
+ResourceName = Annotated[
+    str,
+    Meta(
+        pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*(?![\s\S])",
+        max_length=64,
+        description="Letters, digits, `_`, `.` and `-`",
+    ),
+]
+Version = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+StoredMwh = Annotated[float, Meta(ge=0, le=MAX_TARGET_MW)]
 Timestamp = Annotated[datetime, Meta(tz=True)]
 SimulationEventKind = Literal["start_cloud", "kill_head", "cut_cells"]
 
@@ -28,7 +44,7 @@ class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
 
 class Target(Input, frozen=True):
-    """A target for the whole fleet, as a change from the baseline or as absolute net export."""
+    """A target for a resource, as a change from the baseline or as absolute net export."""
 
     request_id: RequestId
     export_change_mw: TargetMw | None = None
@@ -36,6 +52,7 @@ class Target(Input, frozen=True):
     client_id: Annotated[str, Meta(max_length=128)] = ""
     client_sequence: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
     seen_sequence: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+    resource: ResourceName = DEFAULT_RESOURCE
 
     def __post_init__(self) -> None:
         if (self.export_change_mw is None) == (self.net_export_mw is None):
@@ -50,6 +67,7 @@ class BlockTerms(Input, frozen=True):
     ramp_s: Annotated[float, Meta(ge=0)] = 0.0
     export_change_mw: TargetMw | None = None
     net_export_mw: TargetMw | None = None
+    minimum_stored_mwh: StoredMwh | None = None
 
     def __post_init__(self) -> None:
         if (self.export_change_mw is None) == (self.net_export_mw is None):
@@ -64,20 +82,42 @@ class ScheduleTerms(Input, frozen=True):
     """Blocks that do not overlap, and end within 48 hours."""
 
     blocks: Annotated[tuple[BlockTerms, ...], Meta(max_length=MAX_BLOCK_COUNT)]
+    minimum_stored_mwh: Annotated[
+        StoredMwh, Meta(description="What no dispatch takes from batteries. A block can replace it")
+    ] = 0.0
+
+
+class ResourceTerms(Input, frozen=True):
+    """Feeders, by id or by name, that are in no other resource except the default one."""
+
+    feeders: Annotated[
+        tuple[Annotated[int, Meta(ge=0, lt=2**31)] | Annotated[str, Meta(max_length=1024)], ...],
+        Meta(min_length=1, max_length=MAX_RESOURCE_FEEDER_COUNT),
+    ]
 
 
 class ResourceParameters(Input, frozen=True):
-    name: Annotated[str, Meta(min_length=1, max_length=64)]
+    name: ResourceName
+
+
+class ResourceChangeParameters(ResourceParameters, frozen=True):
+    read_version: Annotated[
+        Version | None, Meta(description="A version as last read. 409 if the resource is newer")
+    ] = None
+
+
+class ResourceFilter(Input, frozen=True):
+    resource: ResourceName = DEFAULT_RESOURCE
 
 
 class ScheduleParameters(ResourceParameters, frozen=True):
     read_version: Annotated[
-        Annotated[int, Meta(ge=0, le=2**63 - 1)] | None,
+        Version | None,
         Meta(description="The schedule's version as last read. 409 if it has changed since"),
     ] = None
 
 
-class CapacityParameters(Input, frozen=True):
+class CapacityParameters(ResourceFilter, frozen=True):
     horizon_s: Annotated[float, Meta(ge=0, le=HORIZONS_S[-1])] = 0.0
 
 
@@ -165,14 +205,18 @@ class PeriodParameters(Input, frozen=True):
                 raise ValueError(f"`{name}` = {value} is outside the years 1 to 9999 in UTC")
 
 
-class PageParameters(PeriodParameters, frozen=True):
+class ReportPeriodParameters(PeriodParameters, frozen=True):
+    resource: ResourceName = DEFAULT_RESOURCE
+
+
+class PageParameters(ReportPeriodParameters, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=1000)] = 100
     cursor: Annotated[Index | None, Meta(description="next_cursor of the previous page")] = None
     descending: bool = False
     request_id: RequestId | None = None
 
 
-class StreamParameters(Input, frozen=True):
+class StreamParameters(ResourceFilter, frozen=True):
     cursor: Annotated[Index | None, Meta(description="The last sequence already received")] = None
 
 

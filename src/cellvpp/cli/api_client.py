@@ -19,6 +19,7 @@ DataDirectory = Annotated[
     Path,
     typer.Option("--data-dir", envvar="CELLVPP_DATA_DIR", help="The directory of client.json."),
 ]
+Resource = Annotated[str, typer.Option(help="A name that `cellvpp resource list` prints.")]
 
 
 def run_with_client(

@@ -12,12 +12,14 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.cli.api_client import (
     DataDirectory,
+    Resource,
     exit_after_effect,
     report_error_after_effect,
     run_with_client,
 )
 from cellvpp.cli.output import format_report, print_next_command
 from cellvpp.errors import InputError
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.protocol.views import Report
 from cellvpp.runtime.clock import read_monotonic_s
 
@@ -32,6 +34,7 @@ def run_command(
     net_export_mw: Annotated[
         float | None, typer.Option(help="Absolute net export, instead of a change.")
     ] = None,
+    resource: Resource = DEFAULT_RESOURCE,
     hold_s: Annotated[
         float, typer.Option(help="Renew the target every 4 s for this long; inf until Ctrl-C.")
     ] = 0.0,
@@ -53,7 +56,9 @@ def run_command(
         typer.echo(msgspec.json.encode(report).decode() if as_json else line)
 
     async def post_target(client: Client) -> None:
-        report = await client.post_target(export_change_mw, net_export_mw=net_export_mw)
+        report = await client.post_target(
+            export_change_mw, net_export_mw=net_export_mw, resource=resource
+        )
         text = format_report(report, report.latency_ms)
         print_report(report, f"{text}  (valid for {report.valid_for_s:g} s)")
         if needs_final:

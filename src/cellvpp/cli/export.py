@@ -9,9 +9,10 @@ import typer
 
 from cellvpp.api.client import Client
 from cellvpp.api.report_csv import CSV_HEADER, format_csv_rows
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, Resource, run_with_client
 from cellvpp.cli.output import print_next_command
 from cellvpp.errors import InputError
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 _TIME_HELP: Final = "ISO 8601; UTC unless it has an offset."
 
@@ -31,6 +32,7 @@ def run_command(
     output_path: Annotated[Path, typer.Option("--output", help="The CSV file to write.")],
     since: Timestamp = None,
     until: Timestamp = None,
+    resource: Resource = DEFAULT_RESOURCE,
 ) -> None:
     """Write a running cluster's reports, from --since and before --until, to a CSV file."""
     if output_path.exists() and not output_path.is_file():
@@ -40,7 +42,7 @@ def run_command(
         report_count = 0
         with path.open("w", encoding="utf-8", newline="") as file:
             file.write(CSV_HEADER)
-            async for report in client.iterate_reports(since, until):
+            async for report in client.iterate_reports(since, until, resource):
                 file.write(format_csv_rows([report]))
                 report_count += 1
         return report_count

@@ -26,6 +26,7 @@ _SUMMARIES_BY_GROUP: Final = {
     "Trade": {
         "dispatch": "Post a target to a running cluster and print the report.",
         "schedule": "Set, show and cancel blocks of power that run without a desk.",
+        "resource": "Define regions of feeders that take targets of their own.",
         "export": "Write a running cluster's reports to a CSV file.",
     },
     "Study and simulate": {

@@ -7,12 +7,13 @@ from typing import Annotated
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
 from cellvpp.api.client import Client
 from cellvpp.api.schemas import ScheduleTerms
-from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.api_client import DataDirectory, Resource, run_with_client
 from cellvpp.errors import InputError
-from cellvpp.protocol.schedule import Block
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 from cellvpp.protocol.views import ScheduleView
 
 app = typer.Typer(help="Set, show and cancel blocks of power that run without a desk.")
@@ -21,9 +22,11 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print the schedule as JSON
 
 
 @app.command("show")
-def show_schedule(data_directory: DataDirectory, as_json: AsJson = False) -> None:
+def show_schedule(
+    data_directory: DataDirectory, resource: Resource = DEFAULT_RESOURCE, as_json: AsJson = False
+) -> None:
     """Print the blocks that have not ended."""
-    _run_operation(data_directory, Client.get_schedule, as_json)
+    _run_operation(data_directory, lambda client: client.get_schedule(resource), as_json)
 
 
 @app.command("add")
@@ -40,6 +43,10 @@ def add_block(
         float | None, typer.Option(help="Absolute net export, instead of a change.")
     ] = None,
     ramp_s: Annotated[float, typer.Option("--ramp", help="Seconds to reach that power.")] = 0.0,
+    minimum_stored_mwh: Annotated[
+        float | None, typer.Option(help="The reserve during this block. Default: the schedule's.")
+    ] = None,
+    resource: Resource = DEFAULT_RESOURCE,
     as_json: AsJson = False,
 ) -> None:
     """Add one block to the schedule."""
@@ -47,13 +54,12 @@ def add_block(
         start = msgspec.convert(starts_at, datetime) if starts_at else datetime.now(UTC)
     except msgspec.ValidationError:
         raise InputError(f"--starts-at {starts_at!r} is not an RFC 3339 timestamp") from None
-    block = Block(start, duration_s, ramp_s, export_change_mw, net_export_mw)
+    block = Block(start, duration_s, ramp_s, export_change_mw, net_export_mw, minimum_stored_mwh)
 
     async def extend_schedule(client: Client) -> ScheduleView:
-        view = await client.get_schedule()
-        if not view.is_confirmed:
-            raise InputError("the schedule awaits confirmation; run `schedule confirm` or `clear`")
-        return await client.set_schedule([*view.blocks, block], read_version=view.version)
+        view = await client.get_schedule(resource)
+        _check_confirmed(view)
+        return await _store_view(client, replace(view, blocks=[*view.blocks, block]))
 
     _run_operation(data_directory, extend_schedule, as_json)
 
@@ -62,42 +68,72 @@ def add_block(
 def set_schedule(
     path: Annotated[Path, typer.Argument(help='A JSON file: {"blocks": [...]}.')],
     data_directory: DataDirectory,
+    resource: Resource = DEFAULT_RESOURCE,
     as_json: AsJson = False,
 ) -> None:
-    """Replace all blocks by those of a file."""
+    """Replace all blocks and the reserve by those of a file."""
     try:
         terms = msgspec.json.decode(path.read_bytes(), type=ScheduleTerms)
     except (OSError, ValueError) as error:
         raise InputError(f"{path}: {error}") from error
     blocks = [Block(**msgspec.structs.asdict(block)) for block in terms.blocks]
-    _run_operation(data_directory, lambda client: client.set_schedule(blocks), as_json)
+    _run_operation(
+        data_directory,
+        lambda client: client.set_schedule(
+            blocks, resource, minimum_stored_mwh=terms.minimum_stored_mwh
+        ),
+        as_json,
+    )
+
+
+@app.command("reserve")
+def set_reserve(
+    minimum_stored_mwh: Annotated[float, typer.Argument(help="0 for no reserve.")],
+    data_directory: DataDirectory,
+    resource: Resource = DEFAULT_RESOURCE,
+    as_json: AsJson = False,
+) -> None:
+    """Set the stored energy that no dispatch takes from the batteries. The blocks remain."""
+
+    async def replace_reserve(client: Client) -> ScheduleView:
+        _check_confirmed(view := await client.get_schedule(resource))
+        return await _store_view(client, replace(view, minimum_stored_mwh=minimum_stored_mwh))
+
+    _run_operation(data_directory, replace_reserve, as_json)
 
 
 @app.command("cancel")
-def cancel_block(data_directory: DataDirectory, as_json: AsJson = False) -> None:
+def cancel_block(
+    data_directory: DataDirectory, resource: Resource = DEFAULT_RESOURCE, as_json: AsJson = False
+) -> None:
     """Cancel the block that is running. Later blocks remain."""
-    _run_operation(data_directory, Client.cancel_block, as_json)
+    _run_operation(data_directory, lambda client: client.cancel_block(resource), as_json)
 
 
 @app.command("clear")
-def clear_schedule(data_directory: DataDirectory, as_json: AsJson = False) -> None:
-    """Remove all blocks."""
-    _run_operation(data_directory, lambda client: client.set_schedule([]), as_json)
+def clear_schedule(
+    data_directory: DataDirectory, resource: Resource = DEFAULT_RESOURCE, as_json: AsJson = False
+) -> None:
+    """Remove all blocks and the reserve."""
+    _run_operation(data_directory, lambda client: client.set_schedule([], resource), as_json)
 
 
 @app.command("confirm")
-def confirm_schedule(data_directory: DataDirectory, as_json: AsJson = False) -> None:
+def confirm_schedule(
+    data_directory: DataDirectory, resource: Resource = DEFAULT_RESOURCE, as_json: AsJson = False
+) -> None:
     """Let the schedule run again after a restore or a recovery."""
 
     async def repeat_schedule(client: Client) -> ScheduleView:
-        view = await client.get_schedule()
-        return await client.set_schedule(view.blocks, read_version=view.version)
+        return await _store_view(client, await client.get_schedule(resource))
 
     _run_operation(data_directory, repeat_schedule, as_json)
 
 
 def format_schedule(view: ScheduleView) -> str:
     lines = [_format_block(block) for block in view.blocks] or ["No block is scheduled."]
+    if view.minimum_stored_mwh:
+        lines.append(f"Batteries keep {view.minimum_stored_mwh:g} MWh.")
     if not view.is_confirmed:
         lines.append("NOT RUNNING after a restore or a recovery: `schedule confirm` resumes it.")
     if view.committed_until:
@@ -112,11 +148,27 @@ def _format_block(block: Block) -> str:
     power_mw = block.export_change_mw or block.net_export_mw or 0.0
     ramp = f", ramp {block.ramp_s:g} s" if block.ramp_s else ""
     period = f"{_format_time(block.starts_at)} to {_format_time(block.ends_at)}"
-    return f"{period}  {kind} {power_mw:g} MW{ramp}"
+    reserve_mwh = block.minimum_stored_mwh
+    reserve = "" if reserve_mwh is None else f", keep {reserve_mwh:g} MWh"
+    return f"{period}  {kind} {power_mw:g} MW{ramp}{reserve}"
 
 
 def _format_time(time: datetime) -> str:
     return time.astimezone().isoformat(timespec="seconds")
+
+
+def _check_confirmed(view: ScheduleView) -> None:
+    if not view.is_confirmed:
+        raise InputError("the schedule awaits confirmation; run `schedule confirm` or `clear`")
+
+
+async def _store_view(client: Client, view: ScheduleView) -> ScheduleView:
+    return await client.set_schedule(
+        view.blocks,
+        view.resource,
+        minimum_stored_mwh=view.minimum_stored_mwh,
+        read_version=view.version,
+    )
 
 
 def _run_operation(

@@ -3,6 +3,7 @@
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 from cellvpp.numerics.arrays import BATTERY, Float32Array, Float64Array, Int64Array
@@ -15,6 +16,9 @@ TAPER_H: Final = 300 / 3600  # a battery is assumed to offer no more than it cou
 EXTRA_CHARGING_H: Final = 0.5
 # Without it, the whole of an offer that declines at all, however slowly, would last for 0 s.
 HOLD_TOLERANCE: Final = 0.01
+
+# Batteries approach a reserve with this time constant, which is well above a target's validity.
+RESERVE_TAPER_S: Final = 60.0
 
 _STEP_S: Final = 100
 LEADS_S: Final = np.arange(0.0, MAX_HORIZON_S + 1, _STEP_S)
@@ -90,6 +94,22 @@ def limit_to_horizon(totals: Offers, horizon_s: float) -> Int64Array:
         band_w[:] = band_w * min(power_w / max(band_w.sum(), 1), 1)
         band_w[BATTERY] = power_w - band_w.sum()
     return sustained_w
+
+
+def compute_spare_power_w(offers: Offers, reserve_wh: float, duration_s: ArrayLike) -> Float64Array:
+    """Return the power that uses the stored energy above `reserve_wh` in `duration_s`."""
+    spare_wh = max(int(offers.stored_wh.sum()) - reserve_wh, 0)
+    return np.asarray(3600 * BATTERY_EFFICIENCY * spare_wh / np.asarray(duration_s))
+
+
+def limit_to_reserve(offers: Offers, reserve_wh: float) -> tuple[float, Int64Array]:
+    """Return what `reserve_wh` leaves: a fraction of the batteries' offers, and `sustained_w`."""
+    up_w, battery_w = offers.available_w[:, UP].sum(), offers.available_w[:, UP, BATTERY].sum()
+    spare_w = compute_spare_power_w(offers, reserve_wh, (RESERVE_TAPER_S, *HORIZONS_S))
+    sustained_w = offers.sustained_w.copy()
+    factors = (up_w - battery_w + spare_w[1:]) / sustained_w[:, UP].sum(axis=0).clip(1)
+    sustained_w[:, UP] = sustained_w[:, UP] * factors.clip(max=1)
+    return float(min(spare_w[0] / max(battery_w, 1), 1)), sustained_w
 
 
 def compute_exhaustion_s(totals: Offers, change_w: int) -> float | None:

@@ -208,6 +208,16 @@ class Schedule(Entry, frozen=True, tag=80):
     request_id: str = ""  # of the change
     confirmed_version: int = 0  # the newest that a desk has set as a whole
     commitment: Commitment | None = None
+    minimum_stored_mwh: float = 0.0
+
+
+class ResourceChange(Entry, frozen=True, tag=82):
+    """Replaces the feeders of one resource. Neither it nor the default one has an open plan."""
+
+    name: str
+    version: int  # from `compute_first_version`, so it also grows after a loss
+    feeder_ids: tuple[int, ...] | None  # None deletes the resource
+    request_id: str
 
 
 class HeldBlocks(NamedTuple):
@@ -227,7 +237,7 @@ class AcceptedBlocks(Entry, frozen=True, tag=81):
 
 
 class Reported(Entry, frozen=True, tag=5):
-    """Closes the open plan."""
+    """Closes the open plan of the report's resource."""
 
     report: Report
     unreachable_feeders: UnreachableChildren | None = None
@@ -442,6 +452,7 @@ DispatcherEntry = (
     | LoggedOperation
     | Drains
     | Schedule
+    | ResourceChange
 )
 
 
@@ -494,8 +505,25 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     cells: ChildEvidence | None = None
 
 
+class ResourceSnapshot(msgspec.Struct, frozen=True):
+    """One resource's state. Its parts are its client segments, and then those of its archive."""
+
+    open_plan: Plan | None
+    reported_plan: Plan | None
+    client_sequences: dict[str, int]
+    client_segment_count: int
+    part_count: int
+    last_post: tuple[str, int] | None  # its client and sequence; None from 0.5.0 and earlier
+    previous_client_sequence: int
+    unmetered_sequences: list[int] | None  # None from 0.4.0 and earlier
+    first_sequence: int = 0  # earlier dispatches had other feeders
+
+
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
-    """The first part of the dispatcher's snapshot. Client segments follow, then the archive."""
+    """The first part of the dispatcher's snapshot. The parts of each of `resources` follow.
+
+    Without `resources`, the fields that `ResourceSnapshot` also has are the default resource's.
+    """
 
     last_sequence: int
     open_plan: Plan | None
@@ -519,3 +547,5 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     schedules: dict[str, Schedule] = {}  # by resource
     last_post: tuple[str, int] | None = None  # its client and sequence; None from 0.5.0 and earlier
     limit_timers: LimitTimers | None = None
+    resources: dict[str, ResourceSnapshot] | None = None
+    resource_changes: dict[str, ResourceChange] = {}  # the newest of each name, oldest first

@@ -20,6 +20,8 @@ OperationKind = Literal[
     "restore",
     "set_schedule",
     "cancel_block",
+    "set_resource",
+    "delete_resource",
 ]
 
 

@@ -10,7 +10,7 @@ from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import ChangeOptions
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.rankings import Criterion
-from cellvpp.protocol.schedule import Block
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 
 
 class BaseRequest(msgspec.Struct, frozen=True, tag=True):
@@ -27,6 +27,7 @@ class PostTarget(BaseRequest, frozen=True):
     client_id: str = ""  # the scope of `client_sequence`
     client_sequence: int | None = None
     seen_sequence: int | None = None  # another client's dispatch after this one is not replaced
+    resource: str = DEFAULT_RESOURCE  # the scope of all identifiers and sequences above
 
 
 class GetReport(BaseRequest, frozen=True):
@@ -44,12 +45,14 @@ class ListReports(BaseRequest, frozen=True):
     since: datetime | None = None
     until: datetime | None = None
     request_id: str | None = None
+    resource: str = DEFAULT_RESOURCE
 
 
 class GetCapacity(BaseRequest, frozen=True):
     """Answered by a `Capacity`."""
 
     horizon_s: float = 0.0
+    resource: str = DEFAULT_RESOURCE
 
 
 class ListFeeders(BaseRequest, frozen=True):
@@ -179,12 +182,40 @@ class SetSchedule(BaseRequest, frozen=True):
     blocks: tuple[Block, ...]
     read_version: int
     request_id: str  # of all copies of this request
+    minimum_stored_mwh: float = 0.0
 
 
 class CancelBlock(BaseRequest, frozen=True):
     """Removes the block that is running, if any. The other fields are those of `SetSchedule`."""
 
     resource: str
+    read_version: int
+    request_id: str
+
+
+class ListResources(BaseRequest, frozen=True):
+    """Answered by a `ResourceList`."""
+
+
+class GetResource(BaseRequest, frozen=True):
+    """Answered by a `ResourceView`."""
+
+    name: str
+
+
+class SetResource(BaseRequest, frozen=True):
+    """Answered by a `ResourceView`. It cannot undo a change of `name` after `read_version`."""
+
+    name: str
+    feeders: tuple[int | str, ...]  # ids or names
+    read_version: int
+    request_id: str  # of all copies of this request
+
+
+class DeleteResource(BaseRequest, frozen=True):
+    """Answered by a `ResourceList`. The fields are those of `SetResource`."""
+
+    name: str
     read_version: int
     request_id: str
 
@@ -205,6 +236,7 @@ class ListOperations(BaseRequest, frozen=True):
 
 LimitRequest = ListLimits | SetLimit | DeleteLimit
 ScheduleRequest = GetSchedule | SetSchedule | CancelBlock
+ResourceRequest = ListResources | GetResource | SetResource | DeleteResource
 ModelRequest = GetModel | ApplyModel | DecideChange
 # These may take effect without an answer.
 WriteRequest = (
@@ -218,6 +250,8 @@ WriteRequest = (
     | DeleteLimit
     | SetSchedule
     | CancelBlock
+    | SetResource
+    | DeleteResource
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome | RankElements
@@ -238,6 +272,7 @@ HeadRequest = (
     | ModelRequest
     | LimitRequest
     | ScheduleRequest
+    | ResourceRequest
     | DrainNode
     | LogOperation
     | ListOperations

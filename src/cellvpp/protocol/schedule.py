@@ -22,6 +22,7 @@ class Block(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     ramp_s: float = 0.0
     export_change_mw: float | None = None
     net_export_mw: float | None = None
+    minimum_stored_mwh: float | None = None  # replaces the schedule's while the block runs
 
     @property
     def ends_at(self) -> datetime:
@@ -46,6 +47,7 @@ class BlockPart(NamedTuple):
     block: Block
     battery_fraction: float  # of the power that each battery can sustain
     limit_level: float  # the fraction that is removed from each home's export or import limit
+    feeder_ids: tuple[int, ...] | None = None  # those of the block's resource; None for all
 
 
 class BlockPeriod(NamedTuple):
@@ -58,7 +60,7 @@ class BlockPeriod(NamedTuple):
 
 
 class BlockOffers(NamedTuple):
-    """What a shard's polled homes can contribute, as magnitudes up and down."""
+    """What the polled homes of a shard's feeders can contribute, as magnitudes up and down."""
 
-    battery_w: Int64Array  # (2, horizons) for each of `HORIZONS_S`
-    limit_w: Int64Array  # (2, `LIMIT_LEVEL_COUNT`)
+    battery_w: Int64Array  # (feeders, 2, horizons) for each of `HORIZONS_S`
+    limit_w: Int64Array  # (feeders, 2, `LIMIT_LEVEL_COUNT`)

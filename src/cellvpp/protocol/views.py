@@ -21,6 +21,7 @@ class ShortfallByCause(View, frozen=True):
     no_quorum: float = 0.0  # a group has no head, or could not commit
     unconfirmed: float = 0.0  # power that may have moved, but that no home confirmed
     overload: float = 0.0  # a node is too busy to raise its homes' limits
+    reserve: float = 0.0  # batteries keep the schedule's `minimum_stored_mwh`
 
 
 class PowerByKind(View, frozen=True):
@@ -98,6 +99,7 @@ class ScheduleView(View, frozen=True):
     blocks: list[Block]
     is_confirmed: bool  # false after a restore or a recovery: no block runs until it is set again
     committed_until: datetime | None  # polled homes may hold a removed block until then
+    minimum_stored_mwh: float = 0.0
 
 
 class BandCapacity(View, frozen=True):

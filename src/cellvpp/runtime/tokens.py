@@ -30,6 +30,7 @@ class Caller(NamedTuple):
 
     permissions: list[Permission]
     name: str | None = None
+    resources: tuple[str, ...] | None = None  # the only ones that it may use; None for all
 
 
 class PersonalToken(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,6 +40,7 @@ class PersonalToken(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     permission: Permission
     digest: str
     issued_at: datetime | None = None  # 0.4.0 stored none
+    resources: tuple[str, ...] | None = None  # see `Caller`
 
 
 class TokenSet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -78,7 +80,7 @@ class Tokens(TokenSet, frozen=True):
             for person in tokens.people:
                 if person.digest == digest:
                     count = PERMISSIONS.index(person.permission) + 1
-                    caller = Caller(PERMISSIONS[:count], person.name)
+                    caller = Caller(PERMISSIONS[:count], person.name, person.resources)
         return caller
 
 
@@ -88,7 +90,11 @@ def generate_tokens(revoked_node_ids: Sequence[int] = ()) -> Tokens:
 
 
 def add_personal_token(
-    tokens: Tokens, name: str, permission: Permission, revoked_node_ids: Sequence[int]
+    tokens: Tokens,
+    name: str,
+    permission: Permission,
+    revoked_node_ids: Sequence[int],
+    resources: tuple[str, ...] | None = None,
 ) -> tuple[Tokens, str]:
     """Return `tokens` with a new personal token, and that token."""
     if not (name.isprintable() and 0 < len(name) <= MAX_NAME_LENGTH and name == name.strip()):
@@ -98,8 +104,10 @@ def add_personal_token(
         )
     if any(person.name.casefold() == name.casefold() for person in tokens.people):
         raise InputError(f"{name!r} already has a token; revoke it first")
+    if resources is not None and permission == "operate":
+        raise InputError("an operate token acts on the whole network, so it cannot have resources")
     token = _generate_token(revoked_node_ids)
-    person = PersonalToken(name, permission, _compute_digest(token), datetime.now(UTC))
+    person = PersonalToken(name, permission, _compute_digest(token), datetime.now(UTC), resources)
     return replace(tokens, people=(*tokens.people, person)), token
 
 

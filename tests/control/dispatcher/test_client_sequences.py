@@ -8,11 +8,12 @@ def test_newest_sequence_of_each_client_survives_a_snapshot():
     for sequence in range(5 * CLIENTS_PER_SEGMENT // 2):
         client_id = f"client-{sequence % 5000}"
         expected[client_id] = 2**63 - 20_000 + sequence
-        state.client_sequences.set_sequence(client_id, expected[client_id])
+        state.resources["default"].client_sequences.set_sequence(client_id, expected[client_id])
     restored = DispatcherState()
     restored.restore_snapshot(state.create_snapshot())
-    assert list(map(restored.client_sequences.get_sequence, expected)) == list(expected.values())
-    assert restored.client_sequences.get_sequence("unknown") is None
+    sequences = restored.resources["default"].client_sequences
+    assert list(map(sequences.get_sequence, expected)) == list(expected.values())
+    assert sequences.get_sequence("unknown") is None
 
 
 def test_client_is_kept_for_the_retention_of_its_report_and_then_evicted():

@@ -19,7 +19,9 @@ from tests.simulator.virtual.clusters import hold_packets, record_messages
 def test_head_survives_correcting_a_dispatch_that_addressed_no_shard():
     cluster = start_cluster()
     (head,) = cluster.list_heads(DISPATCHER_GROUP)
-    head.market.store_baseline(MeteredBaseline(DISPATCHER_GROUP, 0, 0, 0.0, 1.0))
+    head.resources.dispatchers["default"].market.store_baseline(
+        MeteredBaseline(DISPATCHER_GROUP, 0, 0, 0.0, 1.0)
+    )
     hold_messages(cluster, Summary)
     head.market.offers.withdraw_offers(slice(None))
     target = replace(cluster.create_target(0), export_change_mw=None, net_export_mw=1.0)

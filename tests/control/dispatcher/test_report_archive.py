@@ -82,7 +82,19 @@ def test_retention_counts_reports_and_ignores_a_clock_step(reports):
         archive.add(create_report(sequence))
     assert archive.get(1) is archive.find("request-1") is None
     retained = [report.sequence for report in read_all_pages(archive, ListReports())]
-    assert retained == list(range(SEQUENCES_PER_SEGMENT, 9500))
+    assert retained == list(range(SEQUENCES_PER_SEGMENT + 1, 9500))
+
+
+def test_reports_with_sparse_sequences_fill_whole_chunks():
+    reports = [create_report(200 * index + index % 7) for index in range(1, 1000)]
+    archive = create_archive(reports)
+    assert len(archive.create_snapshot()) == 2
+    assert read_all_pages(archive, ListReports(descending=True)) == reports[::-1]
+    for report in reports[::37]:
+        assert archive.get(report.sequence) == archive.find(report.request_id) == report
+        assert report.sequence in archive
+        assert report.sequence + 1 not in archive
+    assert archive.list_page(ListReports(1, cursor=60_100)).dispatches == [reports[300]]
 
 
 def test_hash_collision_returns_the_right_report(reports, monkeypatch):

@@ -12,16 +12,18 @@ from cellvpp.api.backend import Backend, fetch_report_page
 from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
 from cellvpp.api.report_csv import CSV_HEADER, format_csv_rows
 from cellvpp.api.report_stream import fetch_newest_sequence, follow_reports
+from cellvpp.api.resource_access import check_resource
 from cellvpp.api.schemas import (
     Input,
     PageParameters,
-    PeriodParameters,
+    ReportPeriodParameters,
     SequenceParameters,
     StreamParameters,
     Target,
 )
 from cellvpp.api.validation import convert_parameters
 from cellvpp.protocol.requests import GetReport, ListReports, PostTarget
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.protocol.views import Report, ReportPage
 
 
@@ -39,15 +41,18 @@ async def post_dispatch(call: Call[Input, Target]) -> Response:
 
 async def get_dispatch(call: Call[SequenceParameters, None]) -> Response:
     """Return one report."""
-    return await forward_read(call, GetReport(call.parameters.sequence))
+    response = await forward_read(call, GetReport(call.parameters.sequence))
+    if call.caller.resources is not None:
+        check_resource(call.caller, msgspec.json.decode(response.body, type=Report).resource)
+    return response
 
 
 async def list_dispatches(call: Call[PageParameters, None]) -> Response:
-    """Return a page of reports. More follow until `next_cursor` is null."""
+    """Return a page of a resource's reports. More follow until `next_cursor` is null."""
     return await forward_read(call, ListReports(**asdict(call.parameters)))
 
 
-async def export_dispatches(call: Call[PeriodParameters, None]) -> Response:
+async def export_dispatches(call: Call[ReportPeriodParameters, None]) -> Response:
     """Return the reports of a period as CSV."""
     query = ListReports(**asdict(call.parameters))
     first_page = await fetch_report_page(call.services.reads, query)
@@ -69,23 +74,24 @@ async def _generate_csv(
 
 
 async def stream_dispatches(call: Call[StreamParameters, None]) -> Response:
-    """Stream reports in sequence order as server-sent events.
+    """Stream a resource's reports in sequence order as server-sent events.
 
     Without `cursor` the stream starts after the newest report. To resume at any node, pass the
     last event id as `cursor` or in the `Last-Event-ID` header, which takes precedence.
     """
-    cursor = call.parameters.cursor
+    cursor, resource = call.parameters.cursor, call.parameters.resource
     if event_id := call.headers.get("last-event-id"):
         cursor = convert_parameters({"cursor": event_id}, StreamParameters).cursor
-    if cursor is None:
-        cursor = await fetch_newest_sequence(call.services.reads)
-    events = _generate_events(call.services.stream_cache, cursor)
+    if cursor is None or resource != DEFAULT_RESOURCE:  # an unknown resource gets its 404 here
+        newest_sequence = await fetch_newest_sequence(call.services.reads, resource)
+        cursor = newest_sequence if cursor is None else cursor
+    events = _generate_events(call.services.stream_cache, cursor, resource)
     return StreamingResponse(events, media_type="text/event-stream")
 
 
-async def _generate_events(backend: Backend, cursor: int) -> AsyncIterator[bytes]:
+async def _generate_events(backend: Backend, cursor: int, resource: str) -> AsyncIterator[bytes]:
     yield b"id: %d\n\n" % cursor
-    async for reports in follow_reports(backend, cursor):
+    async for reports in follow_reports(backend, cursor, resource):
         events = b"".join(
             b"data: %b\nid: %d\n\n" % (msgspec.json.encode(report), report.sequence)
             for report in reports
@@ -98,5 +104,5 @@ ENDPOINTS: Final = (
     Endpoint("GET", "/v1/dispatches", list_dispatches, ReportPage),
     Endpoint("GET", "/v1/dispatches.csv", export_dispatches, "text/csv"),
     Endpoint("GET", "/v1/dispatches/stream", stream_dispatches, "text/event-stream"),
-    Endpoint("GET", "/v1/dispatches/{sequence}", get_dispatch, Report),
+    Endpoint("GET", "/v1/dispatches/{sequence}", get_dispatch, Report, admits_limited_tokens=True),
 )

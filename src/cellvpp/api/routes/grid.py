@@ -13,7 +13,9 @@ from cellvpp.protocol import requests, views
 
 async def get_capacity(call: Call[CapacityParameters, None]) -> Response:
     """Return the baseline, the power that can be held for `horizon_s`, and the stored energy."""
-    return await forward_read(call, requests.GetCapacity(call.parameters.horizon_s))
+    return await forward_read(
+        call, requests.GetCapacity(call.parameters.horizon_s, call.parameters.resource)
+    )
 
 
 async def list_feeders(call: Call[Input, None]) -> Response:

@@ -115,7 +115,7 @@ async def get_metrics(call: Call[Input, None]) -> Response:
 
 ENDPOINTS: Final = (
     Endpoint("GET", "/v1/overview", get_overview, Overview),
-    Endpoint("GET", "/v1/status", get_status, Status),
+    Endpoint("GET", "/v1/status", get_status, Status, admits_limited_tokens=True),
     Endpoint("GET", "/healthz", check_health, Acknowledgement, permission=None),
     Endpoint("GET", "/readyz", check_readiness, Acknowledgement, permission=None),
     Endpoint("GET", "/metrics", get_metrics, "text/plain"),

@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from functools import partial
 from typing import Any, Final
 
 import msgspec
@@ -24,13 +25,15 @@ async def get_schedule(call: Call[ResourceParameters, None]) -> Response:
 
 
 async def set_schedule(call: Call[ScheduleParameters, ScheduleTerms]) -> Response:
-    """Replace all blocks. This also confirms a schedule after a restore or a recovery.
+    """Replace all blocks and the reserve. This also confirms a schedule after a restore.
 
     Polled homes may follow a removed or changed block until `committed_until`.
     """
     blocks = tuple(Block(**msgspec.structs.asdict(terms)) for terms in call.body.blocks)
-    name = call.parameters.name
-    return await _change_schedule(call, lambda *fields: SetSchedule(name, blocks, *fields))
+    create_request = partial(
+        SetSchedule, call.parameters.name, blocks, minimum_stored_mwh=call.body.minimum_stored_mwh
+    )
+    return await _change_schedule(call, create_request)
 
 
 async def cancel_block(call: Call[ScheduleParameters, Input]) -> Response:

@@ -50,7 +50,7 @@ class Corrector:
             self._query_end_s = context.now_s + context.timing.retry_s
             self._held_w[UP], self._held_w[DOWN] = np.inf, -np.inf
             self._awaited, self._is_withholding = dict.fromkeys(range(len(planned_w))), True
-            for shard in context.topology.shards:
+            for shard in market.shards:
                 context.send_to_head(ShareQuery(shard.cell_group, plan.sequence))
         # The epoch orders this head's corrections after those of a previous head of the plan.
         self._correction = LeaseId(context.epoch, 0).pack()

@@ -6,30 +6,24 @@ from typing import Final
 
 from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
-from cellvpp.control.dispatcher.market import Market
-from cellvpp.control.dispatcher.metering import MeteringLog
 from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
-from cellvpp.control.dispatcher.schedule.polled_parts import PartPlanner
+from cellvpp.control.dispatcher.plant_market import PlantMarket
+from cellvpp.control.dispatcher.resource_dispatcher import ShardMessage
+from cellvpp.control.dispatcher.resource_store import ResourceStore
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
-from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
-from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.protocol.entries import LoggedOperation
 from cellvpp.protocol.messages import (
     Beacon,
+    BlockOrder,
     BlockRequest,
     Call,
-    ChangeSeries,
     ClockReading,
     LimitProgress,
-    MeteredBaseline,
-    Metering,
     ModelLoaded,
-    Outcome,
     RoleMessage,
     ShardProgress,
-    ShareReceipt,
     Summary,
 )
 from cellvpp.protocol.requests import (
@@ -44,9 +38,10 @@ from cellvpp.protocol.requests import (
     ModelRequest,
     PostTarget,
     Refusal,
+    ResourceRequest,
     ScheduleRequest,
 )
-from cellvpp.protocol.views import Report, View
+from cellvpp.protocol.views import Report, ReportPage, View
 
 _BEACON_PERIOD_S: Final = 0.5
 
@@ -57,29 +52,24 @@ class DispatcherHead:
     def __init__(self, context: HeadContext, state: DispatcherState) -> None:
         self.context = context
         self.state = state
-        self.market = Market(context)
+        self.market = PlantMarket(context)
         self.market.memory.restore_table(state.feeders, state.baselines_w)
         self.lease_probe = LeaseProbe(context, self.market.offers)
-        self._schedules = ScheduleStore(context, state, lambda: self.sequencer.submit_scheduled())
-        self._metering = MeteringLog(context, state, self.market, self._schedules.read_time)
-        combiner = TargetCombiner(
-            context, self._schedules, self.market, state.open_plan or state.reported_plan
-        )
-        self._parts = PartPlanner(context, self._schedules, combiner, self.market)
-        self.sequencer: Sequencer = Sequencer(
-            context, state, self.market, combiner, self._metering.handle_report
-        )
+        self._schedules: ScheduleStore = ScheduleStore(context, state, self._handle_new_schedule)
+        self.resources = ResourceStore(context, state, self.market, self._schedules)
         self.changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
-        self._deferred_reads: list[Callable[[], None]] | None = []  # None once offers are complete
-        context.call_later(context.timing.report_cutoff_s, self._resume_reads)
+        # Until every shard has had the time to send its offers.
+        self._deferred_reads: list[Callable[[], None]] = []
+        self._is_starting = True
+        context.call_later(context.timing.report_cutoff_s, self._finish_start)
         self._send_beacons()
 
     def handle_message(self, message: RoleMessage) -> None:
-        execution = self.sequencer.execution
         match message:
-            case Outcome() if execution:
-                execution.handle_outcome(message)
+            case _ if isinstance(message, ShardMessage):
+                for dispatcher in self.resources.shard_dispatchers[message.shard]:
+                    dispatcher.handle_message(message)
             case Summary():
                 self._handle_summary(message)
             case ModelLoaded():
@@ -92,29 +82,22 @@ class DispatcherHead:
                 self._limits.handle_message(message)
                 self._schedules.clock.handle_reading(message)
             case BlockRequest():
-                self._parts.handle_request(message)
-            case ShareReceipt() if corrector := self.sequencer.corrector:
-                corrector.handle_receipt(message)
-            case MeteredBaseline():
-                self.market.store_baseline(message)
-            case Metering() | ChangeSeries():
-                self._metering.handle_metering(message)
+                self._handle_block_request(message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:
-        context, archive = self.context, self.state.archive
+        context = self.context
         match call.request:
             case PostTarget() as request:
-                self.sequencer.submit(call, request, respond)
-            case GetCapacity(horizon_s):
-                self._read_offers(respond, lambda: self.market.describe_capacity(horizon_s))
-            case ListFeeders():
-                self._read_offers(respond, self.market.describe_feeders)
+                self._submit_target(call, request, respond)
+            case GetCapacity() | ListFeeders() as request:
+                self._read_offers(request, respond)
             case GetReport(sequence):
-                is_found = archive.get(sequence) is not None
+                is_found = isinstance(self._get_report(sequence), Report)
                 self._confirm_unless(is_found, respond, lambda: self._get_report(sequence))
             case ListReports() as query:
-                is_found = bool(query.request_id and archive.find(query.request_id))
-                self._confirm_unless(is_found, respond, lambda: archive.list_page(query))
+                own = self.state.resources.get(query.resource)
+                is_found = bool(own and query.request_id and own.archive.find(query.request_id))
+                self._confirm_unless(is_found, respond, lambda: self._list_reports(query))
             case LogOperation(operation):
                 context.commit(LoggedOperation(operation), lambda: respond(operation))
             case ListOperations() as page:
@@ -128,34 +111,101 @@ class DispatcherHead:
             case request if isinstance(request, LimitRequest):
                 self._limits.handle_request(request, respond)
             case request if isinstance(request, ScheduleRequest):
-                self._schedules.handle_request(request, respond)
+                self._handle_schedule_request(request, respond)
+            case request if isinstance(request, ResourceRequest):
+                self.resources.handle_request(request, respond)
 
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
 
+    def _submit_target(self, call: Call, request: PostTarget, respond: Respond) -> None:
+        """A target that has been dispatched keeps its report after its resource is deleted."""
+        if dispatcher := self.resources.dispatchers.get(request.resource):
+            dispatcher.sequencer.submit(call, request, respond)
+            return
+        own = self.state.resources.get(request.resource)
+        report = own and own.archive.find(request.request_id)
+        answer = report or self.resources.describe_absence(request.resource)
+        self.context.confirm_leadership(lambda: respond(answer))
+
+    def _handle_schedule_request(self, request: ScheduleRequest, respond: Respond) -> None:
+        """The router repeats a request that arrives while the resource's feeders change."""
+        resources, name = self.resources, request.resource
+        if not resources.has_resource(name):
+            refusal = resources.describe_absence(name)
+            self.context.confirm_leadership(lambda: respond(refusal))
+        elif name != resources.changing_name:
+            self._schedules.handle_request(request, respond)
+
+    def _handle_new_schedule(self, resource: str) -> None:
+        if dispatcher := self.resources.dispatchers.get(resource):
+            dispatcher.sequencer.submit_scheduled()
+
+    def _handle_block_request(self, request: BlockRequest) -> None:
+        dispatchers = self.resources.shard_dispatchers[request.shard]
+        if request.offers:
+            for each in dispatchers:
+                each.parts.record_offers(each.region.shard_indices[request.shard], request.offers)
+        if request.parts or any(each.parts.has_periods() for each in dispatchers):
+            self.context.confirm_leadership(lambda: self._send_block_order(request))
+
+    def _send_block_order(self, request: BlockRequest) -> None:
+        context, shard = self.context, request.shard
+        if context.is_closed:
+            return
+        pairs = [
+            pair
+            for each in self.resources.shard_dispatchers[shard]
+            for pair in each.parts.list_parts(each.region.shard_indices[shard], request.parts)
+        ]
+        context.send_to_head(
+            BlockOrder(
+                context.topology.shards[shard].cell_group,
+                request.token,
+                context.timing.target_validity_s,
+                tuple(part for part, _ in pairs),
+                tuple(period for _, period in pairs),
+            )
+        )
+
     def _handle_summary(self, summary: Summary) -> None:
-        execution = self.sequencer.execution
         is_new_head = summary.epoch > self.market.links[summary.shard].epoch
-        self.market.store_summary(summary)
-        if self.sequencer.corrector:
-            self.sequencer.corrector.handle_new_offers()
-        if is_new_head and execution:
-            execution.send_shares(summary.shard)
-        elif is_new_head:
-            self.sequencer.start_next()
-        if is_new_head and self.market.has_heard_from_all():
+        if self.market.store_summary(summary):
+            for dispatcher in self.resources.shard_dispatchers[summary.shard]:
+                dispatcher.handle_summary(summary, is_new_head)
+        if is_new_head:
             self._resume_reads()
 
-    def _read_offers(self, respond: Respond, create_view: Callable[[], View]) -> None:
-        """A new head answers once every shard has sent its offers, or has had the time to."""
-        if self._deferred_reads is not None:
-            self._deferred_reads.append(lambda: self._read_offers(respond, create_view))
+    def _read_offers(self, request: GetCapacity | ListFeeders, respond: Respond) -> None:
+        """A new head answers once the shards have sent their offers, or have had the time to."""
+        now_s = self.context.now_s
+        create_view: Callable[[], View]
+        if isinstance(request, ListFeeders):
+            has_heard = all(link.request for link in self.market.links)
+            is_reachable = self.market.offers.find_reachable(now_s)
+            create_view = self.market.describe_feeders
+        elif dispatcher := self.resources.dispatchers.get(request.resource):
+            market = dispatcher.market
+            has_heard, is_reachable = (
+                market.has_heard_from_all(),
+                market.offers.find_reachable(now_s),
+            )
+            create_view = partial(market.describe_capacity, request.horizon_s)
         else:
-            is_complete = self.market.offers.find_reachable(self.context.now_s).all()
-            self._confirm_unless(bool(is_complete), respond, create_view)
+            refusal = self.resources.describe_absence(request.resource)
+            self.context.confirm_leadership(lambda: respond(refusal))
+            return
+        if self._is_starting and not has_heard:
+            self._deferred_reads.append(partial(self._read_offers, request, respond))
+        else:
+            self._confirm_unless(bool(is_reachable.all()), respond, create_view)
+
+    def _finish_start(self) -> None:
+        self._is_starting = False
+        self._resume_reads()
 
     def _resume_reads(self) -> None:
-        answers, self._deferred_reads = self._deferred_reads or [], None
+        answers, self._deferred_reads = self._deferred_reads, []
         for answer in answers:
             answer()
 
@@ -170,8 +220,14 @@ class DispatcherHead:
             self.context.answer_confirmed_read(respond, create_view)
 
     def _get_report(self, sequence: int) -> Report | Refusal:
-        report = self.state.archive.get(sequence)
+        resource = self.state.find_resource(sequence)
+        report = resource and resource.archive.get(sequence)
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
+
+    def _list_reports(self, query: ListReports) -> ReportPage | Refusal:
+        if resource := self.state.resources.get(query.resource):
+            return resource.archive.list_page(query)
+        return self.resources.describe_absence(query.resource)
 
     def _send_beacons(self) -> None:
         context = self.context

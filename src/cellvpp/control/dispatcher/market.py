@@ -1,15 +1,18 @@
-"""The dispatcher's view of the feeders' offers, and the plan that it makes from them."""
+"""One resource's view of its feeders' offers, and the plan that it makes from them."""
 
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
-from cellvpp.control.estimation.memory import TableMemory
+from cellvpp.control.dispatcher.plant_market import PlantMarket
+from cellvpp.control.dispatcher.regions import Region, RegionOffers
+from cellvpp.control.estimation.children import estimate_baselines_w
 from cellvpp.control.estimation.trend import OfferTrend
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
-from cellvpp.control.share_link import Deadlines, ShareLink
+from cellvpp.control.share_link import Deadlines
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clear_offers
 from cellvpp.market.endurance import limit_to_horizon
 from cellvpp.market.offers import (
@@ -21,12 +24,11 @@ from cellvpp.market.offers import (
 from cellvpp.market.ramp import Ramp
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Int64Array
 from cellvpp.protocol.entries import Plan
-from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import MeteredBaseline, Summary
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.views import BandCapacity, Capacity, FeederTable
+from cellvpp.protocol.views import BandCapacity, Capacity
 
 _METERED_BASELINE_VALIDITY_S: Final = 2.5  # so that one may be lost
 
@@ -42,30 +44,34 @@ class Clearing(NamedTuple):
 
 
 class Market:
-    """Offers and their validity. The grid's health passes through here for display only."""
+    """Rows are the resource's feeders, and a shard is an index into `shards`."""
 
-    def __init__(self, context: HeadContext) -> None:
-        topology, timing = context.topology, context.timing
-        self._context = context
-        self.home_count = int(topology.layout.home_start[-1])
-        self.offers = OfferTable(topology.index, slice(None), topology.layout.cell_start)
-        self.memory = TableMemory(context, self.offers, topology.index.ids.feeders)
-        self.trend = OfferTrend(len(self.offers.cell_counts), timing.renewal_s)
+    def __init__(
+        self,
+        context: HeadContext,
+        plant: PlantMarket,
+        region: Region,
+        get_reserve_wh: Callable[[], float],
+    ) -> None:
+        self._context, self.plant, self.region = context, plant, region
+        self.home_count, self.shards, self.feeders = (
+            region.home_count,
+            region.shards,
+            region.feeders,
+        )
+        self.offers = RegionOffers(plant.offers, region, get_reserve_wh)
+        self.trend = OfferTrend(len(self.offers.cell_counts), context.timing.renewal_s)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
-        self._health = HealthTable(len(self.offers.cell_counts), timing)
         # By shard, with the arrival time.
         self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}
-        self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
-        self.feeders = [topology.index.get_positions(shard, "feeders") for shard in topology.shards]
+        self.links = plant.links  # by the plant's shard ids
 
-    def store_summary(self, summary: Summary) -> None:
-        if self.links[summary.shard].accept_summary(summary):
-            feeders = self.feeders[summary.shard]
-            self.offers.update_offers(feeders, summary, self._context.now_s)
-            self.trend.record_summary(feeders, summary, self._context.now_s)
-            self._health.update_rows(
-                feeders.start, summary.health, summary.present, self._context.now_s
-            )
+    def record_summary(self, shard: int, summary: Summary) -> None:
+        """Follow the trend of a `summary` that the plant has stored."""
+        if (members := self.region.shard_members[shard]) is not None:
+            offers = self.region.select_shard_rows(shard, summary.offers)
+            summary = replace(summary, present=summary.present[members], offers=offers)
+        self.trend.record_summary(self.feeders[shard], summary, self._context.now_s)
 
     def store_baseline(self, baseline: MeteredBaseline) -> None:
         self._metered_baselines[baseline.shard] = baseline, self._context.now_s
@@ -78,7 +84,7 @@ class Market:
         return is_metered
 
     def has_heard_from_all(self) -> bool:
-        return all(link.request for link in self.links)
+        return all(self.links[shard.id].request for shard in self.shards)
 
     def has_heads(self, shard: Shard) -> bool:
         get_head = self._context.get_head
@@ -141,31 +147,38 @@ class Market:
             *(sequence, request, target_w, share_w.astype(np.int32)),
             polled_w=polled_w,
             offset_w=offset_w,
+            resource=self.region.name,
         )
 
     def send_shares(
         self, shard: int, plan: Plan, share_w: Int64Array, deadlines: Deadlines, correction: int = 0
     ) -> None:
         """Send `shard` its part of `share_w`, which is in doubt once it has a head to go to."""
-        context, feeders = self._context, self.feeders[shard]
-        if context.get_head(context.topology.shards[shard].feeder_group) is not None:
-            self.offers.record_shares(feeders, share_w[feeders], deadlines.expiry_s, context.now_s)
-            terms = PlanTerms(
-                is_absolute=plan.request.net_export_mw is not None,
-                correction=correction,
-                surroundings=self.offers.describe_surroundings(feeders, context.now_s),
-            )
-            present = np.ones_like(share_w[feeders], np.bool_)
-            self.links[shard].send_shares(
-                plan.sequence, deadlines, present, share_w[feeders], terms, plan.resource, None
-            )
+        context, region, shard_id = self._context, self.region, self.shards[shard].id
+        if context.get_head(self.shards[shard].feeder_group) is None:
+            return
+        feeders, plant_feeders = self.feeders[shard], self.plant.feeders[shard_id]
+        self.offers.record_shares(feeders, share_w[feeders], deadlines.expiry_s, context.now_s)
+        terms = PlanTerms(
+            is_absolute=plan.request.net_export_mw is not None,
+            correction=correction,
+            surroundings=self.plant.offers.describe_surroundings(plant_feeders, context.now_s),
+            home_count=self.home_count,
+            battery_fraction=self.offers.compute_battery_fraction(context.now_s),
+        )
+        self.links[shard_id].send_shares(
+            *(plan.sequence, deadlines, region.members[plant_feeders]),
+            *(region.expand_rows(share_w)[plant_feeders], terms),
+            *(region.name, region.shard_members[shard]),
+        )
 
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:
         now_s = self._context.now_s
         totals = sum_rows(offers := self.offers.get_offers(now_s))
         available_w = limit_to_horizon(totals, horizon_s)
         forecast = self.offers.compute_forecast(now_s, np.array([now_s]))
-        health, polled = self._health.get_health(now_s), self._context.timing.polled
+        health, polled = self.plant.health.get_health(now_s), self._context.timing.polled
+        rows = self.region.rows
         return Capacity(
             baseline_mw=convert_to_mega(estimate_baselines_w(offers, self.home_count).sum()),
             up_mw=convert_to_mega(available_w[UP].sum()),
@@ -182,46 +195,14 @@ class Market:
             storable_mwh=convert_to_mega(totals.storable_wh),
             home_count=self.home_count,
             horizon_s=horizon_s,
-            leased_home_count=int(health.leased_home_count.sum()),
-            lapsed_home_count=int(health.lapsed_home_count.sum()),
-            alarm_cell_count=int(health.alarm_cell_count.sum()),
+            leased_home_count=int(health.leased_home_count[rows].sum()),
+            lapsed_home_count=int(health.lapsed_home_count[rows].sum()),
+            alarm_cell_count=int(health.alarm_cell_count[rows].sum()),
             unavailable_cell_count=int(totals.unavailable_cell_count),
             polled_mw=convert_to_mega(forecast.polled_w.sum()),
             polled_up_mw=convert_to_mega(totals.polled_w[UP]),
             polled_down_mw=convert_to_mega(totals.polled_w[DOWN]),
             polled_delay_s=polled.renewal_s if polled else 0.0,
-        )
-
-    def describe_feeders(self) -> FeederTable:
-        now_s, planning = self._context.now_s, self._context.settings.planning
-        health = self._health.get_health(now_s)
-        offers = self.offers.get_offers(now_s)
-        baseline_w = estimate_baselines_w(offers, self.home_count)
-        net_export_w = baseline_w + offers.fallback_w + self.offers.get_setpoints_w(now_s)
-        headroom_mw, leased_mw = (
-            (health.headroom_w / 1e6).round(3),
-            (health.leased_w / 1e6).round(3),
-        )
-        voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
-        index = self._context.topology.index
-        order = np.argsort(index.ids.feeders)
-        return FeederTable(
-            id=sorted(index.ids.feeders),
-            name=[index.feeder_names[position] for position in order],
-            is_fresh=self.offers.find_reachable(now_s)[order].tolist(),
-            baseline_mw=(baseline_w / 1e6).round(3)[order].tolist(),
-            net_export_mw=(net_export_w / 1e6).round(3)[order].tolist(),
-            export_headroom_mw=headroom_mw[:, EXPORT][order].tolist(),
-            import_headroom_mw=headroom_mw[:, IMPORT][order].tolist(),
-            export_leased_mw=leased_mw[:, EXPORT][order].tolist(),
-            import_leased_mw=leased_mw[:, IMPORT][order].tolist(),
-            voltage_min_pu=voltage_pu[:, 0][order].tolist(),
-            voltage_max_pu=voltage_pu[:, 1][order].tolist(),
-            unavailable_cell_count=offers.unavailable_cell_count[order].tolist(),
-            lapsed_home_count=health.lapsed_home_count[order].tolist(),
-            alarm_cell_count=health.alarm_cell_count[order].tolist(),
-            alarms=health.alarms,
-            voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
 
     def _list_metered_baselines(self) -> list[tuple[MeteredBaseline, float]]:

@@ -6,6 +6,7 @@ from datetime import datetime
 
 from cellvpp.control.dispatcher.final_values import FinalValues
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext
@@ -24,24 +25,31 @@ class MeteringLog:
         market: Market,
         read_time: Callable[[], datetime],
     ) -> None:
-        self._context, self._state, self._market = context, state, market
+        self._context, self._market = context, market
+        self._state: ResourceState = state.resources[market.region.name]
         self._collector = MeterCollector(
-            context, len(context.topology.shards), context.timing.report_cutoff_s, self._sum_shards
+            context, len(market.shards), context.timing.report_cutoff_s, self._sum_shards
         )
-        self._final_values = FinalValues(context, state, read_time)
+        self._final_values = (
+            FinalValues(context, state, read_time)
+            if market.region.is_whole and market.region.name == "default"
+            else None
+        )
         self._deferred_entry: Metered | None = None  # of the open plan
-        for sequence in sorted(state.unmetered_sequences):
+        for sequence in sorted(self._state.unmetered_sequences):
             self._start_timeout(sequence)
 
     def handle_metering(self, message: Metering | ChangeSeries) -> None:
         if isinstance(message, ChangeSeries):
-            self._final_values.handle_series(message)
-        else:
+            if self._final_values:
+                self._final_values.handle_series(message)
+        elif message.sequence >= self._state.first_sequence:
             self._collector.add(message.sequence, message.shard, message)
 
     def handle_report(self, sequence: int) -> None:
         """Log the readings that preceded the committed report `sequence`, or start its timeout."""
-        self._final_values.handle_report(sequence)
+        if self._final_values:
+            self._final_values.handle_report(sequence)
         entry, self._deferred_entry = self._deferred_entry, None
         if entry:
             self._commit_entry(entry)

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 from cellvpp import counters
 from cellvpp.consensus.storage import HighWaterMarks
-from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.plant_market import PlantMarket
+from cellvpp.control.dispatcher.regions import find_split_resource
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
@@ -53,7 +54,7 @@ _PREPARATION_LEASE_COUNT: Final = 4
 class ChangeCoordinator:
     """Runs one change at a time, and has at most one of its entries uncommitted."""
 
-    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+    def __init__(self, context: HeadContext, state: DispatcherState, market: PlantMarket) -> None:
         self._context = context
         self._state = state
         self._market = market
@@ -240,6 +241,7 @@ class ChangeCoordinator:
         if index and not error:
             limits = self._state.limit_table.limits.values()
             error = find_ambiguous_limit(limits, context.topology.index, index)
+            error = error or find_split_resource(self._state.resource_changes.values(), index)
             error = error or _find_unprepared_removal(context.topology.index, index, change.options)
         if error := error or context.catalog.find_error(change.model):
             self._abort_change(change, error)
@@ -307,7 +309,7 @@ class ChangeCoordinator:
         Time in preparation counts toward the timeout while the desk sends no target.
         """
         context, state = self._context, self._state
-        reported_sequence = state.last_sequence - bool(state.open_plan)
+        reported_sequence = state.reported_sequence
         self._ready_since = self._ready_since or (context.now_s, reported_sequence)
         ready_s, sequence = self._ready_since
         # A timeout of `dispatch_interval_s` alone can expire just before the next target arrives.

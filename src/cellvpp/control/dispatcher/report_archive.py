@@ -1,13 +1,15 @@
-"""The dispatcher's report history, which is part of its replicated state.
+"""One resource's report history, which is part of the dispatcher's replicated state.
 
 The newest reports are kept one by one. Older ones are sealed into compressed *chunks* of
-consecutive sequences, and chunks into *segments*. A segment is one immutable byte string with a
+consecutive reports, and chunks into *segments*. A segment is one immutable byte string with a
 sorted index of its request identifiers, so it is a snapshot part as it stands.
 
-Retention counts reports and reads no clock, so a wall-clock step cannot erase history.
+Other resources use the sequences in between, so each chunk lists its own. Retention counts reports
+and reads no clock, so a wall-clock step cannot erase history.
 """
 
-from bisect import bisect_left
+from array import array
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from typing import Final, NamedTuple
@@ -39,13 +41,21 @@ class _Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     earliest: datetime
     latest: datetime
     compressed_reports: memoryview  # a map from sequence to report JSON
+    sequences: memoryview | None = None  # sorted uint64; 0.5.0 and earlier stored none
+
+    def list_sequences(self, chunk_index: int) -> Sequence[int]:
+        """A chunk without `sequences` may have any whose quotient is its index."""
+        if self.sequences is not None:
+            return self.sequences.cast("Q")
+        return range(chunk_index * SEQUENCES_PER_CHUNK, (chunk_index + 1) * SEQUENCES_PER_CHUNK)
 
 
 class _SegmentContent(msgspec.Struct, frozen=True, array_like=True):
     earliest: datetime
     latest: datetime
     chunks: dict[int, _Chunk]
-    # Sorted uint64: the hash of a request_id, with the sequence's offset in the low 13 bits.
+    # Sorted uint64: the hash of a request_id, with the chunk's offset in the segment and the
+    # sequence modulo `SEQUENCES_PER_CHUNK` in the low 13 bits.
     request_index: memoryview
 
 
@@ -82,6 +92,19 @@ class ReportArchive:
         self._retained_count = retained_count
         self._unsealed: dict[int, _UnsealedReport] = {}  # takes precedence over the segments
         self._segments: dict[int, _Segment] = {}
+        # Of all chunks, in order. The last sequence is 1 lower than `_sealed_end`.
+        self._chunk_indices: list[int] = []
+        self._first_sequences: list[int] = []
+        self._sealed_end = 0
+
+    def __contains__(self, sequence: int) -> bool:
+        """Also true for a sequence that a chunk of 0.5.0 or earlier has skipped."""
+        if sequence in self._unsealed:
+            return True
+        if (chunk := self._get_chunk(chunk_index := self._locate_chunk(sequence))) is None:
+            return False
+        sequences = chunk.list_sequences(chunk_index)
+        return sequences[bisect_left(sequences, sequence, hi=len(sequences) - 1)] == sequence
 
     def add(self, report: Report) -> None:
         """Store `report`, replacing any report of the same sequence."""
@@ -89,7 +112,7 @@ class ReportArchive:
             report.request_id, report.issued_at, msgspec.json.encode(report)
         )
         if len(self._unsealed) > _MAX_UNSEALED_COUNT:
-            self._seal_chunk(min(self._unsealed) // SEQUENCES_PER_CHUNK)
+            self._seal_chunk(self._locate_chunk(min(self._unsealed)))
             self._evict_oldest_segment()
 
     def set_metered(
@@ -118,7 +141,7 @@ class ReportArchive:
     def get(self, sequence: int) -> Report | None:
         if unsealed := self._unsealed.get(sequence):
             return _REPORT_DECODER.decode(unsealed.report_json)
-        report_json = self._decompress_chunk(sequence // SEQUENCES_PER_CHUNK).get(sequence)
+        report_json = self._decompress_chunk(self._locate_chunk(sequence)).get(sequence)
         return _REPORT_DECODER.decode(report_json) if report_json else None
 
     def find(self, request_id: str) -> Report | None:
@@ -153,19 +176,38 @@ class ReportArchive:
             min(segment.content.chunks) // _CHUNKS_PER_SEGMENT: segment
             for segment in map(_decode_segment, parts[1:])
         }
+        self._chunk_indices, self._first_sequences, self._sealed_end = [], [], 0
+        for _, segment in sorted(self._segments.items()):
+            for chunk_index, chunk in sorted(segment.content.chunks.items()):
+                self._index_chunk(chunk_index, chunk.list_sequences(chunk_index))
+
+    def _index_chunk(self, chunk_index: int, sequences: Sequence[int]) -> None:
+        position = bisect_left(self._chunk_indices, chunk_index)
+        self._chunk_indices[position : position + 1] = [chunk_index]
+        self._first_sequences[position : position + 1] = [sequences[0]]
+        self._sealed_end = max(self._sealed_end, sequences[-1] + 1)
+
+    def _locate_chunk(self, sequence: int) -> int:
+        """Return the index of the chunk for `sequence`, which may be the next one to be sealed."""
+        if sequence >= self._sealed_end:
+            return self._chunk_indices[-1] + 1 if self._chunk_indices else 0
+        return self._chunk_indices[max(bisect_right(self._first_sequences, sequence) - 1, 0)]
+
+    def _get_chunk(self, chunk_index: int) -> _Chunk | None:
+        segment = self._segments.get(chunk_index // _CHUNKS_PER_SEGMENT)
+        return segment.content.chunks.get(chunk_index) if segment else None
 
     def _decompress_chunk(self, chunk_index: int) -> dict[int, bytes]:
-        segment = self._segments.get(chunk_index // _CHUNKS_PER_SEGMENT)
-        if segment is None or chunk_index not in segment.content.chunks:
+        if (chunk := self._get_chunk(chunk_index)) is None:
             return {}
-        encoded = zstandard.decompress(segment.content.chunks[chunk_index].compressed_reports)
+        encoded = zstandard.decompress(chunk.compressed_reports)
         return msgspec.msgpack.decode(encoded, type=dict[int, bytes])
 
     def _select_unsealed(self, chunk_index: int) -> dict[int, _UnsealedReport]:
         return {
             sequence: unsealed
             for sequence, unsealed in self._unsealed.items()
-            if sequence // SEQUENCES_PER_CHUNK == chunk_index
+            if self._locate_chunk(sequence) == chunk_index
         }
 
     def _read_chunk(self, chunk_index: int) -> dict[int, bytes]:
@@ -180,16 +222,23 @@ class ReportArchive:
         segment_index = chunk_index // _CHUNKS_PER_SEGMENT
         segment = self._segments.get(segment_index)
         chunks = dict(segment.content.chunks) if segment else {}
-        additions = self._select_unsealed(chunk_index)
+        additions = dict(sorted(self._select_unsealed(chunk_index).items())[:SEQUENCES_PER_CHUNK])
 
         timestamps = [unsealed.issued_at for unsealed in additions.values()]
         if previous := chunks.get(chunk_index):
             timestamps += [previous.earliest, previous.latest]
-        compressed = zstandard.compress(msgspec.msgpack.encode(self._read_chunk(chunk_index)), 1)
-        chunks[chunk_index] = _Chunk(min(timestamps), max(timestamps), memoryview(compressed))
+        reports = self._decompress_chunk(chunk_index)
+        reports |= {sequence: unsealed.report_json for sequence, unsealed in additions.items()}
+        compressed = memoryview(zstandard.compress(msgspec.msgpack.encode(reports), 1))
+        sequences = array("Q", sorted(reports))
+        chunks[chunk_index] = _Chunk(
+            min(timestamps), max(timestamps), compressed, memoryview(sequences.tobytes())
+        )
+        self._index_chunk(chunk_index, sequences)
 
+        offset = chunk_index % _CHUNKS_PER_SEGMENT * SEQUENCES_PER_CHUNK
         new_keys = [
-            _hash_request_id(unsealed.request_id) + sequence % SEQUENCES_PER_SEGMENT
+            _hash_request_id(unsealed.request_id) + offset + sequence % SEQUENCES_PER_CHUNK
             for sequence, unsealed in additions.items()
         ]
         old_keys = np.asarray(segment.request_index if segment else [], np.uint64)
@@ -207,7 +256,8 @@ class ReportArchive:
     def _evict_oldest_segment(self) -> None:
         oldest, *newer = sorted(self._segments)
         if sum(len(self._segments[index].request_index) for index in newer) >= self._retained_count:
-            del self._segments[oldest]
+            chunk_count = len(self._segments.pop(oldest).content.chunks)
+            del self._chunk_indices[:chunk_count], self._first_sequences[:chunk_count]
 
     def _iterate_candidate_sequences(self, request_id: str) -> Iterator[int]:
         """Yield the sequences whose request identifier equals `request_id` or shares its hash."""
@@ -219,12 +269,15 @@ class ReportArchive:
             keys = segment.request_index
             position = bisect_left(keys, request_hash)
             while position < len(keys) and keys[position] - request_hash < SEQUENCES_PER_SEGMENT:
-                yield segment_index * SEQUENCES_PER_SEGMENT + keys[position] - request_hash
+                offset = segment_index * SEQUENCES_PER_SEGMENT + keys[position] - request_hash
+                chunk_index, remainder = divmod(offset, SEQUENCES_PER_CHUNK)
+                sequences = segment.content.chunks[chunk_index].list_sequences(chunk_index)
+                yield from (each for each in sequences if each % SEQUENCES_PER_CHUNK == remainder)
                 position += 1
 
     def _select_chunks(self, query: ListReports) -> list[int]:
         """Return the indices of the chunks that may match `query`, in its order."""
-        selected = {sequence // SEQUENCES_PER_CHUNK for sequence in self._unsealed}
+        selected = set(map(self._locate_chunk, self._unsealed))
         for _, content, _ in self._segments.values():
             if _overlaps_period(query, content.latest, content.earliest):  # wholly in the period
                 selected.update(content.chunks)
@@ -236,7 +289,7 @@ class ReportArchive:
                 )
         indices = sorted(selected)
         if query.cursor is not None:
-            position = bisect_left(indices, query.cursor // SEQUENCES_PER_CHUNK)
+            position = bisect_left(indices, self._locate_chunk(query.cursor))
             indices = indices[: position + 1] if query.descending else indices[position:]
         return indices[::-1] if query.descending else indices
 

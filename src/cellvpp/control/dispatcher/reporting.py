@@ -54,7 +54,7 @@ def build_report(
     unavailable_count = np.where(
         execution.has_answered, missing_count.clip(0, cell_counts), cell_counts
     )
-    affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
+    affected_feeders = market.region.feeder_ids[unavailable_count > 0]
 
     # Corrections for unreachable homes are due at known times, and exact devices follow at once.
     pending_w -= sorted([0, pending_w, plan.offset_w - final.offset_w])[1] * is_exact
@@ -133,13 +133,15 @@ def _find_causes(
     # What unreachable homes, cells and shards would have offered.
     lost_w = offers.lost_w[:, side] - sign * execution.share_w * ~has_answered
     missing_w = {"no_quorum": 0, "stale": 0, "unreachable": int(lost_w @ has_answered)}
-    for shard, feeders in zip(context.topology.shards, market.feeders, strict=True):
+    for shard, feeders in zip(market.shards, market.feeders, strict=True):
         if not has_answered[feeders.start]:
             # A shard that this head has never heard from might have covered everything.
             has_offered = market.links[shard.id].request is not None
             cause = "stale" if market.has_heads(shard) else "no_quorum"
             missing_w[cause] += int(lost_w[feeders].sum()) if has_offered else uncleared_w
     missing_w["overload"] = int(offers.overload_w[:, side].sum())
+    unreserved_w = market.offers.get_unreserved_offers(context.now_s).available_w
+    missing_w["reserve"] = int((unreserved_w - offers.available_w)[:, side].sum())
     limits_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
     limits_w["unreachable"] += sign * int(execution.delivery.unreached_w.sum())
     limits_w["no_quorum"] += sign * int(execution.share_w @ ~has_answered)

@@ -1,4 +1,4 @@
-"""Takes the desk's targets and runs them one at a time, in the order of their arrival.
+"""Takes one resource's targets and runs them one at a time, in the order of their arrival.
 
     queued -> plan committed -> executing -> report committed -> answered
 
@@ -23,8 +23,8 @@ from cellvpp.control.dispatcher.corrections import Corrector, resume_corrections
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
+from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
-from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import create_deadlines
 from cellvpp.protocol.entries import Plan, PlanOrigin, Reported
@@ -58,16 +58,18 @@ class Sequencer:
     def __init__(
         self,
         context: HeadContext,
-        state: DispatcherState,
+        state: ResourceState,
         market: Market,
         combiner: TargetCombiner,
+        allocate_sequence: Callable[[], int],
         on_report: Callable[[int], None],
     ) -> None:
         self._context = context
         self._state = state
         self._market = market
         self._combiner = combiner
-        self._on_report = on_report
+        self._allocate_sequence, self._on_report = allocate_sequence, on_report
+        self.is_paused = False  # no new plan starts
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
         self._commit_durations_s = deque([0.0], _COMMIT_SAMPLE_COUNT)
@@ -83,6 +85,10 @@ class Sequencer:
         for timeout_s in timeouts_s:
             context.call_later(timeout_s, self.start_next)
         context.call_later(context.timing.retry_s, self._review_schedule)
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._is_busy or self._state.open_plan)
 
     def submit(self, call: Call, request: PostTarget, respond: Respond) -> None:
         context = self._context
@@ -126,13 +132,19 @@ class Sequencer:
         if self._is_awaiting_offers():
             return
         plan = self._state.open_plan
-        if plan and not self._is_busy and (self._targets or now_s >= self._retry_due_s):
+        if (
+            plan
+            and not self._is_busy
+            and (self._targets or self.is_paused or now_s >= self._retry_due_s)
+        ):
             self._finish_inherited(plan)
-        while self._targets and not self._is_busy:
+        while self._targets and not (self._is_busy or self.is_paused):
             self._start_dispatch(next(iter(self._targets.values())))
-        if not (self.corrector or self._is_busy or self._state.open_plan):
+        plan = self._state.reported_plan
+        is_current = plan and plan.sequence >= self._state.first_sequence
+        if plan and is_current and self.is_idle and not self.corrector:
             self.corrector = resume_corrections(
-                self._context, self._market, self._state.reported_plan
+                self._context, self._market, self._select_rows(plan)
             )
 
     def _review_schedule(self) -> None:
@@ -150,7 +162,7 @@ class Sequencer:
         market, now_s = self._market, self._context.now_s
         return now_s < self._first_polls_due_s and any(
             now_s < self._offers_due_s or market.has_heads(shard)
-            for shard in self._context.topology.shards
+            for shard in market.shards
             if not market.links[shard.id].request
         )
 
@@ -186,7 +198,12 @@ class Sequencer:
             if self.corrector:
                 self.corrector.stop()
             plan = self._create_plan(target)
-            self._commit_entry(plan, lambda: self._execute_plan(plan, target))
+            entry = replace(plan, share_w=self._market.region.expand_rows(plan.share_w))
+            self._commit_entry(entry, lambda: self._execute_plan(plan, target))
+
+    def _select_rows(self, plan: Plan) -> Plan:
+        """A logged plan has the rows of the plant, so that a model change can reorder them."""
+        return replace(plan, share_w=plan.share_w[self._market.region.rows])
 
     def _commit_entry(self, entry: Plan | Reported, on_commit: Callable[[], None]) -> None:
         started_s = self._context.now_s
@@ -204,7 +221,7 @@ class Sequencer:
             target.request, target.is_scheduled, expiry_s
         )
         return replace(
-            self._market.create_plan(self._state.last_sequence + 1, request),
+            self._market.create_plan(self._allocate_sequence(), request),
             logged_at=context.create_log_time(),
             duration_s=target.expiry_s - context.now_s,
             origin=None if origin == PlanOrigin(request) else origin,
@@ -223,7 +240,7 @@ class Sequencer:
         return Refusal("conflict", message)
 
     def _finish_inherited(self, plan: Plan) -> None:
-        self._is_busy = True
+        self._is_busy, plan = True, self._select_rows(plan)
         now_s = self._context.now_s
         expiry_s = now_s + self._context.timing.target_validity_s
         self._market.offers.record_shares(slice(None), plan.share_w.astype(int), expiry_s, now_s)
@@ -273,7 +290,7 @@ class Sequencer:
             self.execution, share_w = None, execution.share_w * execution.has_answered
             times_s = execution.end_s, execution.deadlines.expiry_s
             self.corrector = Corrector(self._context, self._market, plan, share_w, *times_s)
-        self._market.memory.commit_table()
+        self._market.plant.commit_table(is_urgent=self._market.region.is_whole)
         self._commit_entry(Reported(report), answer)
 
 
@@ -288,6 +305,7 @@ def _add_origin(report: Report, plan: Plan) -> Report:
     posted, is_scheduled, block, committed_until = plan.get_origin()
     return replace(
         report,
+        resource=plan.resource,
         valid_for_s=round(plan.duration_s, 3) if is_scheduled else report.valid_for_s,
         is_scheduled=is_scheduled,
         block_starts_at=block.starts_at if block else None,

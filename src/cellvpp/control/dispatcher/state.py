@@ -1,19 +1,17 @@
-"""The replicated state of the dispatcher: the open plan and the reports."""
+"""The replicated state of the dispatcher: its resources, commands and model."""
 
-import math
 from typing import Final
 
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.dispatcher.client_sequences import ClientSequences
 from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
+from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
     remap_array,
-    remap_fields,
 )
 from cellvpp.numerics.arrays import Int64Array
 from cellvpp.protocol.entries import (
@@ -33,17 +31,19 @@ from cellvpp.protocol.entries import (
     ModelState,
     Plan,
     Reported,
+    ResourceChange,
+    ResourceSnapshot,
     Schedule,
 )
-from cellvpp.protocol.requests import ListReports
-from cellvpp.protocol.views import Report
+from cellvpp.protocol.resources import MAX_RESOURCE_COUNT
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 _ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
 
 
 class DispatcherState:
-    """What every replica of the dispatcher holds. At most one plan is without a report."""
+    """What every replica of the dispatcher holds."""
 
     def __init__(self) -> None:
         self.model = ModelState()
@@ -53,36 +53,46 @@ class DispatcherState:
         self.limit_timers: LimitTimers | None = None
         self.last_sequence = 0
         self.last_epoch = 0
-        self.open_plan: Plan | None = None
-        self.reported_plan: Plan | None = None  # the newest
-        self._last_post = ("", 0)  # the client and the sequence of the newest reported post
-        self._previous_client_sequence = 0  # the newest post of another client
+        self.resources = {DEFAULT_RESOURCE: ResourceState()}  # by name; also deleted ones
+        self.resource_changes: dict[str, ResourceChange] = {}  # the newest of each, oldest first
         self.schedules: dict[str, Schedule] = {}  # by resource
-        self.client_sequences = ClientSequences({}, [])
         self.feeders: ChildEvidence | None = None
         self.baselines_w: Int64Array | None = None  # of 0.5.0 or earlier; `feeders` replaces it
-        self.archive = ReportArchive()
-        self.unmetered_sequences: set[int] = set()  # of the reports that await a `Metered`
         self.operator_log = OperatorLog([])
         self.drains = Drains()
+
+    @property
+    def archive(self) -> ReportArchive:
+        """That of the default resource."""
+        return self.resources[DEFAULT_RESOURCE].archive
+
+    @property
+    def reported_sequence(self) -> int:
+        """The sequence up to which every dispatch has its report."""
+        plans = (each.open_plan for each in self.resources.values())
+        return min((plan.sequence - 1 for plan in plans if plan), default=self.last_sequence)
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case EpochStart(epoch, last_sequence):
                 self.last_epoch, self.last_sequence = epoch, last_sequence
             case Plan() as plan:
-                self._open_dispatch(plan)
+                self.last_sequence = plan.sequence
+                self.resources[plan.resource].open_dispatch(plan)
             case Reported(report, baselines_w=baselines_w):
-                self.archive.add(report)
-                self._await_metered(report)
-                self._close_dispatch()
+                self.resources[report.resource].close_dispatch(report)
                 self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
             case ChildEvidence() as feeders:
                 self.feeders, self.baselines_w = feeders, None
             case Metered() | Finalised() as metered:
                 self._add_metered(metered)
             case (
-                LoggedOperation() | Drains() | LimitTable() | LimitTimers() | Schedule() as command
+                LoggedOperation()
+                | Drains()
+                | LimitTable()
+                | LimitTimers()
+                | Schedule()
+                | ResourceChange() as command
             ):
                 self._apply_command(command)
             case ModelChange() as change:
@@ -92,25 +102,17 @@ class DispatcherState:
                 if isinstance(entry, ActivateModel):
                     self._remap_arrays(entry)
 
-    def accepts_metered(self, entry: Metered) -> bool:
-        """Return whether `entry` is its report's first. A client may have stored that one."""
-        report = self.archive.get(entry.sequence)
-        return report is not None and report.metered_mw is None
-
-    def get_other_client_sequence(self, client_id: str) -> int:
-        """Return the newest reported post's sequence of any client except `client_id`, or 0."""
-        last_client_id, sequence = self._last_post
-        return self._previous_client_sequence if last_client_id == client_id else sequence
+    def find_resource(self, sequence: int) -> ResourceState | None:
+        """Return the resource that has the report `sequence`."""
+        return next((each for each in self.resources.values() if sequence in each.archive), None)
 
     def create_snapshot(self) -> list[bytes]:
-        client_segments = self.client_sequences.segments
+        resources = {name: each.create_snapshot() for name, each in self.resources.items()}
         header = DispatcherSnapshot(
             self.last_sequence,
-            self.open_plan,
-            self.client_sequences.unsealed,
-            len(client_segments),
-            self.last_epoch,
-            self.reported_plan,
+            open_plan=None,
+            client_sequences={},
+            last_epoch=self.last_epoch,
             baselines_w=self.baselines_w,
             feeders=self.feeders,
             model=self.model,
@@ -120,12 +122,14 @@ class DispatcherState:
             limit_timers=self.limit_timers,
             drains=self.drains,
             operations=self.operator_log.operations,
-            previous_client_sequence=self._previous_client_sequence,
-            unmetered_sequences=sorted(self.unmetered_sequences),
             schedules=self.schedules,
-            last_post=self._last_post,
+            resources={name: resource for name, (resource, _) in resources.items()},
+            resource_changes=self.resource_changes,
         )
-        return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
+        return [
+            ENCODER.encode(header),
+            *(part for _, parts in resources.values() for part in parts),
+        ]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
@@ -137,23 +141,21 @@ class DispatcherState:
         self.limit_table, self.drains = header.limit_table, header.drains
         self.limit_timers = header.limit_timers
         self.operator_log = OperatorLog(header.operations)
-        self.open_plan = header.open_plan
-        self.reported_plan = header.reported_plan
-        self._previous_client_sequence = header.previous_client_sequence
-        self.schedules, self._last_post = header.schedules, header.last_post or ("", 0)
-        if header.last_post is None and (plan := header.reported_plan):
-            self._last_post = plan.request.client_id, plan.sequence
-        archive_start = 1 + header.client_segment_count
-        self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
+        self.schedules, self.resource_changes = header.schedules, header.resource_changes
         self.feeders, self.baselines_w = header.feeders, header.baselines_w
-        self.archive.restore_snapshot(parts[archive_start:])
-        self.unmetered_sequences = set(header.unmetered_sequences or ())
-        if header.unmetered_sequences is None:
-            for report in self.archive.list_page(ListReports(1000, descending=True)).dispatches:
-                self._await_metered(report)
+        only = ResourceSnapshot(
+            *(header.open_plan, header.reported_plan, header.client_sequences),
+            *(header.client_segment_count, len(parts) - 1, header.last_post),
+            *(header.previous_client_sequence, header.unmetered_sequences),
+        )
+        self.resources, start = {}, 1
+        for name, resource in (header.resources or {DEFAULT_RESOURCE: only}).items():
+            self.resources[name], stop = ResourceState(), start + resource.part_count
+            self.resources[name].restore_snapshot(resource, parts[start:stop])
+            start = stop
 
     def _apply_command(
-        self, entry: LoggedOperation | Drains | LimitTable | LimitTimers | Schedule
+        self, entry: LoggedOperation | Drains | LimitTable | LimitTimers | Schedule | ResourceChange
     ) -> None:
         match entry:
             case LoggedOperation(operation):
@@ -166,41 +168,38 @@ class DispatcherState:
                 self.limit_timers = entry
             case Schedule():
                 self.schedules[entry.resource] = entry
+            case ResourceChange():
+                self._change_resource(entry)
 
-    def _await_metered(self, report: Report) -> None:
-        # A report without `expected_mw` is from before 0.3.0, and stays unchanged.
-        if report.metered_mw is None and report.expected_mw is not None:
-            self.unmetered_sequences.add(report.sequence)
-
-    def _open_dispatch(self, plan: Plan) -> None:
-        self.last_sequence = plan.sequence
-        self.open_plan = plan
-        if plan.request.client_sequence is not None:
-            self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)
-
-    def _close_dispatch(self) -> None:
-        if (plan := self.open_plan) and not plan.get_origin().is_scheduled:
-            self._previous_client_sequence = self.get_other_client_sequence(plan.request.client_id)
-            self._last_post = plan.request.client_id, plan.sequence
-        self.reported_plan, self.open_plan = plan, None
+    def _change_resource(self, change: ResourceChange) -> None:
+        """Of more than `MAX_RESOURCE_COUNT` deleted resources, the oldest loses its reports."""
+        changes, name = self.resource_changes, change.name
+        changes.pop(name, None)
+        changes[name] = change
+        self.resources.setdefault(name, ResourceState())
+        for each in (name, DEFAULT_RESOURCE):
+            self.resources[each].first_sequence = self.last_sequence + 1
+        if change.feeder_ids is None:
+            self.resources[name].reported_plan = None
+            if schedule := self.schedules.get(name):
+                self.schedules[name] = Schedule(name, schedule.version + 1, ())
+        deleted_names = [each.name for each in changes.values() if each.feeder_ids is None]
+        for each in deleted_names[:-MAX_RESOURCE_COUNT]:
+            del changes[each], self.resources[each]
+            self.schedules.pop(each, None)
 
     def _add_metered(self, entry: Metered | Finalised) -> None:
-        if isinstance(entry, Finalised):
-            self.archive.set_final(entry.sequence, entry.final_mw, entry.range_mw)
-            return
-        self.unmetered_sequences.discard(entry.sequence)
-        # A timeout and readings can both be proposed before either is committed.
-        # An entry without `home_fraction` is from before 0.3.0, and always applies.
-        if entry.home_fraction is None or self.accepts_metered(entry):
-            known_mw = None if math.isnan(entry.net_export_mw) else entry.net_export_mw
-            self.archive.set_metered(entry.sequence, entry.change_mw, known_mw, entry.home_fraction)
+        if resource := self.find_resource(entry.sequence):
+            if isinstance(entry, Finalised):
+                resource.archive.set_final(entry.sequence, entry.final_mw, entry.range_mw)
+            else:
+                resource.add_metered(entry)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids.feeders, entry.ids.feeders
         feeders = find_old_positions(old, new)
-        self.open_plan = self.open_plan and remap_fields(self.open_plan, feeders, "share_w")
-        if self.reported_plan:
-            self.reported_plan = remap_fields(self.reported_plan, feeders, "share_w")
+        for resource in self.resources.values():
+            resource.remap_plans(feeders)
         if self.baselines_w is not None:
             self.baselines_w = remap_array(self.baselines_w, feeders)
         # Only after a loss of entries can the open change be in another stage, or be another.

@@ -48,7 +48,13 @@ class _Dispatch:
     answerable_until_s: float  # the answer to a later delivery misses the final acknowledgement
     delivered_s: float = -math.inf
     confirmed_w: Int32Array | None = None  # (homes,) valid where a copy was delivered
+    acknowledged_w: Int32Array | None = None  # as last sent
     is_finished: bool = False
+
+    def is_replaced_by(self, frame: Setpoints) -> bool:
+        """The dispatches of different resources address different cells, and run concurrently."""
+        own = self.frame.addressed
+        return bool((own & frame.addressed).any() or not own.any())
 
     def is_delivering(self, node_id: int, frame: Setpoints) -> bool:
         own_key = self.node_id, self.frame.lease_id, self.frame.revision
@@ -81,11 +87,13 @@ class ShardGateway:
         self._polling_node: int | None = None
         # A repeat joins the exchange in progress, or each retry would slow a slow gateway further.
         self._polling_until_s, self._was_poll_repeated = -math.inf, False
-        self._dispatch: _Dispatch | None = None
-        self._unmetered: _Dispatch | None = None
+        self._dispatches: list[_Dispatch] = []  # the last that each cell has had
+        self._unmetered: dict[LeaseId, _Dispatch] = {}
         self._expiry_s = -math.inf  # of the earliest lease of the newest round
         self._collected_s = -math.inf  # when the newest poll of the homes ended
-        self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
+        self._answers: dict[
+            LeaseId, _Dispatch
+        ] = {}  # the last acknowledged, of each cell's highest id
         self.polled_envelopes: Envelopes | None = None  # what a polled home would fetch
         if len(homes.polled.indices):
             scheduler.call_at(scheduler.now_s, None, self._serve_polled_homes)
@@ -173,7 +181,7 @@ class ShardGateway:
         self._send(node_id, replace(frame, change_series=points))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
-        if self._dispatch and self._dispatch.is_delivering(node_id, frame):
+        if any(each.is_delivering(node_id, frame) for each in self._dispatches):
             return
         self.telemetry.observe_setpoints(frame)
         if not frame.revision:
@@ -183,7 +191,9 @@ class ShardGateway:
             is_addressed = np.repeat(frame.addressed != 0, np.diff(self._home_start))
         timeout_s = _ACKNOWLEDGEMENT_POINT * self._settings.timing.report_cutoff_s
         answerable_until_s = self._scheduler.now_s + (timeout_s + ATTEMPT_OFFSETS_S[-1]) / 2
-        dispatch = self._dispatch = _Dispatch(node_id, frame, is_addressed, answerable_until_s)
+        dispatch = _Dispatch(node_id, frame, is_addressed, answerable_until_s)
+        kept = [each for each in self._dispatches if not each.is_replaced_by(frame)]
+        self._dispatches = [*kept, dispatch]
         self._schedule_meter_reading(dispatch)
         exchange = Exchange(
             partial(self._deliver_setpoints, dispatch),
@@ -216,37 +226,42 @@ class ShardGateway:
         if confirmed_w is None:
             confirmed_w = np.zeros(len(has_answered), np.int32)
         has_answered = (has_answered | self.telemetry.has_report) & dispatch.is_addressed
-        previous = self._acknowledgement
+        previous = self._answers.get(frame.lease_id)
         if not has_answered.all():
             # A revised frame has its own exchange, but acknowledgements are cumulative.
-            if previous and previous.lease_id == frame.lease_id:
-                earlier_w = previous.confirmed_w
+            if previous and previous.acknowledged_w is not None:
+                earlier_w = previous.acknowledged_w
             else:
                 earlier_w = np.full_like(confirmed_w, NO_ANSWER)
             confirmed_w = select_answers(has_answered, confirmed_w, earlier_w)
         acknowledgement = Acknowledgement(
             *self._scope.header, frame.lease_id, is_final, confirmed_w
         )
-        if not previous or previous.lease_id <= frame.lease_id:
-            self._acknowledgement = acknowledgement
+        dispatch.acknowledged_w = confirmed_w
+        self._answers = {
+            lease_id: each
+            for lease_id, each in self._answers.items()
+            if lease_id > frame.lease_id or not each.is_replaced_by(frame)
+        } | {frame.lease_id: dispatch}
         self._send(dispatch.node_id, acknowledgement)
         self._homes.audit.dispatches.record_confirmation(frame)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
-        previous, lease_id = self._unmetered, dispatch.frame.lease_id
-        if dispatch.frame.revision or (previous and lease_id < previous.frame.lease_id):
+        frame, lease_id = dispatch.frame, dispatch.frame.lease_id
+        previous_ids = [key for key, each in self._unmetered.items() if each.is_replaced_by(frame)]
+        if frame.revision or any(lease_id < each for each in previous_ids):
             return
-        if previous and lease_id.sequence != previous.frame.lease_id.sequence:
-            self._send_meter_reading(previous.frame.lease_id)
-        self._unmetered = dispatch
+        for previous_id in previous_ids:
+            if previous_id.sequence != lease_id.sequence:
+                self._send_meter_reading(previous_id)
+            self._unmetered.pop(previous_id, None)
+        self._unmetered[lease_id] = dispatch
         due_s = self._scheduler.now_s + dispatch.frame.meter_after_s
         self._scheduler.call_at(due_s, None, partial(self._send_meter_reading, lease_id))
 
     def _send_meter_reading(self, lease_id: LeaseId) -> None:
-        if not self._unmetered or self._unmetered.frame.lease_id != lease_id:
-            return
-        node_id, self._unmetered = self._unmetered.node_id, None
-        self._read_meters(node_id, lease_id.sequence)
+        if dispatch := self._unmetered.pop(lease_id, None):
+            self._read_meters(dispatch.node_id, lease_id.sequence)
 
     def _schedule_periodic_reading(self) -> None:
         def send_reading() -> None:

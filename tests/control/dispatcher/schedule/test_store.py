@@ -72,8 +72,11 @@ def test_snapshot_keeps_the_schedule(cluster):
     state = DispatcherState()
     state.restore_snapshot(head.state.create_snapshot())
     assert state.schedules == head.state.schedules != {}
-    assert state.get_other_client_sequence("other") == head.state.get_other_client_sequence("other")
-    assert state.get_other_client_sequence("desk") == 0
+    restored, original = (each.resources["default"] for each in (state, head.state))
+    assert restored.get_other_client_sequence("other") == original.get_other_client_sequence(
+        "other"
+    )
+    assert state.resources["default"].get_other_client_sequence("desk") == 0
 
 
 def test_schedule_waits_for_confirmation_after_a_loss_of_entries(cluster):

@@ -4,6 +4,8 @@ Invariant: a lease has terms only from an order that has not expired, and whose 
 has logged. They lie inside the lease's envelope, which the ledger charges in full.
 """
 
+from collections.abc import Iterable
+from itertools import groupby
 from typing import Final
 
 import numpy as np
@@ -29,7 +31,7 @@ from cellvpp.numerics.arrays import (
 from cellvpp.protocol.entries import AcceptedBlocks
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, Envelopes
 from cellvpp.protocol.messages import BlockOrder, BlockRequest
-from cellvpp.protocol.schedule import LIMIT_LEVEL_COUNT, BlockOffers
+from cellvpp.protocol.schedule import LIMIT_LEVEL_COUNT, BlockOffers, BlockPart, BlockPeriod
 
 _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 _MAX_TIME_MS: Final = 86_400_000  # no lease is longer
@@ -52,6 +54,9 @@ class BlockIssuer:
         self._installed_w, self._battery_wh = register.installed_w[:, homes], register.battery_wh
         # Each home's position in a ramp, from 0 to 1.
         self._phases = np.asarray(model.shard.homes)[homes] * _GOLDEN_RATIO % 1
+        cell_start = model.grid.mv.connection_start
+        self._feeder_ids = np.asarray(model.shard.feeders)
+        self._feeders = cell_start.searchsorted(self._devices.cells, "right") - 1  # of each home
         self._order: BlockOrder | None = None  # the newest whose parts are committed
         self._newest_token_s = -np.inf
         self._proposed_parts = state.blocks.parts if state.blocks else ()
@@ -80,12 +85,18 @@ class BlockIssuer:
         weights = self._is_eligible * is_counted * estimator.responses.gains
         weights = weights[:, ::stride] * len(devices.homes) / len(cells)
         periods = self._order.periods if self._order else ()
-        battery_w, limit_w = np.zeros((2, len(HORIZONS_S))), np.zeros((2, LIMIT_LEVEL_COUNT))
+        is_on_feeder = np.arange(len(self._feeder_ids))[:, None] == self._feeders[::stride]
+        battery_w, limit_w = (
+            np.zeros((len(is_on_feeder), 2, count))
+            for count in (len(HORIZONS_S), LIMIT_LEVEL_COUNT)
+        )
         for side in (UP, DOWN):
             sustained_w, change_w = sample.compute_offers_w(
                 side, periods[0].end_s if periods else 0
             )
-            battery_w[side], limit_w[side] = sustained_w @ weights[side], change_w @ weights[side]
+            feeder_weights = is_on_feeder * weights[side]
+            battery_w[:, side] = feeder_weights @ sustained_w.T
+            limit_w[:, side] = feeder_weights @ change_w.T
             total_w = (sustained_w[0] + change_w[-1].clip(0)) * weights[side]
             total_w *= is_offering[devices.homes[::stride]]
             offers.polled_w[:, side] = np.bincount(cells, total_w, len(offers.polled_w))
@@ -133,12 +144,27 @@ class BlockIssuer:
 
     def _compute_terms(self, time_s: float) -> BlockTerms:
         """Return each home's terms for the first two blocks that have not ended at `time_s`."""
-        order, capacity, slot_count = self._order, self._capacity, len(BLOCK_FIELDS)
-        is_valid = order and order.parts and time_s < order.token.time_s + order.validity_s
-        if not (order and capacity and is_valid):
-            return self._no_terms
-        terms, origin_s = create_terms(slot_count + 1, len(self._phases)), order.token.time_s
-        for row, (part, period) in enumerate(zip(order.parts, order.periods, strict=True)):
+        order, capacity, terms = self._order, self._capacity, self._no_terms
+        if not (order and capacity and time_s < order.token.time_s + order.validity_s):
+            return terms
+        pairs = zip(order.parts, order.periods, strict=True)
+        for feeder_ids, group in groupby(pairs, lambda pair: pair[0].feeder_ids):
+            own = self._compute_resource_terms(group, capacity, order.token.time_s, time_s)
+            if feeder_ids is not None:
+                own = select_terms(np.isin(self._feeder_ids, feeder_ids)[self._feeders], own, terms)
+            terms = own
+        return terms
+
+    def _compute_resource_terms(
+        self,
+        pairs: Iterable[tuple[BlockPart, BlockPeriod]],
+        capacity: BlockCapacity,
+        origin_s: float,
+        time_s: float,
+    ) -> BlockTerms:
+        """Return the terms of one resource's parts, as if it had all homes."""
+        terms = create_terms(len(BLOCK_FIELDS) + 1, len(self._phases))
+        for row, (part, period) in enumerate(pairs):
             side = UP if part.battery_fraction + part.limit_level > 0 else DOWN
             is_eligible = self._is_eligible[side]
             if part.limit_level:

@@ -1,8 +1,10 @@
 """Pure functions of a resource's blocks, which are disjoint and in the order of their starts."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from datetime import datetime, timedelta
 from itertools import pairwise
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -11,7 +13,8 @@ from cellvpp.protocol.timing import Timing
 
 
 def find_running_block(blocks: Sequence[Block], now: datetime) -> Block | None:
-    return next((block for block in blocks if block.starts_at <= now < block.ends_at), None)
+    index = bisect_right(blocks, now, key=attrgetter("starts_at")) - 1
+    return blocks[index] if index >= 0 and now < blocks[index].ends_at else None
 
 
 def find_preceding_block(blocks: Sequence[Block], block: Block) -> Block | None:

@@ -1,4 +1,4 @@
-"""Chooses what polled homes contribute to each block, and orders it from their cell heads.
+"""Chooses what polled homes contribute to each block, for the orders to their cell heads.
 
 Invariant: an order names only blocks of the schedule that this head had committed while a majority
 still confirmed it, and it expires `target_validity_s` after its request. So `compute_commitment`
@@ -16,16 +16,14 @@ import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.schedule.blocks import find_preceding_block
-from cellvpp.control.dispatcher.schedule.store import ScheduleStore
+from cellvpp.control.dispatcher.schedule.store import ScheduleStore, compute_reserve_wh
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.endurance import limit_to_horizon
+from cellvpp.market.endurance import compute_spare_power_w, limit_to_horizon
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, map_fields, sum_rows
 from cellvpp.numerics.arrays import BATTERY
-from cellvpp.protocol.messages import BlockOrder, BlockRequest
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.schedule import (
-    DEFAULT_RESOURCE,
     Block,
     BlockOffers,
     BlockPart,
@@ -38,6 +36,8 @@ _FRACTION_DIGITS: Final = 3  # so that a steady block gives steady terms
 
 
 class PartPlanner:
+    """Plans one resource's parts. A shard is an index into its market's."""
+
     def __init__(
         self, context: HeadContext, store: ScheduleStore, combiner: TargetCombiner, market: Market
     ) -> None:
@@ -48,20 +48,29 @@ class PartPlanner:
         self._parts: dict[Block, BlockPart] = {}
         self._planned_s = -np.inf
 
-    def handle_request(self, request: BlockRequest) -> None:
-        if request.offers:
-            self._offers[request.shard] = request.offers, self._context.now_s
-        if request.parts or self._list_periods():
-            self._context.confirm_leadership(lambda: self._send_order(request))
+    def record_offers(self, shard: int, offers: BlockOffers) -> None:
+        own = sum_rows(self._market.region.select_shard_rows(shard, offers))
+        self._offers[shard] = own, self._context.now_s
 
-    def _send_order(self, request: BlockRequest) -> None:
-        context, logged = self._context, {part.block: part for part in request.parts}
-        if context.is_closed:
-            return
+    def has_periods(self) -> bool:
+        return bool(self._list_periods())
+
+    def list_parts(
+        self, shard: int, logged_parts: tuple[BlockPart, ...]
+    ) -> list[tuple[BlockPart, BlockPeriod]]:
+        """Return the resource's parts for `shard`, whose cell group has `logged_parts`."""
+        context, region, feeder_ids = self._context, self._market.region, None
+        if region.shard_members[shard] is not None:
+            feeder_ids = tuple(region.feeder_ids[region.feeders[shard]].tolist())
+        logged = {
+            part.block: part
+            for part in logged_parts
+            if not (feeder_ids and part.feeder_ids and set(feeder_ids).isdisjoint(part.feeder_ids))
+        }
         if context.now_s >= self._planned_s + context.timing.renewal_s / 2:
             self._parts, self._planned_s = {}, context.now_s
-        pairs = [
-            (part, period)
+        return [
+            (part._replace(feeder_ids=feeder_ids), period)
             for block, period in self._list_periods().items()
             if (
                 part := self._get_part(block)
@@ -70,22 +79,13 @@ class PartPlanner:
             )
             and (part.battery_fraction or part.limit_level)
         ]
-        context.send_to_head(
-            BlockOrder(
-                context.topology.shards[request.shard].cell_group,
-                request.token,
-                context.timing.target_validity_s,
-                tuple(part for part, _ in pairs),
-                tuple(period for _, period in pairs),
-            )
-        )
 
     def _list_periods(self) -> dict[Block, BlockPeriod]:
         """Return the blocks that a lease can reach, with their times from the present."""
         terms, now = self._context.timing.polled, self._store.read_time()
         if not terms or self._combiner.is_overridden:
             return {}
-        blocks = self._store.get_active(DEFAULT_RESOURCE).blocks
+        blocks = self._store.get_active(self._market.region.name).blocks
         periods: dict[Block, BlockPeriod] = {}
         drift_s = self._context.timing.margins.clock_drift * terms.lease_s / 2  # so none is early
         for block, following in zip_longest(blocks, blocks[1:]):
@@ -119,15 +119,22 @@ class PartPlanner:
         sign, side = (1, UP) if target_w > 0 else (-1, DOWN)
         remaining_s = (block.ends_at - max(block.starts_at, now)).total_seconds()
         horizon_s = float(np.clip(remaining_s, HORIZONS_S[0], HORIZONS_S[-1]))
-        totals = sum_rows(self._market.offers.get_offers(now_s))
+        totals = sum_rows(self._market.offers.get_unreserved_offers(now_s))
         direct_w = _MAX_DIRECT_FRACTION * limit_to_horizon(totals, horizon_s)[side]
         battery_w = np.interp(horizon_s, HORIZONS_S, polled.battery_w[side])
         fraction = min(abs(target_w) / (direct_w[BATTERY] + battery_w), 1) if battery_w else 0
+        schedule = self._store.get_active(self._market.region.name)
+        if side == UP and battery_w and (reserve_wh := compute_reserve_wh(schedule, block)):
+            spare_w = float(compute_spare_power_w(totals, reserve_wh, horizon_s))
+            spare_fraction = min(spare_w / (direct_w[BATTERY] + battery_w), 1)
+            fraction, battery_w = min(fraction, spare_fraction), spare_fraction * battery_w
+            direct_w[BATTERY] *= spare_fraction
         uncovered_w, level = abs(target_w) - direct_w.sum() - battery_w, 0.0
         if block.net_export_mw is not None and uncovered_w > 0:
             # Beyond the offers the level is 1, also if unreachable homes leave no offer at all.
             levels = np.linspace(0, 1, polled.limit_w.shape[1])
             level = float(np.interp(uncovered_w, polled.limit_w[side], levels))
-        return BlockPart(
-            block, *(sign * round(float(each), _FRACTION_DIGITS) for each in (fraction, level))
+        fraction, level = (
+            sign * round(float(each), _FRACTION_DIGITS) for each in (fraction, level)
         )
+        return BlockPart(block, fraction, level)

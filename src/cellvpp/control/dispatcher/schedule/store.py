@@ -29,15 +29,15 @@ from cellvpp.protocol.requests import (
     ScheduleRequest,
     SetSchedule,
 )
-from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.schedule import Block, Commitment
 from cellvpp.protocol.views import ScheduleView
 
 
 class ScheduleStore:
-    """Runs in the dispatcher's head. It calls `on_change` after each commit."""
+    """Runs in the dispatcher's head. It calls `on_change` with the resource after each commit."""
 
     def __init__(
-        self, context: HeadContext, state: DispatcherState, on_change: Callable[[], object]
+        self, context: HeadContext, state: DispatcherState, on_change: Callable[[str], object]
     ) -> None:
         self._context, self._state, self._on_change = context, state, on_change
         self._proposed = dict(state.schedules)  # the newest, which may not have committed yet
@@ -53,11 +53,37 @@ class ScheduleStore:
         schedule = _get_schedule(self._state.schedules, resource)
         return schedule if self._is_confirmed(schedule) else _get_schedule({}, resource)
 
+    def get_reserve_wh(self, resource: str) -> float:
+        """A schedule that awaits confirmation runs no block, but keeps its reserve."""
+        schedule = self._state.schedules.get(resource)
+        if schedule is None:
+            return 0.0
+        block = find_running_block(self.get_active(resource).blocks, self.read_time())
+        return compute_reserve_wh(schedule, block)
+
+    def find_commitment_end(self, resource: str) -> datetime | None:
+        """Return until when a block runs or polled homes may hold one, if that is so at present."""
+        schedule, now = _get_schedule(self._proposed, resource), self.read_time()
+        running = find_running_block(schedule.blocks, now)
+        commitment = join_commitments(
+            Commitment(now, running.ends_at) if running else None,
+            compute_commitment(schedule.blocks, now, self._context.timing),
+            schedule.commitment,
+            now=now,
+        )
+        return commitment and commitment.ends_at
+
+    def has_blocks(self, resource: str) -> bool:
+        now = self.read_time()
+        return any(each.ends_at > now for each in _get_schedule(self._proposed, resource).blocks)
+
+    def reload_schedule(self, resource: str) -> None:
+        """Call this once the deletion of `resource` has reset its schedule."""
+        self._proposed[resource] = _get_schedule(self._state.schedules, resource)
+
     def handle_request(self, request: ScheduleRequest, respond: Respond) -> None:
         context, resource = self._context, request.resource
-        if resource != DEFAULT_RESOURCE:
-            respond(Refusal("not_found", f"there is no resource named {resource!r}"))
-        elif isinstance(request, GetSchedule):
+        if isinstance(request, GetSchedule):
             context.answer_confirmed_read(respond, lambda: self._describe_schedule(resource))
         elif isinstance(result := self._apply_request(request), Refusal):
             # A deposed head must not refuse what its successor may accept.
@@ -65,7 +91,7 @@ class ScheduleStore:
         else:
 
             def answer() -> None:
-                self._on_change()
+                self._on_change(resource)
                 respond(self._describe_schedule(resource))
 
             self._proposed[resource] = result
@@ -81,11 +107,12 @@ class ScheduleStore:
             message = f"the schedule has version {stored.version}, not {request.read_version}"
             return Refusal("conflict", message)
         version = max(stored.version, compute_first_version(self._context.epoch)) + 1
-        confirmed_version = version
+        confirmed_version, minimum_stored_mwh = version, stored.minimum_stored_mwh
         if isinstance(request, SetSchedule):
             blocks = sorted(request.blocks, key=attrgetter("starts_at"))
             if error := find_error(blocks, stored.blocks, now):
                 return Refusal("invalid_request", error)
+            minimum_stored_mwh = request.minimum_stored_mwh
         else:
             running = find_running_block(stored.blocks, now)
             blocks = [block for block in stored.blocks if block != running]
@@ -99,6 +126,7 @@ class ScheduleStore:
             request.request_id,
             confirmed_version,
             join_commitments(stored.commitment, commitment, now=now),
+            minimum_stored_mwh,
         )
 
     def _is_confirmed(self, schedule: Schedule) -> bool:
@@ -114,11 +142,18 @@ class ScheduleStore:
             blocks=blocks,
             is_confirmed=not blocks or self._is_confirmed(schedule),
             committed_until=commitment.ends_at if commitment else None,
+            minimum_stored_mwh=schedule.minimum_stored_mwh,
         )
 
     def _refresh_clock(self) -> None:
         self._context.call_later(self._context.timing.renewal_s, self._refresh_clock)
         self.clock.request_readings()
+
+
+def compute_reserve_wh(schedule: Schedule, block: Block | None) -> float:
+    """Return the energy that batteries keep during `block`, or between blocks."""
+    block_mwh = block.minimum_stored_mwh if block else None
+    return 1e6 * (schedule.minimum_stored_mwh if block_mwh is None else block_mwh)
 
 
 def _get_schedule(schedules: dict[str, Schedule], resource: str) -> Schedule:

@@ -6,6 +6,7 @@ it. While a block runs, or a removed one is committed, a plan is made in every i
 """
 
 import math
+from collections.abc import Iterator
 from datetime import datetime, timedelta
 from typing import Final, NamedTuple
 
@@ -22,7 +23,7 @@ from cellvpp.control.dispatcher.schedule.store import ScheduleStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import Plan, PlanOrigin
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, Commitment
+from cellvpp.protocol.schedule import Block, Commitment
 
 SCHEDULE_CLIENT_ID: Final = "schedule"
 # About the time in which a target reaches the homes. It also exceeds a clock reading's delay,
@@ -40,8 +41,15 @@ class TargetCombiner:
     """Call `combine_target` for each plan."""
 
     def __init__(
-        self, context: HeadContext, store: ScheduleStore, market: Market, inherited: Plan | None
+        self,
+        context: HeadContext,
+        store: ScheduleStore,
+        market: Market,
+        inherited: Plan | None,
+        request_numbers: Iterator[int],
     ) -> None:
+        """All combiners of a head share `request_numbers`."""
+        self._resource, self._request_numbers = market.region.name, request_numbers
         self._context, self._store, self._market = context, store, market
         self._origin = inherited.get_origin() if inherited else PlanOrigin()  # of the newest plan
         self._planned_s = self._posted_expiry_s = -math.inf
@@ -53,7 +61,6 @@ class TargetCombiner:
             start_s = logged.expected_s if is_override else logged.earliest_s
             self._posted_expiry_s = start_s + inherited.duration_s
         self._overridden: Commitment | None = None  # as of the first of consecutive overrides
-        self._request_count = 0
 
     @property
     def is_overridden(self) -> bool:
@@ -64,11 +71,11 @@ class TargetCombiner:
     def compute_due_s(self) -> float:
         """Return when the next scheduled target is due, if no post comes first."""
         timing, now_s, now = self._context.timing, self._context.now_s, self._read_time()
-        schedule, origin = self._store.get_active(DEFAULT_RESOURCE), self._origin
+        schedule, origin = self._store.get_active(self._resource), self._origin
         block, commitment = find_running_block(schedule.blocks, now), schedule.commitment
-        edges = [time for each in schedule.blocks for time in (each.starts_at, each.ends_at)]
-        edge_s = now_s + min(
-            ((time - now).total_seconds() for time in edges if time > now), default=math.inf
+        edges = (time for each in schedule.blocks for time in (each.starts_at, each.ends_at))
+        edge_s = now_s + next(
+            ((time - now).total_seconds() for time in edges if time > now), math.inf
         )
         is_live = now_s < self._planned_s + timing.target_validity_s
         has_changed = block != (origin.block if is_live else None)
@@ -89,14 +96,19 @@ class TargetCombiner:
 
     def create_request(self) -> PostTarget:
         """Return a request for a scheduled target, whose power `combine_target` fills in."""
-        self._request_count += 1
-        request_id = f"{SCHEDULE_CLIENT_ID}-{self._context.epoch}-{self._request_count}"
-        return PostTarget(request_id, self._store.read_time(), 0.0, client_id=SCHEDULE_CLIENT_ID)
+        request_id = f"{SCHEDULE_CLIENT_ID}-{self._context.epoch}-{next(self._request_numbers)}"
+        return PostTarget(
+            request_id,
+            self._store.read_time(),
+            0.0,
+            client_id=SCHEDULE_CLIENT_ID,
+            resource=self._resource,
+        )
 
     def combine_target(
         self, request: PostTarget, is_scheduled: bool, expiry_s: float
     ) -> CombinedTarget:
-        schedule, now = self._store.get_active(DEFAULT_RESOURCE), self._read_time()
+        schedule, now = self._store.get_active(self._resource), self._read_time()
         was_overridden = self.is_overridden and self._overridden is not None
         posted = self._get_live_post() if is_scheduled else request
         if not is_scheduled:
@@ -125,7 +137,7 @@ class TargetCombiner:
         progress = block.compute_progress(now, self._context.timing.dispatch_interval_s)
         weighted = [(progress, block)]
         if progress < 1:
-            previous = find_preceding_block(self._store.get_active(DEFAULT_RESOURCE).blocks, block)
+            previous = find_preceding_block(self._store.get_active(self._resource).blocks, block)
             weighted += [(1 - progress, previous)] if previous else []
         change_mw += sum(weight * (each.export_change_mw or 0) for weight, each in weighted)
         net_weight = sum(weight for weight, each in weighted if each.net_export_mw is not None)

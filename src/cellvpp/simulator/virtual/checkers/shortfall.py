@@ -69,7 +69,8 @@ class ShortfallChecker:
 
     def _record_plan(self, address: int, _output: object) -> None:
         state = self._cluster.get_replicated_state(address, DISPATCHER_GROUP)
-        if isinstance(state, DispatcherState) and (plan := state.open_plan):
+        resources = state.resources.values() if isinstance(state, DispatcherState) else ()
+        for plan in (each.open_plan for each in resources if each.open_plan):
             request_id = plan.request.request_id
             self._planned_s.setdefault(plan.sequence, self._cluster.loop.now_s)
             if (origin := plan.get_origin()).is_scheduled:  # it expires with the post in it

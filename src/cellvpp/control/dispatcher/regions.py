@@ -1,0 +1,157 @@
+"""Where each resource's feeders are in the active model, and a view of their offers."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Final, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.control.estimation.children import OfferTable
+from cellvpp.grid.ids import ABSENT
+from cellvpp.market.endurance import limit_to_reserve
+from cellvpp.market.offers import Offers, copy_rows, map_fields, scale_battery_offers
+from cellvpp.model.index import ModelIndex
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, Selection
+from cellvpp.protocol.entries import ResourceChange
+from cellvpp.protocol.forecast import Estimate, Forecast, create_estimate
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+
+_Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
+
+_ALL_ROWS: Final = slice(None)
+
+
+class Region:
+    """A resource numbers its own feeders and shards from 0, in the order of the plant's."""
+
+    def __init__(self, name: str, members: BoolArray, index: ModelIndex) -> None:
+        """`members` marks at least one of the plant's feeders."""
+        self.name, self.members, self.is_whole = name, members, bool(members.all())
+        self.rows: Selection = _ALL_ROWS if self.is_whole else np.flatnonzero(members)
+        self.feeder_ids = np.asarray(index.ids.feeders)[self.rows]
+        masks = [(each, members[index.get_positions(each, "feeders")]) for each in index.shards]
+        self.shards = [shard for shard, mask in masks if mask.any()]
+        self.shard_indices = {shard.id: number for number, shard in enumerate(self.shards)}
+        # By shard: the feeders of it that the resource has, or None for all; and their rows.
+        self.shard_members = [None if mask.all() else mask for _, mask in masks if mask.any()]
+        stops = np.cumsum([mask.sum() for _, mask in masks if mask.any()]).tolist()
+        self.feeders = [slice(*each) for each in zip([0, *stops], stops, strict=False)]
+        home_counts = np.diff(index.layout.home_start[index.layout.cell_start])[self.rows]
+        self.home_count = int(home_counts.sum())
+        self.shard_home_counts = [int(home_counts[each].sum()) for each in self.feeders]
+
+    def select_rows(self, record: _Record) -> _Record:
+        """Return the resource's rows of `record`, which has those of the plant."""
+        return record if self.is_whole else map_fields(lambda values: values[self.rows], record)
+
+    def select_shard_rows(self, shard: int, record: _Record) -> _Record:
+        """Return the resource's rows of `record`, which has those of its `shard`."""
+        members = self.shard_members[shard]
+        return record if members is None else map_fields(lambda values: values[members], record)
+
+    def has_shard_members(self, shard: int, members: BoolArray | None) -> bool:
+        own = self.shard_members[shard]
+        return own is members if own is None or members is None else np.array_equal(own, members)
+
+    def expand_rows(self, values: NDArray[Any]) -> NDArray[Any]:
+        """Return `values` in the rows of the plant, with zeros for other resources."""
+        expanded = np.zeros(len(self.members), values.dtype)
+        expanded[self.rows] = values
+        return expanded
+
+
+class RegionOffers:
+    """An `OfferTable` of one resource's feeders, less what its energy reserve withholds.
+
+    Unreachable feeders of other resources are not estimated, so they cost no time.
+    """
+
+    def __init__(self, table: OfferTable, region: Region, get_reserve_wh: Callable[[], float]):
+        self._table, self._region, self._rows = table, region, region.rows
+        self._get_reserve_wh = get_reserve_wh
+        self.cell_counts, self.home_counts = (
+            table.cell_counts[region.rows],
+            table.home_counts[region.rows],
+        )
+
+    def get_offers(self, now_s: float) -> Offers:
+        offers = self.get_unreserved_offers(now_s)
+        if reserve_wh := self._get_reserve_wh():
+            fraction, sustained_w = limit_to_reserve(offers, reserve_wh)
+            available_w = scale_battery_offers(offers.available_w, fraction)
+            return offers._replace(available_w=available_w, sustained_w=sustained_w)
+        return offers
+
+    def get_unreserved_offers(self, now_s: float) -> Offers:
+        return self._region.select_rows(self._table.get_offers(now_s, self._region.members))
+
+    def compute_battery_fraction(self, now_s: float) -> float:
+        """Return `PlanTerms.battery_fraction`."""
+        reserve_wh = self._get_reserve_wh()
+        return (
+            limit_to_reserve(self.get_unreserved_offers(now_s), reserve_wh)[0]
+            if reserve_wh
+            else 1.0
+        )
+
+    def get_available_w(self, now_s: float) -> Int64Array:
+        available_w = self._table.get_available_w(now_s)[self._rows]
+        return scale_battery_offers(available_w, self.compute_battery_fraction(now_s))
+
+    def compute_forecast(
+        self, now_s: float, times_s: Float64Array, is_prediction: bool = False
+    ) -> Forecast:
+        forecast = self._table.compute_forecast(now_s, times_s, is_prediction, self._region.members)
+        return self._region.select_rows(forecast)
+
+    def find_reachable(self, now_s: float) -> BoolArray:
+        return self._table.find_reachable(now_s)[self._rows]
+
+    def find_available(self, now_s: float) -> BoolArray:
+        return self._table.find_available(now_s)[self._rows]
+
+    def withdraw_offers(self, feeders: slice) -> None:
+        self._table.withdraw_offers(self._locate_rows(feeders))
+
+    def record_shares(
+        self, feeders: slice, share_w: Int64Array, expiry_s: float, now_s: float
+    ) -> None:
+        self._table.record_shares(self._locate_rows(feeders), share_w, expiry_s, now_s)
+
+    def complete_estimate(
+        self, estimate: Estimate, has_answered: BoolArray, end_s: float, expiry_s: float
+    ) -> None:
+        region = self._region
+        copy_rows(expanded := create_estimate(len(region.members)), self._rows, estimate)
+        has_answered = region.expand_rows(has_answered)
+        self._table.complete_estimate(expanded, has_answered, end_s, expiry_s, region.members)
+        copy_rows(estimate, _ALL_ROWS, region.select_rows(expanded))
+
+    def _locate_rows(self, feeders: slice) -> Selection:
+        return feeders if isinstance(self._rows, slice) else self._rows[feeders]
+
+
+def find_split_resource(changes: Iterable[ResourceChange], index: ModelIndex) -> str | None:
+    """Describe a resource that would lose homes in `index` although no cell has been moved."""
+    for change in changes:
+        if split_ids := set(change.feeder_ids or ()).intersection(index.split_feeder_ids):
+            return (
+                f"resource {change.name} has feeder {min(split_ids)}, a line of which becomes "
+                "another feeder and would leave it; remove the feeder from the resource first"
+            )
+    return None
+
+
+def mark_feeders(index: ModelIndex, feeder_ids: Iterable[int]) -> BoolArray:
+    """Mark those of `feeder_ids` that the model has."""
+    positions = index.ids.feeders.find_positions(np.fromiter(feeder_ids, np.int32))
+    members = np.zeros(len(index.ids.feeders), np.bool_)
+    members[positions[positions != ABSENT]] = True
+    return members
+
+
+def mark_members(name: str, changes: Mapping[str, ResourceChange], index: ModelIndex) -> BoolArray:
+    """Mark the feeders of the resource `name`. The default one has those that no other has."""
+    if name != DEFAULT_RESOURCE:
+        return mark_feeders(index, changes[name].feeder_ids or ())
+    return ~mark_feeders(index, (each for one in changes.values() for each in one.feeder_ids or ()))

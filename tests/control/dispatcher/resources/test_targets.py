@@ -1,0 +1,144 @@
+"""Each resource follows its own target, whatever happens to the others."""
+
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Setpoints
+from cellvpp.protocol.messages import Outcome, Summary
+from cellvpp.protocol.requests import GetCapacity
+from cellvpp.protocol.views import Capacity, Report
+from cellvpp.simulator.field_settings import FieldSettings
+from tests.control.dispatcher.resources.support import (
+    hold_targets,
+    list_reports,
+    measure_change_mw,
+    post_targets,
+    set_schedule,
+    start_cluster,
+)
+from tests.control.dispatcher.schedule.support import create_block
+from tests.simulator.virtual.clusters import hold_packets
+
+SPLIT = {"north": [0, 3]}  # each shard has both resources
+
+
+def check_targets(cluster, reports, tolerance_mw=0.004):
+    for name, report in reports.items():
+        true_mw = measure_change_mw(cluster, name)
+        assert report.resource == name
+        assert true_mw == pytest.approx(report.target_mw, abs=tolerance_mw)
+        assert report.expected_range_mw[0] <= true_mw <= report.expected_range_mw[1]
+
+
+@pytest.mark.parametrize("gap_s", [0.0, 1.3])
+def test_resources_in_one_shard_hold_opposite_targets(gap_s):
+    cluster = start_cluster(resources=SPLIT)
+    reports = hold_targets(cluster, 3, gap_s, north=0.08, default=-0.3)
+    check_targets(cluster, reports)
+    assert max(each.shortfall_mw for each in reports.values()) < 0.001
+    cluster.run_for(6)
+    stored = {name: list_reports(cluster, name) for name in reports}
+    assert sorted(each.sequence for own in stored.values() for each in own) == [1, 2, 3, 4, 5, 6]
+    for own in stored.values():
+        assert [each.metered_mw for each in own] == pytest.approx([own[0].target_mw] * 3, abs=0.004)
+        assert [each.metered_home_fraction for each in own] == [1, 1, 1]
+
+
+def test_feedback_does_not_mix_opposite_targets_of_slow_devices():
+    grid = GridSpec(homes=6000, cells=30, feeders=6)
+    cluster = start_cluster(grid=grid, resources=SPLIT, field=FieldSettings("realistic"))
+    hold_targets(cluster, 14, 0.3, north=0.3, default=-1.0)
+    for _ in range(3):
+        check_targets(cluster, hold_targets(cluster, 1, 0.3, north=0.3, default=-1.0), 0.04)
+
+
+def test_each_target_expires_by_itself():
+    cluster = start_cluster(resources=SPLIT)
+    post_targets(cluster, north=0.08)
+    reports = hold_targets(cluster, 2, default=-0.3)
+    assert measure_change_mw(cluster, "north") == pytest.approx(0.08, abs=0.004)
+    reports = hold_targets(cluster, 2, default=-0.3)
+    assert measure_change_mw(cluster, "north") == 0
+    check_targets(cluster, reports)
+
+
+def test_infeasible_target_leaves_the_report_of_another_resource_unchanged():
+    reports = []
+    for other_mw in (-0.1, -1000):
+        cluster = start_cluster(resources=SPLIT)
+        reports.append(post_targets(cluster, north=0.08, default=other_mw))
+    assert reports[1]["default"].shortfall_by_cause_mw.capacity > 990
+    assert reports[0]["north"] == reports[1]["north"]
+
+
+def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
+    cluster = start_cluster(resources={"north": [0, 1]})
+    healthy = hold_targets(cluster, 1, default=-0.3, north=0.08)["north"]
+    hold_packets(
+        cluster,
+        lambda each: isinstance(each.message, Summary | Outcome) and each.message.shard == 1,
+    )
+    for _ in range(4):
+        reports = hold_targets(cluster, 1, default=-0.3, north=0.08)
+        assert reports["default"].affected_feeders == [2, 3, 4, 5]
+        report = reports.pop("north")
+        assert (report.shortfall_mw, report.affected_feeders) == (0, [])
+        assert report.latency_ms < 2 * healthy.latency_ms
+        check_targets(cluster, {"north": report})
+
+
+def test_full_queue_and_client_sequences_apply_to_one_resource():
+    cluster = start_cluster(resources={"north": [0, 1]})
+    late = replace(cluster.create_target(0.05), resource="north")
+    hold_packets(cluster, lambda each: isinstance(each.message, Setpoints) and each.message.shard)
+    responses = []
+    for _ in range(MAX_QUEUED_TARGETS + 1):
+        cluster.submit_request(0, cluster.create_target(-0.1), responses.append)
+    cluster.wait_until(lambda: responses)
+    assert responses[0].reason == "overloaded"
+    assert cluster.send_request(late, Report).shortfall_mw < 0.001
+
+
+@pytest.mark.parametrize("group", [DISPATCHER_GROUP, 1, 2])
+def test_blocks_of_two_resources_continue_through_a_failover(group):
+    cluster = start_cluster(resources=SPLIT)
+    for name, change_mw in {"north": 0.08, "default": -0.3}.items():
+        set_schedule(cluster, name, create_block(cluster, 0, export_change_mw=change_mw))
+    cluster.run_for(6)
+    cluster.kill_node(cluster.find_head_node(group))
+    for _ in range(5):
+        cluster.run_for(4)
+        assert measure_change_mw(cluster, "north") == pytest.approx(0.08, abs=0.004)
+        assert measure_change_mw(cluster, "default") == pytest.approx(-0.3, abs=0.006)
+
+
+def test_polled_homes_serve_the_block_of_their_own_resource():
+    field = FieldSettings(polled_fraction=1.0, polled_battery_fraction=1.0, poll_interval_s=30)
+    cluster = start_cluster(resources=SPLIT, field=field)
+    cluster.run_for(40)
+    for name, change_mw in {"north": 0.05, "default": -0.05}.items():
+        set_schedule(cluster, name, create_block(cluster, 0, export_change_mw=change_mw))
+    cluster.run_for(70)
+    for name, change_mw in {"north": 0.05, "default": -0.05}.items():
+        assert measure_change_mw(cluster, name) == pytest.approx(change_mw, abs=0.005)
+        assert list_reports(cluster, name)[-1].polled_mw == pytest.approx(change_mw, abs=0.005)
+
+
+def test_reserve_stops_the_discharge_until_a_block_releases_it():
+    cluster = start_cluster(resources=SPLIT, start_time="21:00")
+    before = cluster.send_request(GetCapacity(0, "north"), Capacity)
+    release = create_block(cluster, 12, export_change_mw=0.1, minimum_stored_mwh=0.0)
+    set_schedule(cluster, "north", release, minimum_stored_mwh=before.stored_mwh)
+    capacity = cluster.send_request(GetCapacity(0, "north"), Capacity)
+    assert capacity.bands[0].up_mw == 0 < before.bands[0].up_mw
+    target_mw = capacity.up_mw + 0.1
+    reports = hold_targets(cluster, 2, north=target_mw, default=0.1)
+    report = reports.pop("north")
+    assert report.shortfall_by_cause_mw.reserve == pytest.approx(0.1, abs=0.02)
+    assert measure_change_mw(cluster, "north") == pytest.approx(capacity.up_mw, abs=0.02)
+    check_targets(cluster, reports)
+    cluster.run_for(16)
+    check_targets(cluster, {"north": list_reports(cluster, "north")[-1]})
