@@ -7,6 +7,7 @@ import pytest
 from cellvpp.grid.ids import create_ids
 from cellvpp.history.calls import GetRepairAge, ReadChunk
 from cellvpp.history.files import HistoryFiles
+from cellvpp.history.moves import DEPARTURE_DIRECTORY
 from cellvpp.history.store import BLOCK_SIZE
 from cellvpp.protocol.history import RETENTION_S
 from checks.harness.processes import run_async, wait_until
@@ -121,3 +122,13 @@ def test_file_is_refused_under_another_digest_or_directory(tmp_path):
     for other_path, content in ((path, b"row"), (path.replace("homes/0", "../0"), b"rows")):
         with pytest.raises(ValueError, match="not the path of a history file"):
             files.store_file(other_path, content)
+
+
+@run_async
+async def test_every_replica_fetches_the_counters_of_homes_that_left_any_shard(tmp_path):
+    cluster = HistoryCluster(tmp_path)
+    files = HistoryFiles(cluster.roots[1])
+    path = files.create_file(DEPARTURE_DIRECTORY, START_S, START_S + 300, b"content", "counters")
+    cluster.start_writers()
+    await wait_for_repairs(cluster)
+    assert all((root / path).exists() for root in cluster.roots)

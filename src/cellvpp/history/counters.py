@@ -6,17 +6,17 @@ difference of its counters, whichever heads or model versions took the samples.
 That difference is spread evenly over the time between the readings. A row takes the share of its
 observed time, and holds the sampled power after its last reading. The next reading shows what
 earlier rows and unobserved time lack, which is that period's *backfill*, so no finished row
-changes. A `Checkpoint` passes the last readings from one period to the next.
+changes. A `Checkpoint` passes the last readings to the next period, and `moves` to another shard.
 """
 
 from collections.abc import Sequence
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
 
 from cellvpp.grid.ids import ABSENT, IdList
-from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS, subtract_counters
 from cellvpp.protocol.history import (
     MAX_SAMPLE_INTERVAL_S,
@@ -28,6 +28,8 @@ from cellvpp.protocol.history import (
 COUNTER_COUNT: Final = len(COUNTER_FIELDS)
 BACKFILLED_COUNT: Final = 2  # the first counters: net export and its change
 _CHECKPOINT_COLUMN_COUNT: Final = len(CounterColumn) + COUNTER_COUNT
+_ARRIVAL_COLUMN_COUNT: Final = len(CounterColumn) + 2
+_VERSION_MODULUS: Final = 1 << 31
 _TIME_TOLERANCE_S: Final = 2.0  # of a reading's time, which varies with its frame's delay
 # A home's mean power is taken to be below twice its sampled power plus these, when judging whether
 _SURGE_W: Final = 100_000  # a difference is a faulty jump
@@ -40,6 +42,16 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     home_ids: IdList
     time_s: int  # Unix time, from which the ages count
     values: bytes  # the `CounterColumn`s, and then each counter's held energy
+    # The `CounterColumn`s of `Arrivals`, its power and its version. Empty if none is open.
+    arrivals: bytes = b""
+
+
+class Departure(msgspec.Struct, frozen=True, array_like=True):
+    """The homes that a model version has taken from a shard. It is a stored format."""
+
+    model_version: int
+    sample_count: int  # of two summations of a period, that from more samples counts
+    checkpoint: Checkpoint
 
 
 class Interval(NamedTuple):
@@ -58,6 +70,16 @@ class Energy(NamedTuple):
     is_estimated: BoolArray  # no recent reading of the counters supports it
 
 
+class Arrivals(NamedTuple):
+    """The homes whose last reading in their previous shard is still missing."""
+
+    model_version: Int32Array  # that brought the home; `UNKNOWN` unless its arrival is open
+    counters_ws: Int32Array  # (counters, homes) its first reading, less the energy booked before
+    epoch: Int32Array  # `UNKNOWN` before that reading
+    read_s: Float64Array
+    power_w: Int32Array  # the largest magnitude in that sample
+
+
 class HomeCounters(NamedTuple):
     """Each home's newest reading, and what was booked after it. The last axis is the home."""
 
@@ -70,6 +92,7 @@ class HomeCounters(NamedTuple):
 
     def add_sample(
         self,
+        arrivals: Arrivals,
         readings: Int32Array,
         read_at_s: float,
         power_w: Int32Array,
@@ -107,10 +130,12 @@ class HomeCounters(NamedTuple):
         row_ws += is_paired * (share * step_ws + after_ws - self.held_ws)
         backfill_ws = is_paired * ((1 - share) * step_ws - self.earlier_ws)
 
-        moved_ws = (counters_ws + shift_ws.astype(np.int64)) % COUNTER_MODULUS
-        new_values = np.where(is_known, moved_ws, UNKNOWN), epoch, moved_s, 0, after_ws, after_s
-        for values, new in zip(self, new_values, strict=True):
-            np.copyto(np.asarray(values), np.asarray(new), where=is_new)
+        is_first = is_new & (arrivals.model_version != UNKNOWN) & (arrivals.epoch == UNKNOWN)
+        if is_first.any():
+            first_ws = _shift_counters(counters_ws, shift_ws - self.earlier_ws - self.held_ws)
+            _set_values(arrivals[1:], (first_ws, epoch, moved_s, abs(power_w).max(0)), is_first)
+        moved_ws = _shift_counters(counters_ws, shift_ws)
+        _set_values(self, (moved_ws, epoch, moved_s, 0, after_ws, after_s), is_new)
         is_counted = np.where(is_new, is_paired, is_known)[:BACKFILLED_COUNT].all(axis=0)
         is_measured = has_reading & is_counted & (age_s <= MAX_SAMPLE_INTERVAL_S)
         return Energy(row_ws, backfill_ws, is_observed & ~is_measured)
@@ -120,44 +145,130 @@ class ShardCounters:
     """The counters of a shard's homes while one period is summed."""
 
     def __init__(self, checkpoint: Checkpoint | None = None) -> None:
-        self.has_checkpoint = checkpoint is not None
+        self.has_checkpoint = self._knows_homes = checkpoint is not None
         self.booked_s = self.end_s = 0  # the length and the end of the intervals so far
-        self._home_ids, time_s = IdList.from_range(0, 1), 0
-        values = np.full((_CHECKPOINT_COLUMN_COUNT, 1), UNKNOWN, np.int32)
-        values[CounterColumn.AGE_MS :] = 0
-        if checkpoint:
-            self._home_ids, time_s = checkpoint.home_ids, checkpoint.time_s
-            values = decompress_values(checkpoint.values, _CHECKPOINT_COLUMN_COUNT)
-        earlier_ws = values[len(CounterColumn) :].astype(np.float64)
-        self._homes = HomeCounters(
-            values[:COUNTER_COUNT],
-            values[CounterColumn.EPOCH],
-            time_s - values[CounterColumn.AGE_MS] / 1000,
-            earlier_ws,
-            np.zeros_like(earlier_ws),
-            np.zeros_like(earlier_ws[0]),
+        self.departures: list[tuple[int, Checkpoint]] = []  # each with its model version
+        self._home_ids = checkpoint.home_ids if checkpoint else IdList.from_range(0, 1)
+        self._homes, self._arrivals = _decode_checkpoint(checkpoint)
+
+    def start_model(self, version: int, home_ids: IdList, intervals: Sequence[Interval]) -> None:
+        """Reorder the homes for the samples of one model version, which count for `intervals`."""
+        self.end_s = intervals[-1].end_s
+        if not (duration_s := sum(interval.duration_s for interval in intervals)):
+            return  # another period has this version's time, and so its moves
+        self.booked_s += duration_s
+        old_ids = np.asarray(self._home_ids)
+        departed = np.flatnonzero(home_ids.find_positions(old_ids) == ABSENT)
+        if self._knows_homes and len(departed):
+            state = IdList.from_array(old_ids[departed]), *self._take_homes(departed)
+            self.departures.append((version, _encode_checkpoint(self.end_s, *state)))
+        positions = self._home_ids.find_positions(np.asarray(home_ids))
+        self._homes, self._arrivals = self._take_homes(positions)
+        is_new = positions == ABSENT
+        _set_values(self._homes, (UNKNOWN, UNKNOWN, self.end_s, 0, 0, 0), is_new)
+        new_version = version % _VERSION_MODULUS if self._knows_homes else UNKNOWN
+        _set_values(self._arrivals, (new_version, UNKNOWN, UNKNOWN, self.end_s, 0), is_new)
+        self._home_ids, self._knows_homes = home_ids, True
+
+    def select_homes(self, homes: slice) -> tuple[HomeCounters, Arrivals]:
+        """Return views, which `HomeCounters.add_sample` updates in place."""
+        return (
+            HomeCounters._make(values[..., homes] for values in self._homes),
+            Arrivals._make(values[..., homes] for values in self._arrivals),
         )
 
-    def start_model(self, home_ids: IdList, intervals: Sequence[Interval]) -> None:
-        """Reorder the homes for the samples of one model version, which count for `intervals`."""
-        positions = self._home_ids.find_positions(np.asarray(home_ids))
-        self._homes = HomeCounters._make(each.take(positions, -1) for each in self._homes)
-        self._homes.epoch[positions == ABSENT] = UNKNOWN
-        self._home_ids, self.end_s = home_ids, intervals[-1].end_s
-        self.booked_s += sum(interval.duration_s for interval in intervals)
+    def has_open_arrivals(self) -> bool:
+        return bool((self._arrivals.model_version != UNKNOWN).any())
 
-    def select_homes(self, homes: slice) -> HomeCounters:
-        """Return views, which `HomeCounters.add_sample` updates in place."""
-        return HomeCounters._make(values[..., homes] for values in self._homes)
+    def apply_departure(self, departure: Departure) -> None:
+        """Put the homes' time in their previous shard before their time in this one.
+
+        What no row has is taken from `earlier_ws`, so the next reading backfills it.
+        """
+        old_homes, old_arrivals = _decode_checkpoint(departure.checkpoint)
+        positions = departure.checkpoint.home_ids.find_positions(np.asarray(self._home_ids))
+        old = HomeCounters._make(each.take(positions, -1) for each in old_homes)
+        older = Arrivals._make(each.take(positions, -1) for each in old_arrivals)
+        homes, arrivals = self._homes, self._arrivals
+        is_open = arrivals.model_version == departure.model_version % _VERSION_MODULUS
+        is_open &= positions != ABSENT
+
+        has_first = arrivals.epoch != UNKNOWN
+        step_ws = subtract_counters(arrivals.counters_ws, old.counters_ws).astype(np.float64)
+        is_paired = (arrivals.counters_ws != UNKNOWN) & (old.counters_ws != UNKNOWN)
+        is_paired &= is_open & has_first & (arrivals.epoch == old.epoch)
+        elapsed_s = (arrivals.read_s - old.read_s).clip(0)
+        is_paired &= _is_plausible(step_ws, elapsed_s, arrivals.power_w[None])
+        homes.earlier_ws[:] -= is_paired * (step_ws - old.earlier_ws)
+        _set_values(homes[:4], (*old[:3], homes.earlier_ws + old.earlier_ws), is_open & ~has_first)
+
+        # Without a reading in the previous shard, the first one here also closes its arrival.
+        keeps_first = has_first & (old.epoch == UNKNOWN)
+        first_ws = _shift_counters(arrivals.counters_ws, -old.earlier_ws)
+        _set_values(arrivals[:2], (older.model_version, first_ws), is_open & keeps_first)
+        _set_values(arrivals, older, is_open & ~keeps_first)
 
     def create_checkpoint(self) -> Checkpoint:
-        """Forget a reading whose age or held energy no longer fits 32 bits."""
-        homes = self._homes
-        values = np.vstack([1000 * (self.end_s - homes.read_s), homes.earlier_ws + homes.held_ws])
-        is_kept = (abs(values) < COUNTER_MODULUS // 2).all(axis=0) & (homes.epoch != UNKNOWN)
-        epoch = np.where(is_kept, homes.epoch, UNKNOWN)
-        columns = np.vstack([homes.counters_ws, epoch, np.rint(values * is_kept)])
-        return Checkpoint(self._home_ids, self.end_s, compress_values(columns.astype(np.int32)))
+        return _encode_checkpoint(self.end_s, self._home_ids, self._homes, self._arrivals)
+
+    def _take_homes(self, positions: Int32Array | Int64Array) -> tuple[HomeCounters, Arrivals]:
+        return (
+            HomeCounters._make(each.take(positions, -1) for each in self._homes),
+            Arrivals._make(each.take(positions, -1) for each in self._arrivals),
+        )
+
+
+def _encode_checkpoint(
+    time_s: int, home_ids: IdList, homes: HomeCounters, arrivals: Arrivals
+) -> Checkpoint:
+    """Forget a reading whose age or held energy no longer fits 32 bits."""
+    age_ms = 1000 * (time_s - arrivals.read_s)
+    is_open = (arrivals.model_version != UNKNOWN) & (abs(age_ms) < COUNTER_MODULUS // 2)
+    columns = np.vstack(
+        [arrivals.counters_ws, arrivals.epoch, age_ms, arrivals.power_w, arrivals.model_version]
+    )
+    columns = np.where(is_open, np.rint(columns), UNKNOWN).astype(np.int32)
+    open_arrivals = compress_values(columns) if is_open.any() else b""
+    values = np.vstack([1000 * (time_s - homes.read_s), homes.earlier_ws + homes.held_ws])
+    is_kept = (abs(values) < COUNTER_MODULUS // 2).all(axis=0)
+    epoch = np.where(is_kept, homes.epoch, UNKNOWN)
+    is_kept &= is_open | (epoch != UNKNOWN)
+    columns = np.vstack([homes.counters_ws, epoch, np.rint(values * is_kept)])
+    return Checkpoint(home_ids, time_s, compress_values(columns.astype(np.int32)), open_arrivals)
+
+
+def _decode_checkpoint(checkpoint: Checkpoint | None) -> tuple[HomeCounters, Arrivals]:
+    """Without `checkpoint`, return one home that has no reading."""
+    values, time_s = np.full((_CHECKPOINT_COLUMN_COUNT, 1), UNKNOWN, np.int32), 0
+    values[CounterColumn.AGE_MS :] = 0
+    if checkpoint:
+        values = decompress_values(checkpoint.values, _CHECKPOINT_COLUMN_COUNT)
+        time_s = checkpoint.time_s
+    arrivals = np.full((_ARRIVAL_COLUMN_COUNT, values.shape[1]), UNKNOWN, np.int32)
+    if checkpoint and checkpoint.arrivals:
+        arrivals = decompress_values(checkpoint.arrivals, _ARRIVAL_COLUMN_COUNT)
+
+    def get_reading(columns: Int32Array) -> tuple[Int32Array, Int32Array, Float64Array]:
+        read_s = time_s - columns[CounterColumn.AGE_MS] / 1000
+        return columns[:COUNTER_COUNT], columns[CounterColumn.EPOCH], read_s
+
+    earlier_ws = values[len(CounterColumn) :].astype(np.float64)
+    held = np.zeros_like(earlier_ws), np.zeros_like(earlier_ws[0])
+    power_w, model_version = arrivals[len(CounterColumn) :]
+    return (
+        HomeCounters(*get_reading(values), earlier_ws, *held),
+        Arrivals(model_version, *get_reading(arrivals), power_w.clip(0)),
+    )
+
+
+def _shift_counters(counters_ws: Int32Array, shift_ws: Float64Array) -> Int64Array:
+    shifted_ws = (counters_ws + np.rint(shift_ws).astype(np.int64)) % COUNTER_MODULUS
+    return np.where(counters_ws != UNKNOWN, shifted_ws, UNKNOWN)
+
+
+def _set_values(arrays: Sequence[Any], new_values: Sequence[Any], is_set: BoolArray) -> None:
+    for values, new in zip(arrays, new_values, strict=True):
+        np.copyto(values, np.asarray(new), where=is_set)
 
 
 def _is_plausible(step_ws: Float64Array, elapsed_s: Float64Array, power_w: Int32Array) -> BoolArray:

@@ -17,9 +17,10 @@ import xxhash
 
 from cellvpp.deployment.files import write_file_atomically
 
-SAMPLE_KIND: Final = "samples"  # its blocks are shards; the other kinds are axes
+SAMPLE_KIND: Final = "samples"  # its blocks are shards
+DEPARTURE_KIND: Final = "departures"  # it has one block; the other kinds are axes
 _PATH_PATTERN: Final = re.compile(
-    r"((?:homes|cells|feeders|samples)/[0-9]{1,10})/"
+    r"((?:homes|cells|feeders|samples|departures)/[0-9]{1,10})/"
     r"([0-9]{1,12})-([0-9]{1,12})-([0-9a-f]{16})\.(?:parquet|sample|manifest|counters)"
 )
 

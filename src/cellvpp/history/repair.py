@@ -11,14 +11,14 @@ import xxhash
 
 from cellvpp.grid.ids import AXES
 from cellvpp.history.calls import CHUNK_BYTES, Caller, CallError, ListFiles, ReadChunk
-from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles, parse_path
+from cellvpp.history.files import DEPARTURE_KIND, SAMPLE_KIND, HistoryFile, HistoryFiles, parse_path
 from cellvpp.protocol.history import RETENTION_S
 
 
 def list_paths(files: HistoryFiles, request: ListFiles) -> list[str]:
     """Samples are listed first, so that a period which is being summed is not missed."""
     digests, paths = request.digests, []
-    for directory in files.list_directories([SAMPLE_KIND, *AXES]):
+    for directory in files.list_directories([SAMPLE_KIND, DEPARTURE_KIND, *AXES]):
         if digests is None or directory in digests:
             listed = files.list_files(directory)
             if digests is None or digests[directory] != _compute_digest(listed):

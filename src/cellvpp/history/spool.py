@@ -22,6 +22,7 @@ from polars.exceptions import PanicException
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.history.counters import Checkpoint, ShardCounters
 from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
+from cellvpp.history.moves import close_arrivals, store_departures
 from cellvpp.history.store import HistoryStore
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S, PERIOD_S, FailedPeriod, HistorySample
@@ -216,8 +217,10 @@ class SampleSpool:
         if not (samples := list(map(_SAMPLE_DECODER.decode, contents.values()))):
             return
         counters = ShardCounters(checkpoint)
+        close_arrivals(self._files, start_s, counters)
         tables = sum_period(start_s, samples, counters)
         if any(sample.counter_parts for sample in samples):
+            store_departures(self._files, start_s, counters, len(files))
             span_s = counters.end_s - counters.booked_s, counters.end_s
             content = ENCODER.encode(counters.create_checkpoint())
             path = self._files.create_file(directory, *span_s, content, _CHECKPOINT_EXTENSION)

@@ -130,7 +130,7 @@ def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
     first = pairs[0][0]
     names = sorted({name for sample, _ in pairs for name in sample.limit_names.values()})
     home_ids, home_tables, cell_sums, first_home = np.asarray(first.ids.homes), [], [], 0
-    counters.start_model(first.ids.homes, [interval for _, interval in pairs])
+    counters.start_model(first.model_version, first.ids.homes, [each for _, each in pairs])
     for part_index in range(len(first.parts)):
         sums = _sum_homes(pairs, part_index, names, counters, first_home)
         end_home = first_home + len(sums.home_count)
@@ -170,7 +170,7 @@ def _sum_homes(
     integrals = np.zeros((Column.VOLTAGE_MPU, home_count))
     backfill_ws = np.zeros((BACKFILLED_COUNT, home_count))
     withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
-    home_counters = counters.select_homes(slice(first_home, first_home + home_count))
+    home_counters, arrivals = counters.select_homes(slice(first_home, first_home + home_count))
     for (sample, interval), values in zip(pairs, chain([first_part], parts), strict=True):
         if not (duration_s := interval.duration_s):
             continue
@@ -179,7 +179,7 @@ def _sum_homes(
             readings = decompress_values(sample.counter_parts[part_index], len(CounterColumn))
             is_observed, power_w = values[Column.IS_OBSERVED] != 0, values[COUNTED_COLUMNS]
             energy = home_counters.add_sample(
-                readings, sample.read_at_s, power_w, is_observed, interval
+                arrivals, readings, sample.read_at_s, power_w, is_observed, interval
             )
             products[COUNTED_COLUMNS] = energy.row_ws
             products[Column.IS_ESTIMATED] = duration_s * energy.is_estimated

@@ -25,6 +25,7 @@ from cellvpp.history.calls import (
     ReadChunk,
 )
 from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
+from cellvpp.history.moves import DEPARTURE_DIRECTORY
 from cellvpp.history.repair import list_paths, read_chunk, repair_directories
 from cellvpp.history.spool import SampleSpool, get_sample_directory
 from cellvpp.history.store import BLOCK_SIZE, HistoryStore, get_directory
@@ -139,6 +140,8 @@ class HistoryWriter:
         store, now_s = self._store, time.time()
         if is_expiry_due := time.monotonic() >= self._expiry_due_s:
             self._expiry_due_s = time.monotonic() + _EXPIRY_INTERVAL_S
+            expiry = asyncio.to_thread(store.delete_oldest_file, DEPARTURE_DIRECTORY, now_s)
+            await _log_failure(expiry)
         for directory in self._row_files.list_directories(AXES):
             if is_expiry_due:
                 await _log_failure(asyncio.to_thread(store.delete_oldest_file, directory, now_s))
@@ -168,7 +171,8 @@ async def _log_failure(step: Awaitable[None]) -> None:
 
 
 async def _select_sample_directories(assignment: Assignment) -> tuple[set[str], bool]:
-    return set(map(get_sample_directory, assignment.shards)), True
+    directories = set(map(get_sample_directory, assignment.shards))
+    return directories and {*directories, DEPARTURE_DIRECTORY}, True
 
 
 def list_row_directories(id_sets: Iterable[GridIds]) -> set[str]:

@@ -7,7 +7,7 @@ import pytest
 
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.simulator.field_events import CutCells, HeatWave, RebootDevices
+from cellvpp.simulator.field_events import CutCells, FieldLink, HeatWave, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import KillNode
@@ -88,3 +88,11 @@ def test_feeders_estimate_the_lapse_of_homes_that_stay_offline(tmp_path):
     missing_wh = true_wh - feeders["dispatched_wh"].sum()
     assert missing_wh < -1000
     assert feeders["offline_dispatched_wh"].sum() == pytest.approx(missing_wh, rel=0.1)
+
+
+def test_homes_that_move_while_they_are_offline_keep_their_backfill(tmp_path):
+    outage = FieldLink(at_s=40, duration_s=200, offline=0.5)
+    run = EnergyRun(tmp_path, outage, ApplyModelEvent(at_s=150, moved_cells=2))
+    assert run.read_rows("homes")["arrival_offset_s"].count() > 20
+    run.check_energy("homes")
+    run.check_energy("feeders")
