@@ -50,6 +50,23 @@ exact, and the time is in `estimated_s` (`test_load_on_either_side_of_a_boundary
 Two copies of a period that 0.4.0 stored do not say which samples they had, nor which homes a cell had. Choosing one copy for all homes
 would drop stored rows, so a cell can still differ from its homes there. Each row is true for its own `observed_s`.
 
+The test `test_equal_copies_of_0_4_0_can_hide_different_sums_so_each_row_is_only_partial` has two memberships with equal files, whose cell sums are 100 and 150 Wh.
+
+## A home that changes shard
+
+The new shard had no earlier reading, so an outage across a move was lost: 4.2% of the energy with half of 300 homes offline for 200 s. It is now within 1%.
+
+| option | why not, or why |
+| --- | --- |
+| the head passes the last readings on | It loses them in a failover |
+| the gateway repeats them | It may be cut off, or be another |
+| the new shard waits for the old one's checkpoint | One shard's outage would hold up another's rows |
+| a row of its own, from both shards' files | It would change a row that a client has read as `complete` |
+| **the new shard keeps its first reading, and a later period subtracts the old shard's last** | Nothing waits, and no row changes. The backfill comes up to two periods late |
+
+Only the last was built. A sample that closes a period can be of the next model version, and moved the homes out and back in. A version with no time in
+the period now moves none.
+
 ## Curtailment that a limit hides
 
 A CSIP-AUS gateway reports the rating while a limit binds, which gave 66 kW of curtailment on a street that had none. The gateway now marks
