@@ -45,4 +45,18 @@ An independent check on 50 fault seeds found 16 of 1,286 ranges wrong. The cause
 - The check itself read slow devices without applying new limits to them. It now applies them, as the audit does.
 - The simulated counters of slow devices lagged by half a physics step. The trapezoidal rule took the misses of 60 other seeds from 12 to 4.
 
-**Open.** Those 4 of 1,533 ranges miss by 1 to 9 kW, on plants of under 100 homes. They were not traced.
+Those 4 of 1,533 ranges missed by 1 to 9 kW. A live run then had -0.45 to 0.29 MW for a true -3.5, just after a pause of a majority, and 10 of 5,110
+ranges missed in 198 seeds.
+
+**A wrong guess:** that the value omitted lapses which no head had seen. The series were true, but of another time.
+
+| cause | fix |
+| --- | --- |
+| A `ChangeSeries` whose wall-clock delay was over 10 s counted as sent just now by a wrong clock. After a pause, the sockets hold such messages | It carries a lower bound from the dispatcher's beacon. The wall clock only places it inside that round trip. One that cannot be dated is dropped |
+| A new cell head dated a gateway's series by its first frame, which could be 12 s old | A series counts once its frame echoes this head's lease |
+| After an outage of over 20 s no series reached back, and the prediction stood in, even one for the time after the outage. A 51 s pause summed to -11.8 MW for a true -5.9 | Gateways repeat 120 s. A timeout that falls in a pause starts again |
+| A prediction bounded homes that nothing had measured, although it cannot foresee a fault | It does so only with the meter readings of both ends. Otherwise each home counts 5 kW |
+| A new head's first estimate of polled homes stood for all the time before it | It holds for 7 s |
+| After homes left a shard, its gateway's older counts were refused as impossible | A count has no upper limit. A false one widens the range |
+
+Not built: a null value where nothing was measured. Clients wait for a final value, and a wide range says the same.

@@ -473,6 +473,7 @@ class ControlNode:
             self.replicas,
             self.catalog,
             self._clock,
+            self._router.convert_to_dispatcher_time,
             group,
             epoch,
         )

@@ -133,6 +133,7 @@ class ChangeSeries(HeadMessage, frozen=True):
 
     shard: int
     sent_at: datetime
+    earliest: Token | None  # a lower bound of that time, on the clock of the dispatcher's head
     ages_s: Float64Array  # (spans + 1,) of their boundaries, at that time
     power_w: Float64Array  # (3, spans) the mean, and the low and the high end of its range
     unknown_home_count: Float64Array  # (spans,) with neither a reading nor an estimate

@@ -8,7 +8,7 @@ import pytest
 
 from cellvpp.counters import compute_epoch_floor
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, GatewayFrame, Telemetry
+from cellvpp.protocol.gateway_frames import GatewayFrame, Telemetry
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ReportPage
 from tests.acceptance.comparison import list_fields
@@ -84,7 +84,11 @@ def restart_on_old_disks(has_lost_dispatch):
         {path: bytes(content) for path, content in node.disk.durable_files.items()}
         for node in cluster.nodes
     ]
-    cluster.run_for(2 * CHANGE_SERIES_S)  # a restarted gateway has no older measurements
+    cluster.run_for(15)
+    for simulation in cluster.fleet.machine.simulations.values():
+        for gateway in simulation.gateways.members.values():
+            gateway.meters.change_points = []  # a restarted gateway has no older measurements
+    cluster.run_for(25)
     cluster.network.drop_rules.clear()
     frames = hold_messages(cluster, Telemetry)
     start_all_nodes(cluster)

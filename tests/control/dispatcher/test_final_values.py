@@ -1,21 +1,23 @@
 """Each report's final value, against the true power of the simulated homes."""
 
 import random
+from datetime import timedelta
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from cellvpp.control.dispatcher.final_values import _measure_spans
+from cellvpp.control.dispatcher.measured_change import _measure_spans
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.protocol.gateway_frames import ChangePoint
+from cellvpp.protocol.gateway_frames import ChangePoint, Telemetry
 from cellvpp.protocol.messages import ChangeSeries, ClockReading
 from cellvpp.protocol.requests import GetCell, ListReports
 from cellvpp.protocol.views import CellView, ReportPage
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.model_events import ApplyModelEvent
-from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.node_events import KillNode, PauseNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -112,6 +114,7 @@ def test_prediction_stands_in_for_a_missing_or_impossible_series(monkeypatch, po
 
     assert final_mw.tolist() == pytest.approx([each.expected_mw for each in run.reports], abs=1e-3)
     assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+    assert (high_mw - low_mw)[1:].max() < 0.7  # the targets span 0.6 MW
     alarms = run.cluster.send_request(GetCell(0), CellView).alarms
     assert any("change_series" in alarm for alarm in alarms) == bool(points)
 
@@ -148,3 +151,75 @@ def test_range_holds_a_misdated_step_in_the_middle_of_an_interval(shift_s):
     spans = np.array([edges_s[:-1], edges_s[1:], 0 * power_w, power_w, power_w, power_w])
     measured = _measure_spans(spans, 0.0, 4.0, 24)
     assert measured.low_w < -3000 < measured.high_w < measured.low_w + 10_000
+
+
+@pytest.mark.parametrize("delay_s", [12, 51])
+def test_series_from_before_a_pause_is_not_taken_for_the_present(delay_s):
+    """A resumed node reads the messages that have waited in its sockets."""
+    run = FinalRun(duration_s=80)
+
+    def repeat_packet(packet):
+        if isinstance(packet.message, ChangeSeries):
+            run.cluster.loop.call_later(delay_s, run.cluster.network.deliver_packet, packet)
+        return False
+
+    run.cluster.network.drop_rules.append(repeat_packet)
+    true_mw, final_mw, _, _ = run.finish_run()
+    assert abs(final_mw - true_mw).max() < 0.01
+
+
+@pytest.mark.parametrize("offset_s", [-3600, -5, 5])
+def test_wrong_clock_of_a_cell_head_does_not_shift_its_series(offset_s):
+    run = FinalRun(duration_s=40)
+
+    def shift_packet(packet):
+        if is_shifted := isinstance(message := packet.message, ChangeSeries):
+            message = replace(message, sent_at=message.sent_at + timedelta(seconds=offset_s))
+            run.cluster.network.deliver_packet(replace(packet, message=message))
+        return is_shifted
+
+    run.cluster.network.drop_rules.append(shift_packet)
+    true_mw, final_mw, _, _ = run.finish_run()
+    assert abs(final_mw - true_mw).max() < 0.01
+
+
+@pytest.mark.parametrize("polled_fraction", [0.0, 0.5])
+def test_counters_show_the_lapses_of_a_long_pause_of_all_nodes(polled_fraction):
+    """The desk's targets wait for the nodes, so their predictions are for the time after it."""
+    field = {"polled_fraction": polled_fraction, "poll_interval_s": 10} if polled_fraction else {}
+    run = FinalRun(PauseNode(at_s=21, node="all", duration_s=51), duration_s=100, **field)
+    true_mw, final_mw, low_mw, high_mw = run.finish_run()
+
+    assert true_mw.min() < -0.5
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+    assert polled_fraction or final_mw.sum() == pytest.approx(true_mw.sum(), rel=0.01)
+
+
+def test_prediction_that_no_meter_confirms_does_not_bound_a_final_value(monkeypatch):
+    monkeypatch.setattr("cellvpp.simulator.fleet.meters.Meters.list_change_points", lambda *_: [])
+    kills = (KillNode(at_s=21, node=node, duration_s=20) for node in range(3))
+    run = FinalRun(RebootDevices(at_s=20.5, devices=600), *kills, duration_s=60)
+    true_mw, _, low_mw, high_mw = run.finish_run()
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+
+
+def test_new_head_does_not_date_a_series_by_telemetry_that_was_sent_to_its_predecessor():
+    run, stale_series = (
+        FinalRun(KillNode(at_s=30, node="cell_head", duration_s=5), duration_s=60),
+        {},
+    )
+
+    def delay_packet(packet):
+        frame, time_s = packet.message, run.cluster.loop.now_s - run.cluster.origin_s
+        if not isinstance(frame, Telemetry) or time_s < 18:
+            return False
+        destination, stale = stale_series.setdefault(frame.shard, (packet.destination, frame))
+        if is_new_head := destination not in (None, packet.destination):
+            stale_series[frame.shard] = None, stale
+            run.cluster.network.deliver_packet(replace(packet, message=stale))
+        return is_new_head
+
+    run.cluster.network.drop_rules.append(delay_packet)
+    true_mw, final_mw, _, _ = run.finish_run()
+    assert any(destination is None for destination, _ in stale_series.values())
+    assert abs(final_mw - true_mw).max() < 0.01

@@ -2,6 +2,9 @@
 
 Each gateway repeats its direct homes' recent energy in every `Telemetry`, so a new head knows the
 time before its start. Offline and polled homes are estimated. Any other home counts as unknown.
+
+A gateway's first frame may have waited through a pause, so its series counts only from a frame
+that echoes a lease of this head.
 """
 
 from collections import deque
@@ -19,7 +22,14 @@ from cellvpp.market.offers import DOWN, UP, sum_rows
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import Float64Array
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, LAPSED, OFFLINE, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    CHANGE_SERIES_S,
+    COARSE_SPAN_S,
+    FINE_SERIES_S,
+    LAPSED,
+    OFFLINE,
+    Telemetry,
+)
 from cellvpp.protocol.messages import ChangeSeries
 
 _DETECTION_S: Final = 9.0  # until a home that has stopped sending readings is offline
@@ -56,7 +66,8 @@ class ChangeReporter:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._offering = offering
         self._series: dict[int, _GatewaySeries] = {}  # by gateway id
-        self._estimates: deque[_Unmetered] = deque(maxlen=16)
+        self._undated_ids: set[int] = set()  # of the gateways whose series does not count yet
+        self._estimates: deque[_Unmetered] = deque(maxlen=64)
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
 
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
@@ -67,6 +78,10 @@ class ChangeReporter:
                 self._context.timing.margins.rate_ratio - 1
             )
             offset_s = min(offset_s, previous.offset_s + drift_s)
+        elif frame.change_series and frame.lease_id.epoch != self._context.epoch:
+            self._undated_ids.add(gateway.id)
+            return
+        self._undated_ids.discard(gateway.id)
         if frame.change_series:
             times_s, energy_ws, home_counts = np.array(frame.change_series, np.float64).T
             steps = np.stack([energy_ws[1:], home_counts[1:] * np.diff(times_s)])
@@ -78,12 +93,15 @@ class ChangeReporter:
         """Call this after each round. A series ends where that of any gateway in contact does."""
         context, requests = self._context, self._telemetry.list_requests()
         now_s = context.now_s
-        if now_s < self._first_polls_due_s and len(requests) < len(self._telemetry.gateways):
+        is_starting = now_s < self._first_polls_due_s
+        if is_starting and len(requests) < len(self._telemetry.gateways):
             return
         self._estimates.append(self._estimate_unmetered(now_s))
+        if is_starting and self._undated_ids:
+            return
         live = [self._series[each.id] for each, _ in requests if each.id in self._series]
         end_s = min((series.times_s[-1] for series in live), default=now_s)
-        start_s = end_s - CHANGE_SERIES_S
+        start_s = end_s - FINE_SERIES_S
         round_times_s = [each.time_s for each in self._estimates if not live]
         points_s: list[ArrayLike] = [
             [start_s, end_s],
@@ -91,6 +109,8 @@ class ChangeReporter:
             *(s.times_s for s in self._series.values()),
         ]
         times_s = np.unique(np.hstack(points_s).round(3).clip(start_s, end_s))
+        coarse_s = np.arange(end_s - CHANGE_SERIES_S, start_s - COARSE_SPAN_S / 2, COARSE_SPAN_S)
+        times_s = np.append(coarse_s, times_s)
         metered_w, metered_count, blind_count = self._sum_gateways(times_s)
         home_count = len(self._telemetry.status)
         power_w, excess_count = self._interpolate_estimates(times_s, home_count - metered_count)
@@ -101,8 +121,8 @@ class ChangeReporter:
         is_early = abs(excess_count) > _MAX_UNKNOWN_FRACTION * home_count
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
         arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
-        header = DISPATCHER_GROUP, self._model.shard.id, context.settings.read_wall_clock()
-        context.send_to_head(ChangeSeries(*header, *arrays))
+        times = context.settings.read_wall_clock(), context.convert_to_dispatcher_time(now_s)
+        context.send_to_head(ChangeSeries(DISPATCHER_GROUP, self._model.shard.id, *times, *arrays))
 
     def _sum_gateways(self, times_s: Float64Array) -> Float64Array:
         """Return each span's metered power, its homes, and the homes that no series covers."""
@@ -154,10 +174,14 @@ class ChangeReporter:
         count_step = later.home_count - earlier.home_count
         weight = count_step * (home_count - earlier.home_count) + _COUNT_VARIANCE * time_weight
         weight = (weight / (count_step**2 + _COUNT_VARIANCE)).clip(0, 1)
+        counts = np.sort([earlier.home_count, later.home_count], axis=0)
+        estimated_count = home_count.clip(*counts)
+        # An estimate says nothing of a time long before or after its round, as in an outage.
+        age_s = abs(middle_s[:, None] - estimates[0]).min(axis=1)
+        doubt_w = HOME_BOUND_W * estimated_count * (age_s > self._context.timing.offer_validity_s)
         power_w = [
             earlier.change_w + weight * (later.change_w - earlier.change_w),
-            np.minimum(earlier.low_w, later.low_w),
-            np.maximum(earlier.high_w, later.high_w),
+            np.minimum(earlier.low_w, later.low_w) - doubt_w,
+            np.maximum(earlier.high_w, later.high_w) + doubt_w,
         ]
-        counts = np.sort([earlier.home_count, later.home_count], axis=0)
-        return np.array(power_w), home_count - home_count.clip(*counts)
+        return np.array(power_w), home_count - estimated_count

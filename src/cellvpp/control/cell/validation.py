@@ -177,7 +177,7 @@ class FrameValidator:
         largest_w = self._ranges.sums.cell_change_w.high_threshold[gateway.cells].sum()
         largest_ws = largest_w * np.diff(times_s) + len(gateway.home_indices)
         is_valid = (np.diff(times_s) > 0) & (abs(energy_ws[1:]) <= largest_ws)
-        is_valid &= (home_counts[1:] >= 0) & (home_counts[1:] <= len(self._telemetry.status))
+        is_valid &= home_counts[1:] >= 0  # an earlier model version may have had more homes
         ages_s = frame.token.time_s - times_s
         is_timely = ((ages_s >= 0) & (ages_s <= _MAX_SERIES_AGE_S)).all()
         if is_valid.all() and is_timely and len(times_s) <= MAX_CHANGE_POINT_COUNT:

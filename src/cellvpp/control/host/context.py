@@ -43,6 +43,7 @@ class HeadContext:
         replicas: ReplicaHost,
         catalog: ModelCatalog,
         clock: LogClock,
+        convert_to_dispatcher_time: Callable[[float], Token | None],
         group: int,
         epoch: int,
     ) -> None:
@@ -55,6 +56,7 @@ class HeadContext:
         clock.register_head(group, self.boot_id)
         self.create_log_time = partial(clock.create_time, self.boot_id)
         self.convert_log_time = partial(clock.convert_time, group)
+        self.convert_to_dispatcher_time = convert_to_dispatcher_time
         self.get_head = outbox.get_head
         self.send_to_head: Callable[[RoleMessage | HeadToken], None] = self._send_versioned
         self.catalog = catalog

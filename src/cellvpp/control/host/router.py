@@ -115,7 +115,7 @@ class Router:
         self._scheduler.call_at(retry_at_s, None, lambda: self._send_until_answered(call_id))
 
     def _send_call(self, call_id: tuple[int, int], call: _PendingCall) -> None:
-        posted = self._convert_to_dispatcher_time(call.submitted_s)
+        posted = self.convert_to_dispatcher_time(call.submitted_s)
         if call.refusal or self._outbox.get_head(call.group) is None:
             return
         if posted or not isinstance(call.request, PostTarget):
@@ -133,7 +133,7 @@ class Router:
             )
             call.send_count += 1
 
-    def _convert_to_dispatcher_time(self, time_s: float) -> Token | None:
+    def convert_to_dispatcher_time(self, time_s: float) -> Token | None:
         """Return a lower bound, so that a delay on the way can only shorten a target's life."""
         if self._beacon is None:
             return None

@@ -23,13 +23,20 @@ from cellvpp.numerics.arrays import (
 )
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, MAX_CHANGE_POINT_COUNT, ChangePoint
+from cellvpp.protocol.gateway_frames import (
+    CHANGE_SERIES_S,
+    COARSE_SPAN_S,
+    FINE_SERIES_S,
+    MAX_CHANGE_POINT_COUNT,
+    ChangePoint,
+)
 from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.uplink import Uplink, compute_buckets
 
 CHANGE_THRESHOLD_W: Final = 100
-_KEPT_SERIES_S: Final = CHANGE_SERIES_S + 5  # its end lags by the link delay
+_LINK_DELAY_S: Final = 10  # by which the end of a series may lag
+_THINNED_POINT_COUNT: Final = 192
 
 # Rows of a reading.
 _CHANGE: Final = 0
@@ -111,14 +118,14 @@ class Meters:
         return counts
 
     def record_energy(self, change_ws: Int32Array, start_s: float, end_s: float) -> None:
-        """Add a span of the reachable direct homes' energy, and drop the oldest."""
+        """Add a span of the reachable direct homes' energy."""
         cell_ws = sum_spans(change_ws * self._is_reachable, self._home_start) * self._factor
         frozen_ws = self._frozen_sums[_CHANGE] * (end_s - start_s)
         total_ws = round(np.where(self._is_frozen, frozen_ws, cell_ws).sum())
         points = self.change_points or [ChangePoint(start_s, 0, 0)]
         if end_s > points[-1].time_s:
             points.append(ChangePoint(end_s, total_ws, int(np.count_nonzero(self._is_reachable))))
-        self.change_points = [each for each in points if each.time_s > end_s - _KEPT_SERIES_S]
+        self.change_points = _thin_points(points) if len(points) > _THINNED_POINT_COUNT else points
 
     def list_change_points(self, arrived_s: float) -> list[ChangePoint]:
         """Return the spans that ended by `arrived_s`, whose readings every link has delivered."""
@@ -160,6 +167,22 @@ class Meters:
     def _get_senders(self) -> _Senders:
         bucket_count = self._readings.bucket_count
         return _Senders(self._home_start, self._is_reachable, self._buckets, bucket_count)
+
+
+def _thin_points(points: list[ChangePoint]) -> list[ChangePoint]:
+    """Drop the points before `CHANGE_SERIES_S`, and merge those before `FINE_SERIES_S`."""
+    end_s = points[-1].time_s - _LINK_DELAY_S
+    kept = [each for each in points if each.time_s > end_s - CHANGE_SERIES_S]
+    thinned = kept[:2]
+    for point in kept[2:]:
+        start_s, last = thinned[-2].time_s, thinned[-1]
+        if point.time_s > min(end_s - FINE_SERIES_S, start_s + COARSE_SPAN_S):
+            thinned.append(point)
+            continue
+        weight = (point.time_s - last.time_s) / (point.time_s - start_s)
+        home_count = round(last.home_count + weight * (point.home_count - last.home_count))
+        thinned[-1] = ChangePoint(point.time_s, last.change_ws + point.change_ws, home_count)
+    return thinned
 
 
 @inline_kernel

@@ -1,0 +1,107 @@
+"""The recent change of all homes from their baseline, as the shards' `ChangeSeries` show it.
+
+Invariant: a span keeps the time at which it was measured, however long its message took. A series
+that cannot be dated is dropped, and the next one repeats it.
+"""
+
+import math
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.control.host.context import HeadContext
+from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
+from cellvpp.numerics.arrays import Float64Array
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S
+from cellvpp.protocol.messages import ChangeSeries
+
+TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
+_SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sample a second
+_FEW_HOME_COUNT: Final = 50  # whose samples may all have one phase
+_BASELINE_ERROR_W: Final = 200  # three standard deviations of one home's error in its baseline
+# Rows of a shard's spans.
+_START, _END, _UNKNOWN_COUNT, _MEAN, _LOW, _HIGH = range(6)
+
+
+class Measurement(NamedTuple):
+    """Of one period. Every field adds over shards."""
+
+    mean_w: float
+    low_w: float
+    high_w: float
+    last_w: float  # at its end
+    unknown_count: float  # the mean number of homes that are in none of these
+
+
+class MeasuredChange:
+    def __init__(self, context: HeadContext) -> None:
+        self._context = context
+        self._home_counts = {shard.id: len(shard.homes) for shard in context.topology.shards}
+        self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
+        self.home_count = sum(self._home_counts.values())
+        self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
+
+    def store_series(self, message: ChangeSeries) -> None:
+        """Keep what an earlier message has said, because its estimates were newer at the time."""
+        if (sent_s := self._date_message(message)) is None:
+            return
+        spans = self._spans[message.shard]
+        times_s = (sent_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
+        new = np.vstack([times_s[:-1], times_s[1:], message.unknown_home_count, message.power_w])
+        spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
+        self._spans[message.shard] = spans[:, spans[_END] > sent_s - 2 * CHANGE_SERIES_S]
+
+    def covers_time(self, time_s: float) -> bool:
+        """Return whether every shard's series has passed `time_s`."""
+        ends_s = (spans[_END, -1] if spans.size else -math.inf for spans in self._spans.values())
+        return min(ends_s, default=math.inf) >= time_s + TIME_ERROR_S
+
+    def measure_period(self, start_s: float, end_s: float) -> Measurement:
+        parts = [
+            _measure_spans(self._spans[shard_id], start_s, end_s, home_count)
+            for shard_id, home_count in self._home_counts.items()
+        ]
+        return Measurement(*np.reshape(parts, (-1, len(Measurement._fields))).sum(axis=0).tolist())
+
+    def _date_message(self, message: ChangeSeries) -> float | None:
+        """Return when `message` was sent, which is between its token and its arrival.
+
+        Wall clocks say where in that round trip, unless they contradict it.
+        """
+        context = self._context
+        if message.earliest is None or not context.is_own_token(message.earliest):
+            return None
+        earliest_s, now_s = message.earliest.time_s, context.now_s
+        sent_s = now_s - (context.settings.read_wall_clock() - message.sent_at).total_seconds()
+        if earliest_s <= sent_s <= now_s:
+            return sent_s
+        if earliest_s - TIME_ERROR_S <= sent_s <= now_s + TIME_ERROR_S:
+            return min(max(sent_s, earliest_s), now_s)
+        return (earliest_s + now_s) / 2 if now_s - earliest_s <= 2 * TIME_ERROR_S else None
+
+
+def _measure_spans(
+    spans: Float64Array, start_s: float, end_s: float, home_count: int
+) -> Measurement:
+    """Average one shard's `spans`. Their power may have stepped anywhere near an interval's end.
+
+    The steps between its ends may be misdated too, in proportion to their total variation.
+    """
+    weights = np.diff(spans[[_START, _END]].clip(start_s, end_s), axis=0)[0] / (end_s - start_s)
+    if not weights.any():
+        return Measurement(0.0, 0.0, 0.0, 0.0, home_count)
+    mean_w, low_w, high_w = spans[_MEAN:] @ weights
+    shift_w = 0.0
+    for time_s in (start_s, end_s):
+        error_s = TIME_ERROR_S + abs(spans[[_START, _END]] - time_s).min()
+        is_near = (spans[_START] <= time_s + 2 * error_s) & (spans[_END] >= time_s - 2 * error_s)
+        shift_w += np.ptp(spans[_MEAN, is_near]) * min(error_s / (end_s - start_s), 1)
+    margin_s = 2 * TIME_ERROR_S
+    is_inner = (spans[_END] > start_s + margin_s) & (spans[_START] < end_s - margin_s)
+    variation_w = np.abs(np.diff(spans[_MEAN, is_inner])).sum()
+    variation_w *= min(_FEW_HOME_COUNT / home_count, 1) ** 0.5  # many homes' errors cancel
+    doubt_w = math.hypot(shift_w, variation_w * min(_SAMPLING_ERROR_S / (end_s - start_s), 1))
+    doubt_w += CONFIRMING_GAIN_ERROR * np.abs(spans[_MEAN]) @ weights
+    last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()
+    unknown_count = max(home_count - (home_count - spans[_UNKNOWN_COUNT]) @ weights, 0)
+    return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, unknown_count)
