@@ -10,11 +10,11 @@ from cellvpp.model.topology import Shard
 def find_missing_records(records: RunRecords) -> list[str]:
     """Return one sentence for each kind of record that is incomplete."""
     missing = []
-    post_indices = sorted(post.index for post in records.desk)
-    if post_indices != list(range(records.dispatch_count)):
-        missing.append(
-            f"the desk recorded {len(post_indices)} dispatches instead of {records.dispatch_count}"
-        )
+    for own in map(records.select_resource, records.list_resources()):
+        post_indices, count = sorted(post.index for post in own.desk), records.dispatch_count
+        if post_indices != list(range(count)):
+            desk = f"the desk of resource {own.resource}" if records.other_desks else "the desk"
+            missing.append(f"{desk} recorded {len(post_indices)} dispatches instead of {count}")
     if records.stored_reports is None:
         missing.append("the stored reports were not read back from the cluster after the run")
     published_feeders = {record.first_feeder for _, record in records.headroom}

@@ -26,11 +26,11 @@ def _find_late_shares(records: RunRecords, shard: Shard) -> set[int]:
     for time_s, confirmation in records.list_shard_records(Confirmation, shard):
         if confirmation.unaddressed_cell_count == 0:
             applied_times_s.setdefault(confirmation.sequence, time_s)
-    cut_off_intervals = {
-        sample.interval
-        for _, sample in records.list_shard_records(IntervalSample, shard)
-        if sample.tracking.cut_off_home_count == len(shard.homes)
-    }
+    cut_off_intervals = set()  # also those in which the resource has no home here
+    for _, sample in records.list_shard_records(IntervalSample, shard):
+        own = records.select_sample(sample, len(shard.homes))
+        if own.tracking.cut_off_home_count == own.home_count:
+            cut_off_intervals.add(sample.interval)
     late = set()
     for post, report in records.list_received_reports():
         cutoff_s = post.scheduled_s + records.timing.report_cutoff_s + records.clock_error_s

@@ -7,13 +7,13 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from cellvpp.audit.run_records import Finding, RunRecords
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 
 def find_order_violations(records: RunRecords) -> Iterator[Finding]:
-    details = [
-        *_find_desk_inversions(records),
-        *_find_log_inversions(records),
-    ]
+    details = list(_find_log_inversions(records))
+    for resource in records.list_resources():
+        details += _find_desk_inversions(records.select_resource(resource))
     return (Finding("dispatch_order", detail) for detail in details)
 
 
@@ -26,6 +26,9 @@ def _find_desk_inversions(records: RunRecords) -> Iterator[str]:
 def _find_log_inversions(records: RunRecords) -> Iterator[str]:
     for log in records.replica_logs:
         location = f"the log of group {log.group} on node {log.node}"
-        for previous, share in pairwise(log.shares):
-            if share.sequence <= previous.sequence:
-                yield f"{location} has dispatch {share.sequence} after {previous.sequence}"
+        resources = [DEFAULT_RESOURCE] * (len(log.shares) - len(log.resources)) + [*log.resources]
+        sequences: dict[str, int] = {}  # by resource, the newest
+        for share, resource in zip(log.shares, resources, strict=False):
+            if share.sequence <= sequences.get(resource, -1):
+                yield f"{location} has dispatch {share.sequence} after {sequences[resource]}"
+            sequences[resource] = share.sequence

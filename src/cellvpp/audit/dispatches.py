@@ -12,7 +12,11 @@ from cellvpp.protocol.gateway_frames import Setpoints
 
 
 class DispatchObserver:
-    def __init__(self, devices: DeviceTable, recorder: Recorder) -> None:
+    def __init__(
+        self, devices: DeviceTable, recorder: Recorder, members: BoolArray | bool = True
+    ) -> None:
+        """Only the cells `members` are expected to get the dispatches."""
+        self.members = members
         self._devices, self._recorder = devices, recorder
         self._is_cell_impaired = np.zeros(len(devices.home_start) - 1, np.bool_)
         self._is_addressed = np.zeros_like(self._is_cell_impaired)
@@ -34,7 +38,7 @@ class DispatchObserver:
             is_addressed |= self._is_addressed
         if sequence >= self.sequence:
             self.sequence, self._is_addressed = sequence, is_addressed
-        is_missing = ~(is_addressed | self._is_cell_impaired)
+        is_missing = ~(is_addressed | self._is_cell_impaired) & self.members
         if self.find_offline_homes and is_missing.any():
             is_missing &= ~self._find_whole_cells(self.find_offline_homes())
         unaddressed_count = int(np.count_nonzero(is_missing))

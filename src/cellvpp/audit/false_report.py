@@ -58,7 +58,7 @@ def find_false_reports(records: RunRecords) -> Iterator[Finding]:
     outcomes = list_outcomes(records)
     interval_s = min(records.interval_s, records.timing.dispatch_interval_s)
     yield from _check_accuracy(outcomes, interval_s)
-    yield from _check_overshoots(outcomes, interval_s, records.home_count)
+    yield from _check_overshoots(outcomes, interval_s, records.resource_home_count)
 
 
 def get_expected_range_mw(report: Report) -> tuple[float, float]:
@@ -108,7 +108,9 @@ def list_outcomes(records: RunRecords) -> list[Outcome]:
         if share < 1:
             true_w = float(interval.change_w[math.ceil(share * len(interval.change_w)) - 1])
             tracking = None  # only the total is known before the interval's end
-        inaccuracy = describe_inaccuracy(report, true_w / 1e6, records.home_count, tracking)
+        inaccuracy = describe_inaccuracy(
+            report, true_w / 1e6, records.resource_home_count, tracking
+        )
         outcomes.append(Outcome(report, true_w / 1e6, inaccuracy, tracking))
     return outcomes
 

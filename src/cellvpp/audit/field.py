@@ -1,7 +1,7 @@
 """Runs the field-side checkers over one shard, and turns their findings into records."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from cellvpp.audit.network.steps import StepChecker
 from cellvpp.audit.network.worst_case import WorstCaseChecker
 from cellvpp.audit.power_flow import MAXIMUM, Injections, PowerFlow, Solution
 from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.resources import ResourceMeter
 from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
@@ -52,6 +53,7 @@ class FieldAudit:
         recorder: Recorder,
         decay_s: float,
         model_default_w: Int32Array,
+        resources: Mapping[str, Sequence[int]] | None = None,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._powers, self._state = powers, state
@@ -60,7 +62,13 @@ class FieldAudit:
         self._worst_case = WorstCaseChecker(self.network, powers, state, self._record_failure)
         self._steps = StepChecker(self.network, powers, state, recorder)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
-        self.dispatches = DispatchObserver(devices, recorder)
+        self._resources = ResourceMeter(resources, grid, devices, recorder) if resources else None
+        # One for each resource in the shard.
+        self.observers = (
+            self._resources.list_observers()
+            if self._resources
+            else [DispatchObserver(devices, recorder)]
+        )
         self._tracking = TrackingMeter(powers, state, self.network.is_polled)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
@@ -72,7 +80,14 @@ class FieldAudit:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
         self._is_impaired = is_impaired
         self._tracking.set_cut_off_homes(is_cut_off)
-        self.dispatches.set_impaired_homes(is_impaired)
+        for observer in self.observers:
+            observer.set_impaired_homes(is_impaired)
+
+    def record_confirmation(self, frame: Setpoints) -> None:
+        """A frame that addresses no cell belongs to a resource only if the shard has just one."""
+        for observer in self.observers:
+            if len(self.observers) == 1 or (frame.addressed & observer.members).any():
+                observer.record_confirmation(frame)
 
     def check_homes(self, now_s: float) -> None:
         for fault, count in self.leases.check_homes(self._powers, self._state, now_s).items():
@@ -153,19 +168,25 @@ class FieldAudit:
         )
 
     def record_step(self) -> None:
+        resources = self._resources.measure_step(self._tracking) if self._resources else None
         header = self._recorder.create_header()
-        self._recorder.append(records.StepSample(*header, *self._tracking.measure_step()))
+        self._recorder.append(
+            records.StepSample(*header, *self._tracking.measure_step(), resources)
+        )
 
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
         header = self._recorder.create_header()
-        sequence = self.dispatches.sequence
-        is_dispatched = self.leases.find_dispatched_homes(sequence) | self.network.is_polled
-        tracking = self._tracking.measure_interval(
-            ~is_dispatched, self.dispatches.find_unaddressed_homes()
-        )
+        newest = max(self.observers, key=lambda observer: observer.sequence)
+        sequence, is_polled, resources = newest.sequence, self.network.is_polled, None
+        is_dispatched = self.leases.find_dispatched_homes(sequence) | is_polled
+        tracking = self._tracking.measure_interval(~is_dispatched, newest.find_unaddressed_homes())
+        if self._resources:
+            resources = self._resources.measure_interval(self._tracking, self.leases, is_polled)
         range_pu = self._steps.pop_interval_range_pu()
         self._recorder.append(
-            records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu)
+            records.IntervalSample(
+                *header, interval, sequence, tracking, devices, *range_pu, resources
+            )
         )
 
     def record_feeder(self, feeder: int, source_pu: Float32Array) -> None:

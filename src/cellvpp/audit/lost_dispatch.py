@@ -13,7 +13,9 @@ from cellvpp.protocol.views import METERED_FIELDS, Report
 
 
 def find_lost_dispatches(records: RunRecords) -> Iterator[Finding]:
-    details = [*_find_lost_reports(records), *_find_unlogged_power(records)]
+    details: list[str] = []
+    for own in map(records.select_resource, records.list_resources()):
+        details += [*_find_lost_reports(own), *_find_unlogged_power(own)]
     for shard in records.topology.shards:
         details += _find_lost_shares(records, shard)
     return (Finding("lost_dispatch", detail) for detail in details)

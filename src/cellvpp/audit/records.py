@@ -137,11 +137,21 @@ class DeviceTotals(msgspec.Struct, frozen=True):
         return self.solar_w + self.battery_w + self.ev_charger_w - self.load_w
 
 
+class ResourceSample(msgspec.Struct, frozen=True):
+    """The part of an `IntervalSample` that is one resource's. The first two replace its own."""
+
+    sequence: int
+    tracking: Tracking
+    net_export_w: int
+    home_count: int
+
+
 class StepSample(ShardRecord, frozen=True, gc=False):
     """Sums over all homes at one physics step."""
 
     change_w: int  # from baseline
     net_export_w: int
+    resources: dict[str, tuple[int, int]] | None = None  # the same by resource, if any is defined
 
 
 class IntervalSample(ShardRecord, frozen=True):
@@ -153,6 +163,7 @@ class IntervalSample(ShardRecord, frozen=True):
     devices: DeviceTotals
     voltage_min_pu: float  # since the previous sample
     voltage_max_pu: float
+    resources: dict[str, ResourceSample] | None = None  # those with homes here, if any is defined
 
 
 class CellLabels(NamedTuple):

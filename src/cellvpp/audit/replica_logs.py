@@ -21,12 +21,14 @@ def parse_replica_logs(node: int, recovered: RecoveredState) -> list[ReplicaLog]
 
 
 def _parse_group(node: int, group: int, stored: StoredGroup) -> ReplicaLog:
-    shares = []
+    shares, resources = [], []
     if stored.snapshot_parts:
-        history = _SNAPSHOT_DECODER.decode(stored.snapshot_parts[0]).history
-        shares = [LoggedShare(*share) for share in history]
+        snapshot = _SNAPSHOT_DECODER.decode(stored.snapshot_parts[0])
+        shares = [LoggedShare(*share) for share in snapshot.history]
+        resources = snapshot.history_resources
     first_sequence = shares[0].sequence if len(shares) >= HISTORY_LENGTH else 0
     for _, _, data in stored.list_commands():
         if isinstance(entry := _ENTRY_DECODER.decode(data), AcceptedShares):
             shares.append(LoggedShare(entry.sequence, int(entry.share_w.sum())))
-    return ReplicaLog(node, group, stored.log.last, shares, first_sequence)
+            resources.append(entry.resource)
+    return ReplicaLog(node, group, stored.log.last, shares, first_sequence, resources)

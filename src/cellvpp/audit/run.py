@@ -1,5 +1,7 @@
 """Runs every run-level checker. This is a pure function of the records, real or virtual."""
 
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple, get_args
 
 from cellvpp.audit.completeness import find_missing_records
@@ -18,6 +20,7 @@ class AuditResult(NamedTuple):
     findings: list[Finding]
     missing_records: list[str]
     unforced_lapse_count: int
+    other_scores: Mapping[str, list[IntervalScore]] = MappingProxyType({})  # by other resource
 
     def count_violations(self) -> dict[str, int]:
         counts = dict.fromkeys(get_args(Counter), 0)
@@ -36,13 +39,16 @@ def audit_run(records: RunRecords) -> AuditResult:
         find_headroom_violations,
         find_lost_dispatches,
         find_order_violations,
-        find_false_reports,
     ):
         findings += check(records)
+    resources = [records.select_resource(name) for name in records.list_resources()]
+    for own in resources:
+        findings += find_false_reports(own)
     findings += find_limit_breaches(records)
     return AuditResult(
         score_intervals(records),
         findings,
         find_missing_records(records),
         count_unforced_lapses(records),
+        {own.resource: score_intervals(own) for own in resources if own is not records},
     )

@@ -2,16 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 
-from cellvpp.audit.records import FieldRecord, ShardRecord
+from cellvpp.audit.records import FieldRecord, IntervalSample, ResourceSample, ShardRecord, Tracking
 from cellvpp.model.topology import Shard, Topology
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report
 
@@ -49,6 +50,7 @@ class DeskRecord(msgspec.Struct, frozen=True, tag=True):
     error: str | None = None
     is_absolute: bool = False  # `target_mw` is a net export, and not a change from the baseline
     posted_change_mw: float | None = None  # if `target_mw` includes a block, the rest of it
+    resource: str = DEFAULT_RESOURCE
 
     @property
     def latency_s(self) -> float:
@@ -96,10 +98,13 @@ class ReplicaLog(NamedTuple):
     last_term_and_index: tuple[int, int]
     shares: list[LoggedShare]
     first_sequence: int = 0  # the snapshot has dropped the shares before this one
+    resources: Sequence[str] = ()  # of the newest `shares`; the others are the default resource's
 
 
 @dataclass(frozen=True, kw_only=True)
 class RunRecords:
+    """`desk`, the true power and the scores are those of `resource`. See `select_resource`."""
+
     topology: Topology
     timing: Timing
     node_count: int
@@ -117,6 +122,8 @@ class RunRecords:
     limit_periods: Sequence[LimitPeriod] = ()
     clock_error_s: float = 0.0  # between the machines that wrote the records
     are_homes_reachable: bool = False  # by every round, so that none stays on an old lease
+    resource: str = DEFAULT_RESOURCE
+    other_desks: Sequence[DeskRecord] = ()  # the posts for all other resources
 
     @property
     def binding_timing(self) -> Timing:
@@ -132,6 +139,43 @@ class RunRecords:
     @cached_property
     def home_count(self) -> int:
         return len(self.topology.index.ids.homes)
+
+    @cached_property
+    def resource_home_count(self) -> int:
+        """The homes of `resource` at the start, by which its tolerances scale."""
+        samples = [
+            self.list_shard_records(IntervalSample, each)[:1] for each in self.topology.shards
+        ]
+        firsts = [sample for records in samples for _, sample in records]
+        if not any(sample.resources for sample in firsts):
+            return self.home_count
+        return sum(self.select_sample(sample, 0).home_count for sample in firsts)
+
+    def list_resources(self) -> list[str]:
+        return sorted({self.resource, *(post.resource for post in self.other_desks)})
+
+    def select_resource(self, name: str) -> "RunRecords":
+        """Return the same run, with the posts and the true power of the resource `name`."""
+        if name == self.resource:
+            return self
+        posts = [*self.desk, *self.other_desks]
+        selected = replace(
+            self,
+            resource=name,
+            desk=[post for post in posts if post.resource == name],
+            other_desks=[post for post in posts if post.resource != name],
+        )
+        vars(selected)["_field_index"] = self._field_index  # it does not depend on the resource
+        return selected
+
+    def select_sample(self, sample: IntervalSample, shard_home_count: int) -> ResourceSample:
+        """Return the part of `sample` that is the resource's, which may have no home."""
+        if not sample.resources:
+            net_export_w = sample.devices.net_export_w
+            return ResourceSample(sample.sequence, sample.tracking, net_export_w, shard_home_count)
+        return sample.resources.get(self.resource) or ResourceSample(
+            0, Tracking(0, 0, 0, 0, 0), 0, 0
+        )
 
     @cached_property
     def _field_index(self) -> dict[tuple[type, int], list[tuple[float, Any]]]:

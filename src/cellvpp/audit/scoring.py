@@ -48,7 +48,7 @@ def score_intervals(records: RunRecords) -> list[IntervalScore]:
             off_target_reasons=[] if has_timely_report(post) else ["no_timely_report"],
         )
         if post.index in true_intervals:
-            _add_true_values(score, true_intervals[post.index], records.home_count)
+            _add_true_values(score, true_intervals[post.index], records.resource_home_count)
         else:
             score.off_target_reasons.append("missing_records")
         score.on_target = not score.off_target_reasons
@@ -100,7 +100,7 @@ def _add_true_values(score: IntervalScore, interval: TrueInterval, home_count: i
         score.target_mw = round(target_w / 1e6, 6)
     score.true_mw = true_w / 1e6
     score.true_mean_mw = round(float(interval.change_w.mean()) / 1e6, 6)
-    score.true_net_export_mw = interval.devices.net_export_w / 1e6
+    score.true_net_export_mw = interval.end_net_export_w / 1e6
     score.feasible_mw = round(feasible_w / 1e6, 6)
     score.true_shortfall_mw = round(abs(error_w) / 1e6, 6) if error_w * target_w > 0 else 0.0
     score.voltage_min_pu = interval.voltage_min_pu

@@ -28,20 +28,35 @@ class TrackingMeter:
         """Return the true change from baseline and the net export."""
         return _sum_true_power(self._powers, self._state)
 
+    def measure_homes(self, members: BoolArray) -> tuple[int, int]:
+        """Return `measure_step` of the homes `members`."""
+        powers, homes = self._powers, np.flatnonzero(members)
+        net_export_w = powers.actual_w[:, homes].sum(dtype=np.int64) - powers.load_w[homes].sum()
+        return int(_sum_homes(powers, self._state, homes)[0]), int(net_export_w)
+
     def measure_interval(
-        self, lacks_setpoints: BoolArray | bool = False, is_unaddressed: BoolArray | bool = False
+        self,
+        lacks_setpoints: BoolArray | bool = False,
+        is_unaddressed: BoolArray | bool = False,
+        members: BoolArray | bool = True,
     ) -> Tracking:
         """`lacks_setpoints` marks the direct homes that the newest dispatch has not reached."""
         powers, state, homes = self._powers, self._state, self._cut_off_homes
-        true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
+        if isinstance(members, bool):
+            true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
+        else:
+            homes = homes[members[homes]]
+            true_w, minimum_w, maximum_w = _sum_homes(
+                powers, state, np.flatnonzero(members)
+            ).tolist()
         cut_off_w, cut_off_minimum_w, cut_off_maximum_w = _sum_homes(powers, state, homes).tolist()
         # A polled home takes no setpoints, so only a block can move it from its true change.
-        polled = np.flatnonzero(self._is_polled & ~self._is_cut_off)
+        polled = np.flatnonzero(self._is_polled & ~self._is_cut_off & members)
         polled_w, polled_minimum_w, polled_maximum_w = _sum_homes(powers, state, polled).tolist()
         block_w = _sum_block_ranges(powers, state, polled).tolist()
         is_undispatched = (self._is_cut_off | is_unaddressed) & lacks_setpoints
         undispatched_w, lapsed_w = (
-            int(_sum_homes(powers, state, np.flatnonzero(mask))[0])
+            int(_sum_homes(powers, state, np.flatnonzero(mask & members))[0])
             for mask in (is_undispatched, ~(is_undispatched | state.is_leased))
         )
         return Tracking(

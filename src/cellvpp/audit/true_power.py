@@ -1,4 +1,4 @@
-"""Combines the shards' samples into the true power of the whole plant, beside each target."""
+"""Combines the shards' samples into the true power of a resource, beside each target."""
 
 import math
 from collections import defaultdict
@@ -8,7 +8,7 @@ from typing import Final, NamedTuple, TypeVar
 import msgspec
 import numpy as np
 
-from cellvpp.audit.records import DeviceTotals, IntervalSample, StepSample, Tracking
+from cellvpp.audit.records import DeviceTotals, IntervalSample, ResourceSample, StepSample, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.model.topology import Shard
 from cellvpp.numerics.arrays import Float64Array
@@ -25,7 +25,8 @@ SumsT = TypeVar("SumsT", Tracking, DeviceTotals)
 class TrueInterval(NamedTuple):
     """One interval, divided into equal *slots*. Arrays have shape (slots,).
 
-    `tracking` and `devices` are at its end. Targets are changes from the true baseline.
+    `tracking` and `devices` are at its end, and `devices` has all resources.
+    Targets are changes from the true baseline.
     """
 
     post: DeskRecord
@@ -36,10 +37,11 @@ class TrueInterval(NamedTuple):
     voltage_max_pu: float
     change_w: Float64Array
     net_export_w: Float64Array
+    end_net_export_w: int
 
     @property
     def target_w(self) -> float:
-        baseline_w = self.devices.net_export_w - self.tracking.true_w
+        baseline_w = self.end_net_export_w - self.tracking.true_w
         return self.post.target_mw * 1e6 - baseline_w * self.post.is_absolute
 
     @property
@@ -59,22 +61,33 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
     for sample in records.list_field_records(IntervalSample):
         samples[sample.interval][sample.shard] = sample
     slots_w = np.asarray(sum(_fill_slots(records, shard) for shard in shards))
-    return [
-        TrueInterval(
-            post,
-            max(sample.sequence for sample in parts),
-            _sum_tracking(list(parts), post.report.sequence if post.report else 0),
-            _sum_fields([sample.devices for sample in parts]),
-            min(sample.voltage_min_pu for sample in parts),
-            max(sample.voltage_max_pu for sample in parts),
-            *slots_w[post.index].T,
-        )
-        for post in sorted(records.desk, key=lambda post: post.index)
-        if len(parts := samples[post.index].values()) == len(shards)
-    ]
+    intervals = []
+    for post in sorted(records.desk, key=lambda post: post.index):
+        if len(parts := samples[post.index].values()) == len(shards):
+            own = [records.select_sample(sample, 0) for sample in parts]
+            interval = TrueInterval(
+                post,
+                max(sample.sequence for sample in own),
+                _sum_tracking(own, post.report.sequence if post.report else 0),
+                _sum_fields([sample.devices for sample in parts]),
+                min(sample.voltage_min_pu for sample in parts),
+                max(sample.voltage_max_pu for sample in parts),
+                change_w=slots_w[post.index, :, 0],
+                net_export_w=slots_w[post.index, :, 1],
+                end_net_export_w=sum(sample.net_export_w for sample in own),
+            )
+            intervals.append(interval)
+    return intervals
 
 
-def _sum_tracking(samples: Sequence[IntervalSample], sequence: int) -> Tracking:
+def select_step_w(step: StepSample, resource: str) -> tuple[int, int]:
+    """Return the change and the net export of the homes of `resource`."""
+    if not step.resources:
+        return step.change_w, step.net_export_w
+    return step.resources.get(resource, (0, 0))
+
+
+def _sum_tracking(samples: Sequence[ResourceSample], sequence: int) -> Tracking:
     """The whole change of a shard that the newest dispatch has not reached is undispatched."""
     sequence = max(sequence, *(sample.sequence for sample in samples))
     parts = [sample.tracking for sample in samples if sample.sequence == sequence]
@@ -101,9 +114,10 @@ def _fill_slots(records: RunRecords, shard: Shard) -> Float64Array:
     slots_w = np.zeros((count, slot_count, 2))
     for _, sample in records.list_shard_records(IntervalSample, shard):
         if sample.interval < count:
-            slots_w[sample.interval] = sample.tracking.true_w, sample.devices.net_export_w
+            own = records.select_sample(sample, 0)
+            slots_w[sample.interval] = own.tracking.true_w, own.net_export_w
     steps = [step for _, step in records.list_shard_records(StepSample, shard)]
-    steps_w = np.array([(step.change_w, step.net_export_w) for step in steps]).reshape(-1, 2)
+    steps_w = np.array([select_step_w(step, records.resource) for step in steps]).reshape(-1, 2)
     edges_s = (np.arange(count)[:, None] + np.linspace(0, 1, slot_count + 1)) * records.interval_s
     stops = np.searchsorted([step.time_s for step in steps], edges_s + _ROUNDING_S)
     has_step = stops[:, -1] > stops[:, 0]

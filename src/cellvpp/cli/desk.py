@@ -29,7 +29,7 @@ from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import CutCells, DerateFeeders, check_event
 from cellvpp.simulator.limit_events import check_limit_events
 from cellvpp.simulator.live.derates import post_derates
-from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk, define_resources
 from cellvpp.simulator.live.limit_player import play_limits
 from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
@@ -106,6 +106,7 @@ async def _play_desk(
         except RunError as error:
             await client.get_status()  # an unreachable cluster is an error; a degraded one is not
             typer.echo(f"warning: {error}", err=True)
+        await define_resources(client, scenario)
         output_directory = create_output_directory(output, f"{scenario.name}-desk")
         on_dispatch = partial(print_dispatch, interval_s=scenario.desk.interval_s)
         with closing(RecordWriter(output_directory / "records", DESK_RECORD_NAME)) as writer:

@@ -33,6 +33,7 @@ class DeskSchedule:
             Block(
                 origin + timedelta(seconds=block.at_s),
                 *(block.duration_s, block.ramp_s, block.export_change_mw, block.net_export_mw),
+                block.minimum_stored_mwh,
             )
             for block in self.blocks
         )

@@ -21,6 +21,7 @@ class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
     field: FieldSettings = FieldSettings()
     events: list[FieldEvent] = msgspec.field(default_factory=list)
     limit_events: list[OperatorLimitEvent] = msgspec.field(default_factory=list)
+    resources: dict[str, tuple[int, ...]] | None = None
     interval_s: float = 4.0
     duration_s: float | None = None
     sampled_feeders: list[int] = msgspec.field(default_factory=list)
@@ -41,6 +42,7 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
         field=scenario.field,
         events=scenario.field_events,
         limit_events=scenario.limit_events,
+        resources={each.name: each.feeders for each in scenario.resources} or None,
         interval_s=scenario.desk.interval_s,
         duration_s=scenario.duration_s,
         sampled_feeders=list(scenario.sampled_feeders),

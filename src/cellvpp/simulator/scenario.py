@@ -12,12 +12,13 @@ from cellvpp.deployment.cluster_file import ClusterSpec
 from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.simulator.field_events import CutCells, FieldEvent, FieldLink, check_event
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
-from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.targets import DeskTable, ResourceTable, Target, check_resources
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
@@ -38,6 +39,7 @@ class Scenario(ClusterSettings, frozen=True):
     duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)] = 60.0
     field: FieldSettings = FieldSettings()
     desk: DeskTable = DeskTable()
+    resources: tuple[ResourceTable, ...] = ()
     events: tuple[ScenarioEvent, ...] = ()
     sampled_feeders: tuple[int, ...] = ()  # whose homes the fleet records in full
     feeder_sample_stride: Annotated[int, msgspec.Meta(ge=1)] = 1  # in intervals
@@ -81,9 +83,17 @@ class Scenario(ClusterSettings, frozen=True):
             for event in self.events
         )
 
-    def list_dispatch_targets(self) -> list[Target]:
-        """Return the time and the target of every dispatch."""
-        return self.desk.list_dispatch_targets(self.dispatch_count, self.seed)
+    def list_desks(self) -> dict[str, DeskTable]:
+        """Return each resource's table, first the default one's. All post at the same times."""
+        interval_s = self.desk.interval_s
+        others = {each.name: replace(each, interval_s=interval_s) for each in self.resources}
+        return {DEFAULT_RESOURCE: self.desk, **others}
+
+    def list_dispatch_targets(self, resource: str = DEFAULT_RESOURCE) -> list[Target]:
+        """Return the time and the target of every dispatch. Each resource has its own signal."""
+        desks = self.list_desks()
+        seed = self.seed + list(desks).index(resource)
+        return desks[resource].list_dispatch_targets(self.dispatch_count, seed)
 
     def create_cluster_spec(self) -> ClusterSpec:
         return replace(
@@ -101,6 +111,7 @@ class Scenario(ClusterSettings, frozen=True):
             check_event(field_event, layout)
         for node_event in self.node_events:
             check_node_event(node_event, node_count)
+        check_resources(self.resources, len(feeders))
         check_limit_events(self.limit_events, layout)
 
 
@@ -138,7 +149,13 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         else event
         for event in scenario.events
     )
+    if any("interval_s" in each for each in table.get("resources", ())):
+        raise InputError(f"{path}: a resource posts at the interval_s of [desk], and has none")
     desk = desk.read_targets_file(path.parent)
+    scenario = replace(
+        scenario,
+        resources=tuple(each.read_targets_file(path.parent) for each in scenario.resources),
+    )
     if "target_validity_s" not in table.get("timing", {}) and desk.lets_targets_lapse(timing):
         validity_s = max(timing.target_validity_s, VALID_INTERVAL_COUNT * desk.interval_s)
         timing = replace(timing, target_validity_s=validity_s)

@@ -79,6 +79,7 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     node_count: int
     dispatch_count: int
     on_target_count: int
+    resource_on_target_counts: dict[str, int] = msgspec.field(default_factory=dict)
     off_target_reason_counts: dict[str, int] = msgspec.field(default_factory=dict)
     missed_deadline_count: int
     unforced_lapse_count: int
@@ -185,6 +186,9 @@ def summarise_run(
         node_count=records.node_count,
         dispatch_count=records.dispatch_count,
         on_target_count=sum(score.on_target for score in scores),
+        resource_on_target_counts={
+            name: sum(score.on_target for score in own) for name, own in result.other_scores.items()
+        },
         off_target_reason_counts=dict(
             Counter(reason for score in scores for reason in score.off_target_reasons)
         ),

@@ -3,20 +3,23 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated, Any, Final, Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict
 
-from cellvpp.api.schemas import TargetMw
+from cellvpp.api.schemas import ResourceName, StoredMwh, TargetMw
 from cellvpp.deployment.cluster_file import Table
 from cellvpp.errors import InputError
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.options import ALL_OTHERS, TableOptions
 from cellvpp.grid.series.readings import MIN_UNIX_TIME_S, SeriesFile
-from cellvpp.protocol.schedule import MAX_SCHEDULE_HORIZON_S, MIN_BLOCK_DURATION_S
+from cellvpp.protocol.resources import MAX_RESOURCE_COUNT
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, MAX_SCHEDULE_HORIZON_S, MIN_BLOCK_DURATION_S
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Seconds
 from cellvpp.simulator.regulation_signal import generate_regulation_signal
@@ -52,6 +55,7 @@ class ScenarioBlock(Target, frozen=True, kw_only=True):
     duration_s: Annotated[float, msgspec.Meta(ge=MIN_BLOCK_DURATION_S)] = MIN_BLOCK_DURATION_S
     ramp_s: Seconds = 0.0
     cancel_at_s: Seconds | None = None
+    minimum_stored_mwh: StoredMwh | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -74,6 +78,7 @@ class DeskTable(Table, frozen=True):
     targets_file: str | None = None  # `load_scenario` moves its rows into `targets`
     regulation_mw: TargetMw = 0.0  # the amplitude of a generated signal, added to every target
     blocks: tuple[ScenarioBlock, ...] = ()  # a change among the targets is added to them
+    minimum_stored_mwh: StoredMwh = 0.0
 
     def __post_init__(self) -> None:
         if self.targets and self.targets_file:
@@ -109,7 +114,7 @@ class DeskTable(Table, frozen=True):
             )
         return targets
 
-    def read_targets_file(self, directory: Path) -> "DeskTable":
+    def read_targets_file(self, directory: Path) -> Self:
         """Return this table with the rows of `targets_file`, if it has one, as its `targets`."""
         if self.targets_file is None:
             return self
@@ -117,9 +122,32 @@ class DeskTable(Table, frozen=True):
         file = read_series(path, (), _OPTIONS, quantities=_QUANTITIES, is_relative=True)
         try:
             targets = msgspec.convert(_list_target_rows(file), tuple[Target, ...])
-            return DeskTable(self.interval_s, targets, None, self.regulation_mw, self.blocks)
+            fields: dict[str, Any] = asdict(self) | {"targets": targets, "targets_file": None}
+            return type(self)(**fields)
         except (msgspec.ValidationError, InputError) as error:
             raise InputError(f"{path}: {error}") from error
+
+
+class ResourceTable(DeskTable, frozen=True, kw_only=True):
+    """A resource and its own desk. `Scenario.list_desks` sets its `interval_s`."""
+
+    name: ResourceName
+    feeders: Annotated[tuple[int, ...], msgspec.Meta(min_length=1)]
+
+
+def check_resources(resources: Sequence[ResourceTable], feeder_count: int) -> None:
+    """Raise `InputError` unless `resources` are disjoint, and leave the desk a feeder."""
+    names = [DEFAULT_RESOURCE, *(each.name for each in resources)]
+    feeder_ids = [feeder for each in resources for feeder in each.feeders]
+    if len(set(names)) < len(names) or len(resources) > MAX_RESOURCE_COUNT:
+        raise InputError(
+            f"resources need at most {MAX_RESOURCE_COUNT} distinct names, other than {names[0]!r}"
+        )
+    if len(set(feeder_ids)) < len(feeder_ids) or not set(feeder_ids) < set(range(feeder_count)):
+        raise InputError(
+            f"resources need distinct feeders from 0 to {feeder_count - 1}, "
+            "and must leave at least one to [desk]"
+        )
 
 
 def _list_target_rows(file: SeriesFile) -> list[dict[str, float]]:

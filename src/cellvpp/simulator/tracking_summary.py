@@ -75,7 +75,7 @@ class TrackingSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def summarise_tracking(records: RunRecords) -> TrackingSummary:
-    intervals, home_count = list_true_intervals(records), records.home_count
+    intervals, home_count = list_true_intervals(records), records.resource_home_count
     end_errors_w = np.abs([interval.tracking.true_w - interval.target_w for interval in intervals])
     step_errors_w = np.array([interval.errors_w for interval in intervals])
     responses = list_step_responses(intervals, records.interval_s, home_count)
@@ -111,7 +111,7 @@ def _score_reports(records: RunRecords) -> ReportAccuracy:
     outcomes = list_outcomes(records)
     run_lengths = [len(period) for period in list_inaccurate_periods(outcomes)]
     tolerances_mw = [
-        compute_tolerance_w(item.report.target_mw * 1e6, records.home_count) / 1e6
+        compute_tolerance_w(item.report.target_mw * 1e6, records.resource_home_count) / 1e6
         for item in outcomes
     ]
 

@@ -48,6 +48,7 @@ class ResourceStore:
         self._proposed_sequence, self._request_numbers = 0, itertools.count(1)
         self.dispatchers: dict[str, ResourceDispatcher] = {}  # by name
         self.shard_dispatchers: list[list[ResourceDispatcher]] = []  # by shard id
+        self._changes: dict[str, tuple[SetResource | DeleteResource, list[Respond]]] = {}  # by id
         self.changing_name: str | None = None
         self._replace_dispatchers(self._list_names())
 
@@ -62,45 +63,55 @@ class ResourceStore:
         return Refusal("not_found", f"there is no resource named {name!r}")
 
     def handle_request(self, request: ResourceRequest, respond: Respond) -> None:
-        """The router repeats a change that arrives while another is open."""
         if isinstance(request, ListResources):
             self._context.answer_confirmed_read(respond, self._describe_resources)
         elif isinstance(request, GetResource):
             self._context.answer_confirmed_read(respond, partial(self._describe, request.name))
-        elif self.changing_name is None:
-            self._advance_change(request, respond)
+        elif len(self._changes) < MAX_RESOURCE_COUNT:  # the router repeats it until it is answered
+            self._changes.setdefault(request.request_id, (request, []))[1].append(respond)
+            if self.changing_name is None:
+                self._advance_change()
 
-    def _advance_change(self, request: SetResource | DeleteResource, respond: Respond) -> None:
-        """Validate `request`, and commit it once no plan of its feeders is open."""
+    def _advance_change(self) -> None:
+        """Validate the oldest request, and commit it once no plan of its feeders is open."""
+        if not self._changes:
+            return
+        request, callers = next(iter(self._changes.values()))
         context, names = self._context, (request.name, DEFAULT_RESOURCE)
         sequencers = [
             self.dispatchers[each].sequencer for each in names if each in self.dispatchers
         ]
 
-        def answer() -> None:
+        def answer(refusal: Refusal | None) -> None:
             is_set = isinstance(request, SetResource)
-            respond(self._describe(request.name) if is_set else self._describe_resources())
+            view = refusal or (
+                self._describe(request.name) if is_set else self._describe_resources()
+            )
+            for respond in callers:
+                respond(view)
+            del self._changes[request.request_id]
+            self.changing_name = None
+            self._advance_change()
 
         def finish_change() -> None:
-            self.changing_name = None
             self._schedules.reload_schedule(request.name)
             self._replace_dispatchers(names)
-            answer()
+            answer(None)
 
         result = self._create_change(request)
         is_open = isinstance(result, ResourceChange)
-        self.changing_name = request.name if is_open else None
+        self.changing_name = request.name
         for sequencer in sequencers:
             was_paused, sequencer.is_paused = sequencer.is_paused, is_open
             if was_paused != is_open:
                 sequencer.start_next()
         if not isinstance(result, ResourceChange):
             # A deposed head must not answer for its successor.
-            context.confirm_leadership(partial(respond, result) if result else answer)
+            context.confirm_leadership(lambda: None if context.is_closed else answer(result))
         elif all(sequencer.is_idle for sequencer in sequencers):
             context.commit(result, finish_change)
         else:
-            context.call_later(_IDLE_POLL_S, partial(self._advance_change, request, respond))
+            context.call_later(_IDLE_POLL_S, self._advance_change)
 
     def _create_change(
         self, request: SetResource | DeleteResource

@@ -244,7 +244,7 @@ class ShardGateway:
             if lease_id > frame.lease_id or not each.is_replaced_by(frame)
         } | {frame.lease_id: dispatch}
         self._send(dispatch.node_id, acknowledgement)
-        self._homes.audit.dispatches.record_confirmation(frame)
+        self._homes.audit.record_confirmation(frame)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
         frame, lease_id = dispatch.frame, dispatch.frame.lease_id

@@ -1,6 +1,6 @@
 """What a fleet is built from."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from cellvpp.envelopes.planning import Planning
@@ -27,6 +27,7 @@ class FleetSettings:
     field: FieldSettings = IDEAL_FIELD
     events: Sequence[FieldEvent] = ()
     limit_events: Sequence[OperatorLimitEvent] = ()  # only the audit knows of them
+    resources: Mapping[str, Sequence[int]] | None = None  # feeder ids; likewise
     interval_s: float = 4.0  # between the desk's scheduled posts
     duration_s: float | None = None  # if set, the last interval also records the cell summaries
     physics_step_s: float = 0.5

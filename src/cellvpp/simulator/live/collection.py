@@ -22,6 +22,7 @@ from cellvpp.deployment.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.errors import InputError
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.runtime.records import RecordReader, list_record_names
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports
@@ -55,7 +56,8 @@ def collect_records(
         origin_s=origin_s,
         interval_s=scenario.desk.interval_s,
         dispatch_count=scenario.dispatch_count,
-        desk=entries[DeskRecord],
+        desk=[post for post in entries[DeskRecord] if post.resource == DEFAULT_RESOURCE],
+        other_desks=[post for post in entries[DeskRecord] if post.resource != DEFAULT_RESOURCE],
         stored_reports=entries[StoredReports][0].reports if entries[StoredReports] else None,
         field=read_field_records(directories, origin_s),
         headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),

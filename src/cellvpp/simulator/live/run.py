@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.simulator.live.cluster import LiveCluster, launch_cluster
 from cellvpp.simulator.live.collection import collect_records, wait_for_summaries
-from cellvpp.simulator.live.desk import Desk
+from cellvpp.simulator.live.desk import Desk, define_resources
 from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.playback import Playback
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
@@ -37,6 +37,7 @@ async def run_live(
     launch_s = time.monotonic()
     failures = []
     async with launch_cluster(plan, data_directory, report_progress) as cluster:
+        await define_resources(cluster.client, plan.scenario)
         playback = Playback(cluster, report_progress)
         startup_s = time.monotonic() - launch_s + playback.origin_s - cluster.clock.read_s()
         desk = Desk(cluster.client, cluster.writer, on_dispatch)

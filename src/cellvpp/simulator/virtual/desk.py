@@ -59,8 +59,11 @@ def send_hedged_request(
 class VirtualDesk:
     """Each of `observers` gets the record of every post as it completes."""
 
-    def __init__(self, cluster: VirtualCluster, client_id: str = "desk") -> None:
-        self._cluster = cluster
+    def __init__(
+        self, cluster: VirtualCluster, client_id: str = "desk", resource: str = DEFAULT_RESOURCE
+    ) -> None:
+        self._cluster, self.resource = cluster, resource
+        self._table = cluster.scenario.list_desks()[resource]
         self._client_id = client_id
         self.requests: list[PostTarget] = []
         self.records: list[DeskRecord] = []
@@ -72,8 +75,8 @@ class VirtualDesk:
 
     def schedule_targets(self) -> None:
         cluster = self._cluster
-        targets = cluster.scenario.list_dispatch_targets()
-        if cluster.scenario.desk.blocks:
+        targets = cluster.scenario.list_dispatch_targets(self.resource)
+        if self._table.blocks or self._table.minimum_stored_mwh:
             self._schedule_blocks()
         cluster.loop.call_at_each(
             [cluster.origin_s + target.at_s for target in targets],
@@ -82,6 +85,7 @@ class VirtualDesk:
 
     def post_target(self, index: int, target: Target) -> None:
         request = self._cluster.create_target(target.power_mw, self._client_id)
+        request = replace(request, resource=self.resource)
         if target.is_absolute:
             request = replace(request, export_change_mw=None, net_export_mw=target.power_mw)
         self.send_target(index, request)
@@ -97,9 +101,7 @@ class VirtualDesk:
     def _schedule_blocks(self) -> None:
         cluster, loop = self._cluster, self._cluster.loop
         step_s = cluster.scenario.timing.dispatch_interval_s
-        schedule = self._schedule = DeskSchedule(
-            cluster.scenario.desk.blocks, cluster.origin_s, step_s
-        )
+        schedule = self._schedule = DeskSchedule(self._table.blocks, cluster.origin_s, step_s)
         origin = cluster.read_wall_clock() + timedelta(seconds=cluster.origin_s - loop.now_s)
 
         def record_answer(block: ScenarioBlock | None, view: ScheduleView) -> None:
@@ -110,14 +112,19 @@ class VirtualDesk:
             else:
                 schedule.set_s = loop.now_s - cluster.origin_s
 
-        create_request = partial(SetSchedule, DEFAULT_RESOURCE, schedule.list_blocks(origin))
+        create_request = partial(
+            SetSchedule,
+            self.resource,
+            schedule.list_blocks(origin),
+            minimum_stored_mwh=self._table.minimum_stored_mwh,
+        )
         self._change_schedule(create_request, "set", partial(record_answer, None))
         for block in schedule.blocks:
             if block.cancel_at_s:
                 loop.call_at(
                     cluster.origin_s + block.cancel_at_s,
                     self._change_schedule,
-                    *(partial(CancelBlock, DEFAULT_RESOURCE), f"cancel-{block.at_s}"),
+                    *(partial(CancelBlock, self.resource), f"cancel-{block.at_s}"),
                     partial(record_answer, block),
                 )
 
@@ -140,7 +147,7 @@ class VirtualDesk:
                 on_answer(msgspec.json.decode(response, type=ScheduleView))
 
         send_hedged_request(
-            self._cluster, GetSchedule(DEFAULT_RESOURCE), partial(handle_response, True)
+            self._cluster, GetSchedule(self.resource), partial(handle_response, True)
         )
 
     def _record_response(
@@ -152,6 +159,7 @@ class VirtualDesk:
             completed_s=self._cluster.loop.now_s,
             target_mw=request.export_change_mw or request.net_export_mw or 0.0,
             is_absolute=request.net_export_mw is not None,
+            resource=self.resource,
         )
         if isinstance(response, Refusal):
             record = replace(record, error=f"{response.reason}: {response.message}")

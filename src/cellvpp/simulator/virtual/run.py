@@ -12,10 +12,12 @@ from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES
+from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.sharding import choose_shard_count
-from cellvpp.protocol.requests import ListReports
+from cellvpp.protocol.requests import ListReports, Refusal, SetResource
+from cellvpp.protocol.resources import ResourceView
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.fleet.settings import FleetSettings
@@ -38,14 +40,24 @@ class VirtualRun:
     def __init__(self, cluster: VirtualCluster) -> None:
         self.cluster = cluster
         self.desk = VirtualDesk(cluster)
+        self.other_desks = [
+            VirtualDesk(cluster, resource=each.name) for each in cluster.scenario.resources
+        ]
         self.faults = FaultPlayer(cluster)
         self.models = ModelPlayer(cluster)
         cluster.wait_until_ready()
+        for each in cluster.scenario.resources:
+            view = cluster.send_request(
+                SetResource(each.name, each.feeders, 0, each.name), ResourceView
+            )
+            if isinstance(view, Refusal):
+                raise InputError(f"resource {each.name!r}: {view.message}")
         cluster.start_scenario()
         self._limit_players = [
             LimitPlayer(cluster, event) for event in cluster.scenario.limit_events
         ]
-        self.desk.schedule_targets()
+        for desk in (self.desk, *self.other_desks):
+            desk.schedule_targets()
         self.faults.schedule_events()
         self.models.schedule_events()
 
@@ -56,7 +68,8 @@ class VirtualRun:
             cluster.origin_s + scenario.dispatch_count * scenario.desk.interval_s
         )
         cluster.fleet.run_step(cluster.fleet.machine.record_summaries)
-        cluster.wait_until(lambda: len(self.desk.records) == scenario.dispatch_count, TIMEOUT_S)
+        desks, count = (self.desk, *self.other_desks), scenario.dispatch_count
+        cluster.wait_until(lambda: all(len(each.records) == count for each in desks), TIMEOUT_S)
         field = cluster.environment.field_records.copy()
         headroom = cluster.environment.headroom_records.copy()
         self.faults.end_faults()
@@ -69,6 +82,7 @@ class VirtualRun:
             interval_s=scenario.desk.interval_s,
             dispatch_count=scenario.dispatch_count,
             desk=self.desk.records,
+            other_desks=[post for desk in self.other_desks for post in desk.records],
             stored_reports=self._read_stored_reports(),
             field=field,
             headroom=headroom,
@@ -86,15 +100,18 @@ class VirtualRun:
     def _read_stored_reports(self) -> list[Report] | None:
         """Return None if the cluster stays unavailable."""
         reports: list[Report] = []
-        cursor, failure_count = None, 0
+        cursor, failure_count, resources = None, 0, list(self.cluster.scenario.list_desks())
         while failure_count < _READ_ATTEMPT_COUNT:
-            page = self.cluster.send_request(ListReports(cursor=cursor), ReportPage)
+            query = ListReports(cursor=cursor, resource=resources[0])
+            page = self.cluster.send_request(query, ReportPage)
             if not isinstance(page, ReportPage):
                 failure_count += 1
                 self.cluster.run_for(TIMEOUT_S)
                 continue
             reports += page.dispatches
             if (cursor := page.next_cursor) is None:
+                del resources[0]
+            if not resources:
                 return reports
         return None
 

@@ -159,7 +159,7 @@ def _list_tracking_posts(
             reachable_minimum_w=tracking.reachable_minimum_w + uncontrollable_w.get(index, 0),
         )
         feasible_w = compute_feasible_w(interval._replace(tracking=tracking))
-        tolerance_w = compute_tolerance_w(feasible_w, records.home_count)
+        tolerance_w = compute_tolerance_w(feasible_w, records.resource_home_count)
         if not is_ideal_field:
             tolerance_w = max(_REALISTIC_ERROR_FRACTION * abs(feasible_w), MINIMUM_CHARGING_W)
         if abs(tracking.true_w - feasible_w) <= tolerance_w:
@@ -183,7 +183,7 @@ def _is_normal(records: RunRecords, post: DeskRecord, score: IntervalScore) -> b
     return (
         post.report is not None
         and has_timely_report(post)
-        and not describe_inaccuracy(post.report, score.true_mw or 0.0, records.home_count)
+        and not describe_inaccuracy(post.report, score.true_mw or 0.0, records.resource_home_count)
         and not any(
             lapses.unforced_count and lapses.time_s // records.interval_s == post.index
             for lapses in records.list_field_records(Lapses)

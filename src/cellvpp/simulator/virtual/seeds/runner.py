@@ -30,6 +30,7 @@ from cellvpp.simulator.virtual.seeds.default_changes import schedule_default_cha
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
 from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
 from cellvpp.simulator.virtual.seeds.model_changes import find_unfinished_changes
+from cellvpp.simulator.virtual.seeds.resources import add_resource
 from cellvpp.simulator.virtual.seeds.scenarios import draw_basic_trial, draw_trial
 
 _PHYSICS_STEP_S = 1.0
@@ -48,6 +49,7 @@ def run_seed(
     is_basic: bool = False,
     has_reserve: bool = True,
     has_blocks: bool = False,
+    has_resources: bool = False,
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
     trial = draw_basic_trial(seed) if is_basic else draw_trial(seed)
@@ -57,6 +59,8 @@ def run_seed(
         scenario = replace(scenario, planning=planning)
     if has_blocks:
         scenario = add_block(scenario, repair_at_s)
+    if has_resources:
+        scenario = add_resource(scenario, repair_at_s)
     try:
         cluster = VirtualCluster(
             scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count, not is_basic
@@ -83,7 +87,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     injector = FaultInjector(run, repair_at_s)
     GatewayFaultInjector(cluster).schedule_faults(repair_at_s)
     schedule_default_changes(cluster, repair_at_s)
-    for desk in (run.desk, injector.second_desk):
+    for desk in (run.desk, injector.second_desk, *run.other_desks):
         desk.observers.append(shortfall_checker.check_report)
     pending_leases = PendingLeaseMonitor(cluster)
     run.desk.observers.append(pending_leases.record_post)
@@ -108,6 +112,11 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
             pending_leases.uncontrollable_w,
         ),
         *find_unfinished_changes(run),
+        *(
+            f"the last post for resource {name} has no report: {scores[-1].error}"
+            for name, scores in result.other_scores.items()
+            if scores[-1].error
+        ),
     ]
 
 

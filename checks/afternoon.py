@@ -1,0 +1,147 @@
+"""Runs `examples/afternoon.py` on real processes through a failover, and checks true power.
+
+python -m checks.afternoon [--field realistic]
+
+The example uses only the public client. This check compares each stored report with the true change
+of its resource, which the simulated field records. It takes about 4 minutes.
+"""
+
+import argparse
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from cellvpp.audit.false_report import describe_inaccuracy
+from cellvpp.audit.records import FieldRecord, StepSample
+from cellvpp.audit.true_power import compute_tolerance_w, select_step_w
+from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.records import RecordReader
+from checks.harness.live_cluster import LiveCluster
+from checks.model_changes.renamed_feeder import start_cluster
+
+EXAMPLE = Path(__file__).parents[1] / "examples" / "afternoon.py"
+FEEDERS = {"north": [0, 2, 4], "south": [1, 3, 5]}  # as the example defines them
+AFTERNOON_S, FAILOVER_S, EVENING_S = 120.0, 42.0, 40.0
+SAMPLE_LEAD_S = 0.05  # before the next target
+MIN_ON_TARGET_FRACTIONS = {"ideal": 0.9, "realistic": 0.5}
+MAX_INACCURATE_COUNT = 1  # of each resource's reports
+MAX_ENERGY_ERROR = {"ideal": 0.01, "realistic": 0.03}
+
+
+def create_scenario(field):
+    return {
+        "grid": {"homes": 12_000, "cells": 60, "feeders": 6},
+        "field": {"model": field, "battery_state_of_charge": 0.6},
+        "start_time": "15:00",
+        "duration_s": 3600,
+        # For the field's records only. The example defines them in the cluster.
+        "resources": [{"name": name, "feeders": feeders} for name, feeders in FEEDERS.items()],
+    }
+
+
+def read_true_changes(cluster, resource):
+    """Return a function from Unix times to the resource's true change in MW."""
+    directory = get_host_directory(cluster.operator, "field").records
+    steps = defaultdict(list)
+    for time_s, record in RecordReader(directory, "gateway-0", FieldRecord).read_new():
+        if isinstance(record, StepSample):
+            steps[record.shard].append((time_s, select_step_w(record, resource)[0] / 1e6))
+    shards = [np.array(rows).T for rows in steps.values()]
+    return lambda times_s: sum(
+        changes_mw[step_times_s.searchsorted(times_s) - 1] for step_times_s, changes_mw in shards
+    )
+
+
+def play_afternoon(cluster):
+    command = [sys.executable, EXAMPLE, cluster.operator.path, "--duration-s", str(AFTERNOON_S)]
+    with subprocess.Popen(command) as trader:
+        time.sleep(FAILOVER_S)
+        head = cluster.get_status().dispatcher_head
+        cluster.kill_hosts(f"host-{head}")
+        print(f"killed the dispatcher's head, node {head}", flush=True)
+    if trader.returncode:
+        raise RuntimeError(f"the example exited with {trader.returncode}")
+    time.sleep(EVENING_S)
+
+
+def check_resource(cluster, resource, field):
+    """Yield a description of each check, and whether it has passed."""
+
+    async def read_resource(client):
+        reports = [each async for each in client.iterate_reports(resource=resource)]
+        return (await client.get_resource(resource)).home_count, reports
+
+    home_count, reports = cluster.call_api(read_resource)
+    measure_mw = read_true_changes(cluster, resource)
+    starts_s = np.array([each.issued_at.timestamp() for each in reports])
+    yield f"longest gap {np.diff(starts_s).max():.1f} s", np.diff(starts_s).max() < 20
+    ends_s = np.minimum(starts_s[:-1] + 4, starts_s[1:])
+    intervals = [
+        each
+        for each in zip(reports, starts_s, ends_s, strict=False)
+        if each[0].final_mw is not None
+    ]
+    whole = [
+        (report, measure_mw(end_s - SAMPLE_LEAD_S))
+        for report, start_s, end_s in intervals
+        if end_s > start_s + 3.5
+    ]
+    errors = [text for each in whole if (text := describe_inaccuracy(*each, home_count))]
+    yield (
+        f"{len(errors)} of {len(whole)} reports inaccurate {errors}",
+        len(errors) <= MAX_INACCURATE_COUNT,
+    )
+    limited = [each for each in whole if each[0].shortfall_by_cause_mw.reserve > 0]
+    is_met = [
+        abs(true_mw - report.target_mw)
+        <= compute_tolerance_w(1e6 * report.target_mw, home_count) / 1e6
+        for report, true_mw in whole
+        if not report.shortfall_by_cause_mw.reserve
+    ]
+    yield (
+        f"{sum(is_met)} of {len(is_met)} intervals on target",
+        np.mean(is_met) >= MIN_ON_TARGET_FRACTIONS[field],
+    )
+    final_mws = sum(report.final_mw * (end_s - start_s) for report, start_s, end_s in intervals)
+    true_mws = sum(
+        measure_mw(np.arange(start_s, end_s, 0.02)).sum() * 0.02 for _, start_s, end_s in intervals
+    )
+    error = final_mws / true_mws - 1
+    yield (
+        f"final energy differs from the true one by {error:+.2%}",
+        abs(error) <= MAX_ENERGY_ERROR[field],
+    )
+    if resource == "south":
+        battery_mw = [report.planned_by_kind_mw.battery for report, _ in limited]
+        yield (
+            f"{len(limited)} reports limited by the reserve",
+            len(limited) >= 3 and max(battery_mw) < 0.2 * reports[0].target_mw,
+        )
+        last, true_mw = whole[-1]
+        yield (
+            f"the evening block delivers {true_mw:.3f} of {last.target_mw:.3f} MW",
+            last.is_scheduled and true_mw > 0.95 * last.target_mw > 0,
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--field", choices=list(MAX_ENERGY_ERROR), default="ideal")
+    field, failure_count = parser.parse_args().field, 0
+    with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as cluster:
+        start_cluster(cluster, create_scenario(field))
+        play_afternoon(cluster)
+        for resource in FEEDERS:
+            for detail, has_passed in check_resource(cluster, resource, field):
+                print("pass" if has_passed else "FAIL", f"{resource}: {detail}")
+                failure_count += not has_passed
+    sys.exit(bool(failure_count))
+
+
+if __name__ == "__main__":
+    main()
