@@ -27,7 +27,7 @@ the range to 4.03 MW.
 **Open.** A few cut cells, whole feeders and cells that are cut from their feeder still count in full. For 3 of 9 cells that doubt is
 real: a cloud over exactly those cells gives the same report, and a true shortfall of 1.16 MW for the reported 1.25.
 
-**Tests:** `test_weather_of_many_scattered_cells_mostly_cancels_in_the_shortfall`,
+**Tests:** `test_range_and_shortfall_hold_a_cloud_over_many_scattered_cells` ([the pooling is gone](returning-homes.md)),
 `test_cloud_over_the_cut_cells_alone_changes_the_truth_but_not_the_report`.
 **Expected failure:** `test_shortfall_is_accurate_while_cells_are_cut_off`.
 

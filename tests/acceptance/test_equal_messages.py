@@ -1,5 +1,7 @@
 """Where equal messages have different truths, a report holds them all, and little more."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -16,6 +18,7 @@ from tests.acceptance.comparison import (
 
 FAMILIES = {
     "cut-cells": histories.play_cut_cells,
+    "cut-cells-upward": partial(histories.play_cut_cells, 0.3),
     "polled-restarts": histories.play_polled_restarts,
     "lost-acknowledgement": histories.play_lost_acknowledgement,
     "partitioned-shard": histories.play_partitioned_shard,
@@ -33,6 +36,7 @@ def parametrize_families(names=FAMILIES):
     [
         pytest.param("cut-cells", (0, 1), "true_baseline_mw", id="weather-in-the-baseline"),
         pytest.param("cut-cells", (0, 1), "true_shortfall_mw", id="weather-in-the-shortfall"),
+        pytest.param("cut-cells-upward", (0, 1), "true_overshoot_mw", id="weather-in-the-offset"),
         pytest.param("cut-cells", (0, 2), "true_mw", id="reboot-or-lost-link"),
         pytest.param("polled-restarts", (0, 2), "true_mw", id="polled-reboot-or-lost-link"),
         pytest.param("lost-acknowledgement", (0, 1), "true_mw", id="lost-acknowledgement"),

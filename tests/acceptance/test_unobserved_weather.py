@@ -54,8 +54,11 @@ def test_absolute_target_allows_for_a_cloud_after_a_long_cut(monkeypatch, link):
     assert 0.7 * report.shortfall_mw < error_mw <= report.shortfall_mw
 
 
-def test_weather_of_many_scattered_cells_mostly_cancels_in_the_shortfall():
+def test_range_and_shortfall_hold_a_cloud_over_many_scattered_cells(monkeypatch):
+    cut, cloud = CutCells(at_s=4, cells=100), CloudEdge(at_s=50, solar_systems=1, ramp_s=0)
+    confine_clouds(monkeypatch, cut)
     grid = GridSpec(homes=6000, cells=200, feeders=4)
-    score, report = play_events(Target(0, -3), 56, CutCells(at_s=4, cells=100), grid=grid)
-    assert score.true_shortfall_mw <= report.shortfall_mw < 0.5 * abs(report.fallback_mw)
+    score, report = play_events(Target(0, -3), 56, cut, cloud, grid=grid)
+    assert 0.85 * report.shortfall_mw < score.true_shortfall_mw <= report.shortfall_mw
     assert report.expected_range_mw[0] < score.true_mw < report.expected_range_mw[1]
+    assert report.expected_range_mw[1] >= report.expected_mw - report.fallback_mw

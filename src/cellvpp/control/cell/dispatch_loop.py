@@ -328,6 +328,10 @@ class DispatchLoop:
         if self.active and not self.tracker.is_learning:
             self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
         self.active, active.started_s = active, self._context.now_s
+        record = self._offering.record
+        record.returns.record_interval(
+            self.scope.cells & (record.observer_counts > 0), active.end_s
+        )
         self._send_commands(active, command)
 
     def _create_revision(

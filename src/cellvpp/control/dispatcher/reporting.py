@@ -44,7 +44,8 @@ def build_report(
     expected_w = round(float(estimate.expected_w)) + pending_w
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
     direct_w = round(float(estimate.delivered_w))
-    is_exact = not market.find_metered_feeders().any()
+    # A shard that learns sends no baseline while its meters are unusable, as when homes return.
+    is_exact = not (market.find_metered_feeders().any() or estimate.error_w.any())
     if not is_exact and pending_w * target_w < 0:
         direct_w += pending_w
     else:  # an exact field's power stays between 0 and its setpoints
@@ -57,9 +58,14 @@ def build_report(
     affected_feeders = market.region.feeder_ids[unavailable_count > 0]
 
     # Corrections for unreachable homes are due at known times, and exact devices follow at once.
-    pending_w -= sorted([0, pending_w, plan.offset_w - final.offset_w])[1] * is_exact
+    pending_w -= (timed_w := sorted([0, pending_w, plan.offset_w - final.offset_w])[1] * is_exact)
     prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
     doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
+    if timed_w:  # a newer target may end the interval before they are due
+        present = sum_rows(market.offers.compute_forecast(context.now_s, np.array([context.now_s])))
+        excess_w = estimate.delivered_w + polled_w - expected_w
+        present_w = np.append(excess_w + present.high_w, -excess_w - present.low_w)
+        np.maximum(doubts.change_w, present_w, out=doubts.change_w)
     discounts_w, direct_discounts_w = compute_discounts_w(
         expected_w, np.array([doubts.target_w, doubts.direct_w]), market.home_count
     )

@@ -359,6 +359,7 @@ class OfferTable:
             common_weather=zeros + 1,
             is_common=zeros == 0,
             may_have_rebooted=zeros != 0,
+            is_awaiting_lease=zeros != 0,
         )
         lapsed = _replace_lapse(leased, fallback_w, zeros)._replace(
             lapse_low_w=-lapsed_w[DOWN],
@@ -419,6 +420,7 @@ class OfferTable:
             common_weather=zeros + 1,
             is_common=zeros == 0,
             may_have_rebooted=zeros != 0,
+            is_awaiting_lease=zeros != 0,
         )
         return holders, fractions.sum(axis=1)
 

@@ -42,6 +42,9 @@ class Holders(NamedTuple):
     common_weather: Float64Array  # the fraction of the weather's range that is common doubt
     is_common: BoolArray  # it became unreachable together with many others
     may_have_rebooted: BoolArray  # which ends a lease at once
+    is_awaiting_lease: (
+        BoolArray  # it has asked for a lease, which the next grant or round may bring
+    )
 
 
 class _Durations(NamedTuple):
@@ -128,6 +131,8 @@ def _add_forecasts(
                     end_s - expiry_s, durations
                 )
                 forecast.fallback_w[row, step] += low_w
+                if holders.is_awaiting_lease[index]:
+                    low_w = high_w = 0.0
                 forecast.expired_w[row, step] += lapse_w * (
                     time_s >= expiry_s + durations.baseline_memory_s
                 )

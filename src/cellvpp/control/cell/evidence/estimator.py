@@ -15,10 +15,8 @@ from cellvpp.market.offers import (
     UP,
     Offers,
     compute_baseline_range_w,
-    sum_by_parent,
     sum_spans,
 )
-from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
 from cellvpp.numerics.vectorisation import get_span
@@ -164,7 +162,6 @@ class HomeEstimator:
         is_independent = (settled_s > 0) & (settled_s < record.compute_status_delay_s())
         holders.is_common[is_independent & holders.may_have_rebooted] = False
         estimate = estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
-        self._pool_weather(estimate, holders, end_s)
         # A load moves the baseline of a lapsed home, but not the export that its default limits.
         is_limited = (holders.lapse_change_w < 0) & (holders.common_weather < 1)
         is_limited &= holders.is_common & holders.may_have_rebooted
@@ -237,23 +234,6 @@ class HomeEstimator:
         change_w[:, 0] -= offers.fallback_w
         offers.pending_lapse_w[:] = change_w[:, :-1]
 
-    def _pool_weather(self, estimate: Estimate, holders: Holders, end_s: float) -> None:
-        """Count the weather of unobserved cells on observed feeders as mostly independent.
-
-        By the rule of succession, 1 / (1 + n) of it is common if n cells of the feeder are
-        observed.
-        """
-        cell_start, is_observed = self._record.cell_start, self._record.observer_counts > 0
-        counts = sum_by_parent(is_observed.astype(np.int64), cell_start).repeat(np.diff(cell_start))
-        if not (is_pooled := ~is_observed & (counts > 0)).any():
-            return
-        holders = holders._replace(common_weather=np.zeros_like(holders.common_weather))
-        timing_w = estimate_holders(holders, len(counts), self._timing, end_s).common_w
-        span_w = (estimate.common_w - timing_w) * (is_pooled * counts / (1 + counts))[:, None]
-        total_w = span_w.sum(axis=0)
-        combined_w = combine_spans_w((span_w**2).sum(axis=0), total_w)
-        estimate.common_w[:] -= span_w * (1 - combined_w / total_w.clip(1))
-
     def _find_recent(self, now_s: float) -> BoolArray:
         """Mark the homes whose baseline may still differ from their default."""
         expiry_s = self._record.evidence.leases.latest_expiry_s
@@ -276,6 +256,11 @@ class HomeEstimator:
         return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
         if len(polled := np.flatnonzero(self._is_polled[homes])):
             return_s[polled] = timing.predict_polls_s(telemetry.fetched_s[homes[polled]], now_s)
+        is_deferred = record.returns.due_s[homes] > -np.inf
+        is_lapsed = (status == LAPSED) | (telemetry.status[homes] == LAPSED)
+        is_awaiting = (status == LAPSED) & ~is_offering & ~self._is_polled[homes]
+        is_awaiting &= ~(record.series.is_failing[homes] | is_deferred)
+        return_s[is_deferred] = record.returns.due_s[homes[is_deferred]]
         leased_w, default_w = record.weather.estimate_powers_w(evidence, homes, cells)
         holders = Holders(
             rows=cells,
@@ -292,11 +277,12 @@ class HomeEstimator:
             ),
             expected_expiry_s=leases.expected_expiry_s[homes],
             latest_expiry_s=leases.latest_expiry_s[homes],
-            return_s=np.where((status == LAPSED) | is_reachable[homes], return_s, np.inf),
+            return_s=np.where(is_lapsed | is_reachable[homes], return_s, np.inf),
             # The rule of succession: the chance of weather that none of its neighbours has.
             common_weather=1 / (1 + online_counts[cells]),
             is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
             may_have_rebooted=status == OFFLINE,
+            is_awaiting_lease=is_awaiting,
         )
         return holders, np.where(record.has_reading[homes], default_w, np.nan)
 

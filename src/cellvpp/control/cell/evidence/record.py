@@ -8,6 +8,7 @@ from cellvpp.control.cell.evidence import arrays
 from cellvpp.control.cell.evidence.lease_series import LeaseSeries
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.restarts import RestartEvents
+from cellvpp.control.cell.evidence.returns import ReturnDeferral
 from cellvpp.control.cell.evidence.weather import Weather
 from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -55,6 +56,9 @@ class EvidenceRecord:
         self.means = (*self.weather.means, self.default_export_w)
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
         self.series = LeaseSeries(telemetry, model.register.is_polled, context.timing.renewal_s)
+        self.returns = ReturnDeferral(
+            context, telemetry, model.register.is_polled, self.evidence.leases
+        )
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )

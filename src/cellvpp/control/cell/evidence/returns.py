@@ -1,0 +1,59 @@
+"""Defers the first leases of homes that return from an outage into the next interval.
+
+Invariant: no round ends a material lapse within an interval whose report counts those homes as
+offline. So a range need not allow for their return throughout an outage, and plans know its time.
+A deferred home stays on its default, which the ledger always charges.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from cellvpp.control.cell.evidence.arrays import Leases
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.host.context import HeadContext
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, is_material_change
+from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
+
+# After the interval's end. Its last correction, and the forecast's next step, precede the return.
+_DELAY_S: Final = 1.5 * CORRECTION_PERIOD_S
+
+
+class ReturnDeferral:
+    """`due_s` (homes,) is the time of each deferred lease, and -inf for the other homes."""
+
+    def __init__(
+        self, context: HeadContext, telemetry: TelemetryStore, is_polled: BoolArray, leases: Leases
+    ) -> None:
+        self._context, self._telemetry, self._leases = context, telemetry, leases
+        self._is_direct = ~is_polled
+        # `_offline_until_s` ends the newest interval whose report counts a home as offline.
+        self.due_s, self._offline_until_s = np.full((2, len(is_polled)), -np.inf)
+
+    def record_interval(self, is_observed: BoolArray, end_s: float) -> None:
+        """Call this before a dispatch's first outcome, with its cells that have an online home.
+
+        The range of any other cell allows for a cloud that ends the whole lapse, as a return does.
+        """
+        is_offline = self._telemetry.status == OFFLINE
+        self._offline_until_s[is_offline & self._telemetry.expand_to_homes(is_observed)] = end_s
+
+    def defer_leases(self, defaults_w: Int32Array, request_round: Callable[[], None]) -> BoolArray:
+        """Mark the homes that a round omits. It includes any whose default it lowers."""
+        context, telemetry, now_s = self._context, self._telemetry, self._context.now_s
+        homes = np.flatnonzero(self._is_direct & (telemetry.status == LAPSED))
+        # A home whose round trip is as long as a lease keeps going offline, and is no return.
+        homes = homes[telemetry.reading_age_ms[homes] < 500 * context.timing.envelope_lease_s]
+        lapsed_s = now_s - self._leases.latest_expiry_s[homes]
+        homes = homes[(lapsed_s > 0) & (lapsed_s < context.timing.baseline_memory_s)]
+        homes = homes[(self._offline_until_s[homes] > now_s) & (self.due_s[homes] < now_s)]
+        lapse_w = int(self._leases.lapse_range_w[:, homes].sum(axis=1).max())
+        if is_material_change(lapse_w, 0, len(self.due_s)):
+            self.due_s[homes] = due_s = self._offline_until_s[homes].max() + _DELAY_S
+            context.call_later(due_s - now_s + 1e-6, request_round)
+        homes = np.flatnonzero(self.due_s > -np.inf)
+        is_lowered = (defaults_w[:, homes] < telemetry.default_w[:, homes]).any(axis=0)
+        self.due_s[homes[is_lowered | (self.due_s[homes] <= now_s)]] = -np.inf
+        return np.asarray(self.due_s > now_s)

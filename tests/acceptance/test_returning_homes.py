@@ -1,0 +1,83 @@
+"""Reports hold, and the plant does not pass its target, when lapsed homes get leases again."""
+
+import numpy as np
+import pytest
+
+from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
+from cellvpp.deployment.settings import ClusterTable
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes
+from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.field_events import CutCells, FieldLink, RebootDevices
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.node_events import PauseNode
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+from checks.acceptance.measures import compute_series
+from tests.acceptance.histories import GRID, create_scenario, get_time_s
+
+SHORT_LEASES = Timing(lease_extension_s=0)
+
+
+def play_scenario(scenario, physics_step_s=0.5):
+    return VirtualRun(VirtualCluster(scenario, physics_step_s=physics_step_s)).play_to_end()
+
+
+@pytest.mark.parametrize("duration_s", [50.6, 51.3])
+def test_plant_offsets_no_lapse_of_homes_that_await_their_leases_after_a_pause(duration_s):
+    pause = PauseNode(at_s=4.3, duration_s=duration_s, node="all")
+    scenario = create_scenario({0: 0.2}, 64, pause, cluster=ClusterTable(nodes=3))
+    records = play_scenario(scenario, physics_step_s=0.1)
+    change_w = np.concatenate([interval.change_w for interval in list_true_intervals(records)])
+    assert change_w.min() < -2e6
+    assert change_w.max() < 0.2e6 + compute_tolerance_w(0.2e6, GRID.homes)
+    series = compute_series(records)
+    assert series["covered"][series["has_report"]].all()
+    assert series["on_target"][-1]
+
+
+@pytest.mark.parametrize("return_s", [28.1, 29.5, 31])
+def test_range_holds_as_homes_return_whose_lapses_the_plant_could_not_offset(return_s):
+    event = FieldLink(at_s=0.5, duration_s=return_s - 0.5, offline=0.7)
+    records = play_scenario(create_scenario({0: -0.2}, 48, event, timing=SHORT_LEASES))
+    before, series = compute_series(records, 24, 28), compute_series(records, from_s=20)
+    assert before["true_overshoot_mw"] > 0.5
+    assert before["range_high_mw"] < 0.5 * before["true_mw"]
+    assert series["covered"].all()
+    assert series["on_target"][-1]
+
+
+def test_range_holds_as_restarted_homes_return_to_slow_devices():
+    scenario = create_scenario(
+        {0: -0.6},
+        104,
+        RebootDevices(at_s=20, duration_s=68, devices=2700),
+        grid=GridSpec(homes=9000, cells=45, feeders=6),
+        field=FieldSettings(model="realistic", battery_state_of_charge=0.6),
+    )
+    assert compute_series(play_scenario(scenario), from_s=80)["covered"].all()
+
+
+def test_returning_homes_get_their_leases_within_two_intervals_of_their_telemetry():
+    event, leased_s = FieldLink(at_s=0.5, duration_s=24, offline=0.7), {}
+    cluster = VirtualCluster(create_scenario({0: -0.2}, 40, event, timing=SHORT_LEASES))
+    run, deliver_packet = VirtualRun(cluster), cluster.network.deliver_packet
+
+    def record_round(packet):
+        frame, time_s = packet.message, get_time_s(cluster)
+        if isinstance(frame, Envelopes) and time_s > 20 and NO_LEASE not in frame.export_limit_w:
+            leased_s.setdefault(frame.shard, time_s)
+        deliver_packet(packet)
+
+    cluster.network.deliver_packet = record_round
+    run.play_to_end()
+    assert len(leased_s) == len(cluster.topology.shards)
+    assert max(leased_s.values()) < 24.5 + SHORT_LEASES.renewal_s + 5.6
+
+
+def test_range_holds_the_setpoints_in_force_before_a_correction_that_is_due_later():
+    """The plan counts a cut-off cell's possible setpoints, which expire within the interval."""
+    scenario = create_scenario({0: 0.1, 8: -9, 12: -0.5}, 28, CutCells(at_s=8, cells=3))
+    for post in play_scenario(scenario).desk[3:]:
+        low_mw, high_mw = post.report.expected_range_mw
+        assert low_mw <= post.report.confirmed_mw + post.report.fallback_mw <= high_mw
