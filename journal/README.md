@@ -61,7 +61,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Capacity over a horizon, recovery energy, and chargers below 6 A](battery-endurance.md)
 - [Extrapolating a cloud's ramp](cloud-ramps.md)
 - [Infeasible targets while capacity moves](moving-capacity.md)
-- [Reports while all solar is curtailed](saturated-curtailment.md)
+- [Solar whose curtailment a cloud ends](saturated-curtailment.md)
 - [False reports on small plants, and after failovers](small-plants.md)
 - [Wrong plans and reports in the dispatcher and feeder tiers](dispatcher-reports.md)
 - [Reports that the meters contradicted](report-mismatch.md)

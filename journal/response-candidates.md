@@ -53,3 +53,12 @@ The range had one standard deviation of the candidates, and the error was three.
 With the regulation signal on 9,000 homes, the mean width goes from 140 to 197 MW in the first minute, and from 62 to
 64 MW after 200 s. The prediction is unchanged, so that report still understates its shortfall. The test that expects
 an error under 0.1 MW from 8 s failed until the probe [became a step](tracking-after-faults.md).
+
+The cause was the filters' noise, which was relative to the change that a kind had made. Early in a step that is near zero, so a misfit of a few kW chose two or three
+candidates. The noise is now relative to the command. In 18 runs of 1,800 homes with a first large step:
+
+| option | largest error after the step, kW: usual devices; twice as slow | as a part of the range's side |
+| --- | --- | --- |
+| noise relative to the change | 230; 449 | 0.55; 1.22 |
+| that, with 1.5 times the spread | the same | 0.53; 0.92 |
+| **noise relative to the command** | 66; 155 | 0.41; 0.47 |

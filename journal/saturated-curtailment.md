@@ -1,24 +1,31 @@
-# Reports while all solar is curtailed
+# Solar whose curtailment a cloud ends
 
 ## Problem
 
-The live promise check saw five reports of six outside their range, at an infeasible target under a moving cloud. The
-prediction assumed that a command stays achieved. An inverter at zero curtails its whole baseline, however, so its change
-shrinks with the sunlight, seconds before the meters' residual shows that.
+The response is linear in the commands, but an inverter at zero curtails only its baseline. Under an arriving cloud, the meters show less curtailment than was commanded.
+The observer took that for a residual of 7 MW in a shard of 35, and for a gain of 0.6. Both stayed after the commands had followed the offers down, so the law believed
+that it would pass its share, and discharged the batteries against the target. The report subtracted the same power twice, less a fitted overlap.
 
-## Decision
+## Choice
 
-The prediction follows the baseline's slope from the newest reading to the end of the interval. Its weight rises from 0 to 1
-as the command goes from half to all of the offered solar, so ordinary tracking is unchanged. Falling sunlight moves
-`expected_mw`. Rising sunlight needs new setpoints first, so it only widens the range. The threshold of one half is assumed, and
-no other option was tried.
+Each reading clips the past and present solar commands to each cell's *floor*: its offer, scaled by its metered solar baseline. The residual then stays within 0.1 MW, and the gain at 0.99. New
+commands avoid the cells that have lost their sun. Only the fall after the newest reading is extrapolated, for the inverters that are at zero.
 
-Realistic `town` in virtual time, 40 intervals, one run each:
+The realistic town or 6,000 homes in virtual time, one run each, in MW for 30,000 homes. The cloud leaves a fifth of the sun.
 
-| cloud | range contains the true power | mean width, MW |
-| --- | --- | --- |
-| 16,000 systems in 30 s, seed 3 | 80% to 97.5% | 6.1 to 9.3 |
-| 8,000 systems in 20 s, seed 8, not tuned on | 90% to 95% | 6.1 to 7.9 |
+| target | cloud: part of the homes, ramp | true power 36 s after the onset, before | after | inaccurate reports under the cloud, before | after |
+| --- | --- | --- | --- | --- | --- |
+| infeasible | 53%, 30 s; seed 3 | -44.0 | -51.3 | 2 | 0 |
+| infeasible | 53%, 30 s; seed 4 | -43.5 | -48.6 | 2 | 1 |
+| infeasible | 27%, 20 s | -71.4 | -74.6 | 1 | 1 |
+| -75 | 30%, 15 s | -65.5 | -67.5 | 1 | 1 |
+| -50 | 53%, 30 s | -44.4 | -47.3 | 1 | 0 |
+| -25 | 60%, 30 s | -25.2 | -25.1 | 1 | 0 |
 
-The largest error in the first row fell from 10.8 to 5.6 MW. The slope is late at both ends of a ramp, so the goal of 99% is
-still missed here.
+The remaining ones are the first cloud's first report with a reading of it. A new fall may triple in the range, which is what the second report needed.
+
+## Failed
+
+- **Extrapolating each cell's own fall,** or giving the shard's fall to the cells that were already falling. A cloud is a front: each cell falls for 10 s, and then others do. Reports were 9 to 11 MW off.
+- **Commands at exactly the floor** lost 0.5% of an infeasible target to the noise of the meters. They may exceed it by the inverters' own error.
+- **The square of the curtailed fraction as the expected part at zero** put `expected_mw` 2 MW of 25 short at a moderate target. It now gives only the range.

@@ -35,7 +35,9 @@ last overstatements of `delivered_mw`, which are in a new cluster's first report
 | deep curtailment under cloud, least fraction of the truth | 1 | 0 at first, then 0.39 | over 0.45 |
 | three large steps on slow links, mean error | | 0.43 MW | no discount |
 
-The shortfall already has the bound, so `delivered_mw` stays an estimate with its smaller discount, `Estimate.error_w`.
+So `delivered_mw` has a smaller discount, `Estimate.error_w`. A breakdown of the doubt showed two separate causes. On slow links it is the scatter of the residuals, which
+the truth seldom follows. In the overstated reports it was the candidate responses' disagreement: -2.0 MW for a true -0.6 in a new cluster, and up to 17% after a first large step.
+That part now counts in full. One standard deviation of it would have kept a new cluster's first reports above 0.45 of the truth, but only for devices of about the typical speed.
 
 ## Failed
 

@@ -1,7 +1,9 @@
 """Reports compared with the true power of every interval, where they are known to be wrong."""
 
 import numpy as np
+import pytest
 
+from cellvpp.audit.false_report import list_outcomes
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CloudEdge, CutCells
@@ -34,7 +36,22 @@ def test_expected_power_is_accurate_in_deep_curtailment_under_a_cloud():
     true_mw = np.array([score.true_mw for score in scores])
     errors = abs(true_mw / [report.expected_mw for report in reports] - 1)
     assert np.median(errors[4:]) <= 0.1
-    assert (np.array([report.delivered_mw for report in reports]) / true_mw).min() >= 0.45
+    assert ([report.expected_mw for report in reports] / true_mw).min() >= 0.45
+    # The first two reports precede the readings that show the response.
+    assert ([report.delivered_mw for report in reports] / true_mw)[2:].min() >= 0.45
+
+
+@pytest.mark.parametrize("response_time_factor", [1, 2])
+def test_delivered_power_is_not_overstated_while_the_response_is_learnt(response_time_factor):
+    scenario = Scenario(
+        grid=GridSpec(homes=1800, cells=9, feeders=3),
+        duration_s=40,
+        field=FieldSettings("realistic", response_time_factor=response_time_factor),
+        desk=DeskTable(targets=(Target(0, -0.3), Target(20, -3))),
+    )
+    outcomes = list_outcomes(VirtualRun(VirtualCluster(scenario)).play_to_end())
+    assert [each.inaccuracy for each in outcomes] == [None] * 10
+    assert outcomes[-1].report.delivered_mw <= 0.6 * outcomes[-1].true_mw
 
 
 def test_zero_target_meters_no_change():

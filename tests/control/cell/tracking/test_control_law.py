@@ -26,4 +26,4 @@ def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
         reading = ShardReading(
             now_s + 1, total_w, zeros, zeros + HOME_COUNT, zeros, change_w, change_w, total_w
         )
-        observer.record_reading(reading, np.array([True]), 0.0, HOME_COUNT)
+        observer.record_reading(reading, np.array([True]), 0.0, HOME_COUNT, np.array([-np.inf]))

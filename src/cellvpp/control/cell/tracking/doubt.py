@@ -1,12 +1,11 @@
 """The doubt about reachable homes that does not come from the learnt response. Rows are cells."""
 
-import math
 from typing import Final
 
 import numpy as np
 
 from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
-from cellvpp.numerics.arrays import BATTERY, SOLAR, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BATTERY, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
 
 _SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
@@ -25,24 +24,6 @@ def add_saturation(
     spans_w = np.minimum(exposed_w, _APPLIANCE_W * device_counts)
     estimate.saturation_w2[:] += (spans_w**2 / device_counts.clip(1)).sum(axis=1)
     estimate.bias_w[:] += _SATURATION_BIAS * exposed_w.sum(axis=1)[:, None]
-
-
-def compute_stopped_fraction(band_w: Float64Array, available_w: Int64Array) -> float:
-    """Return the part of the solar whose change follows the weather, because it is at zero.
-
-    Inverters start to reach zero once half of the offered solar is curtailed.
-    """
-    usage = -float(band_w[:, SOLAR].sum()) / max(int(available_w[:, DOWN, SOLAR].sum()), 1)
-    return min(max(2 * usage - 1, 0), 1)
-
-
-def compute_solar_loss_w(curtailed_w: float, fall_w: float) -> float:
-    """Return the part of `curtailed_w` that ends if the stopped inverters' sun falls by `fall_w`.
-
-    A cloud scales the power, so `fall_w`, which extrapolates a slope, is the initial rate of an
-    exponential decay: loss = curtailed * (1 - exp(-fall / curtailed)).
-    """
-    return -curtailed_w * math.expm1(-max(fall_w, 0) / curtailed_w) if curtailed_w > 0 else 0.0
 
 
 def compute_battery_loss_w(

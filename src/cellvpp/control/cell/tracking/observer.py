@@ -7,6 +7,7 @@ feedback never acts on power that is only delayed.
 """
 
 from collections import deque
+from copy import copy
 from math import hypot
 from typing import Final, NamedTuple
 
@@ -29,7 +30,7 @@ _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all of
 # The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
 _WHITENING: Final = 0.8
 _HOME_NOISE_W: Final = 10.0  # of one home's reading from one second to the next; independent
-_RELATIVE_NOISE: Final = 0.005  # of a kind's change, by which no candidate fits the true response
+_RELATIVE_NOISE: Final = 0.005  # of a kind's command, by which no candidate fits the true response
 _GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error, so a gain follows in five readings
 _SMALL_CHANGE_HOME_W: Final = 30.0  # a smaller change says little about the response
 _HOME_ERROR_W: Final = 150.0  # independent; a meter's 2% and an inverter's 5% of 5 kW, uniform
@@ -52,12 +53,22 @@ class PlantObserver:
         self._previous: tuple[ShardReading, BoolArray, float] | None = None
 
     def record_reading(
-        self, reading: ShardReading, is_usable: BoolArray, age_s: float, offering_count: int
+        self,
+        reading: ShardReading,
+        is_usable: BoolArray,
+        age_s: float,
+        offering_count: int,
+        solar_floors_w: Float64Array,
     ) -> None:
-        """Update the response and the residual from the cells in `is_usable`."""
+        """Update the response and the residual from the cells in `is_usable`.
+
+        The part of a command below `solar_floors_w` is no error of either.
+        """
+        previous_commands = copy(self.commands)
+        self.commands.clip_solar(solar_floors_w)
         has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
         if has_kinds.any():
-            self._learn_response(reading, has_kinds, age_s)
+            self._learn_response(reading, has_kinds, age_s, previous_commands)
         self._previous = reading, has_kinds, age_s
         scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
         regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_usable)
@@ -127,20 +138,13 @@ class PlantObserver:
         kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
         return kind_w
 
-    def predict_reading_w(self) -> Float64Array:
-        """Return each kind's change that the response predicts for the newest usable reading."""
-        regressors_w = self._samples[-1].regressors_w if self._samples else 0.0
-        kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
-        return kind_w
-
     def compute_bias_w(
         self, time_s: float, offering_count: int, plant_home_count: int
     ) -> Float64Array:
         """Return how far the true change at `time_s` may be above and below the prediction."""
-        model, kind_w = self.model, self.predict_kinds_w(time_s)
         residuals_w = self._compute_residuals_w()[-_BIAS_SAMPLE_COUNT:]
         deviation_count = 1.0
-        if kind_w[SOLAR] <= -1:
+        if self.predict_kinds_w(time_s)[SOLAR] <= -1:
             # No meter shows a curtailed inverter's error. Margins add over shards, so this is the
             # shard's part of the quantile of the whole plant's error.
             deviation_count = max(NORMAL_QUANTILE * (offering_count / plant_home_count) ** 0.5, 1)
@@ -148,16 +152,26 @@ class PlantObserver:
             np.ptp(residuals_w) if len(residuals_w) else 0,
             deviation_count * _HOME_ERROR_W * offering_count**0.5,
         )
-        regressors_w = self._compute_regressors_w(time_s)
-        # The residual cannot correct the part of the response that follows the newest reading.
-        unobserved_w = regressors_w - (self._samples[-1].regressors_w if self._samples else 0)
-        errors_w = model.compute_deviations_w(regressors_w) + model.compute_spreads_w(unobserved_w)
-        # Whatever its response, a kind stays between its lowest and its highest command.
+        errors_w = self.model.compute_deviations_w(self._compute_regressors_w(time_s))
+        errors_w += self._compute_spreads_w(time_s)
+        errors_w = self._clip_errors_w(errors_w, time_s)
+        return np.asarray(HOME_TOLERANCE_W * offering_count + np.hypot(errors_w, hypot(*margins_w)))
+
+    def compute_spread_w(self, time_s: float) -> Float64Array:
+        """Return the part of `compute_bias_w` from a response whose timing is not learnt yet."""
+        return self._clip_errors_w(self._compute_spreads_w(time_s), time_s)
+
+    def _compute_spreads_w(self, time_s: float) -> Float64Array:
+        """The residual cannot correct the part of the response that follows the newest reading."""
+        read_w = self._samples[-1].regressors_w if self._samples else 0
+        return self.model.compute_spreads_w(self._compute_regressors_w(time_s) - read_w)
+
+    def _clip_errors_w(self, errors_w: Float64Array, time_s: float) -> Float64Array:
+        """Sum `errors_w` (kinds,), up and down. No kind leaves the range of its commands."""
         commands_w = self.commands.sum_steps_w().cumsum(axis=0)
-        low_w = np.maximum(-errors_w, commands_w.min(axis=0, initial=0) - kind_w)
-        high_w = np.minimum(errors_w, commands_w.max(axis=0, initial=0) - kind_w)
-        bias_w = HOME_TOLERANCE_W * offering_count
-        return np.array([bias_w + hypot(end_w.sum(), *margins_w) for end_w in (high_w, low_w)])
+        ends_w = np.array([commands_w.max(axis=0, initial=0), commands_w.min(axis=0, initial=0)])
+        room_w = np.abs(ends_w - self.predict_kinds_w(time_s))
+        return np.asarray(np.minimum(errors_w, room_w).sum(axis=1))
 
     def _compute_residuals_w(self) -> Float64Array:
         values = self.model.values
@@ -179,16 +193,21 @@ class PlantObserver:
         late_w = self._compute_regressors_w(time_s + error_s, age_s)
         return (late_w - self._compute_regressors_w(time_s - error_s, age_s)) / 2
 
-    def _learn_response(self, reading: ShardReading, cells: BoolArray, age_s: float) -> None:
-        terms = [(1.0, reading, age_s)]
+    def _learn_response(
+        self,
+        reading: ShardReading,
+        cells: BoolArray,
+        age_s: float,
+        previous_commands: CommandHistory,
+    ) -> None:
+        regressors_w, measured_w = np.zeros_like(self.model.values), np.zeros(KIND_COUNT)
         if self._previous and (cells & self._previous[1]).any():
             previous, previous_cells, previous_age_s = self._previous
             cells = cells & previous_cells
-            terms.append((-_WHITENING, previous, previous_age_s))
-        regressors_w, measured_w = np.zeros_like(self.model.values), np.zeros(KIND_COUNT)
-        for weight, term, term_age_s in terms:
-            regressors_w += weight * self._compute_regressors_w(term.time_s, term_age_s, cells)
-            measured_w += weight * term.kind_change_w[cells].sum(axis=0)
+            ages_s = previous.time_s - previous_commands.sent_s
+            weights = compute_knot_weights(ages_s, self.model.link_delay_s, previous_age_s)
+            regressors_w -= _WHITENING * previous_commands.sum_steps_w(cells).T @ weights
+            measured_w -= _WHITENING * previous.kind_change_w[cells].sum(axis=0)
         change_w = reading.kind_change_w[cells].sum(axis=0)
         home_count = reading.home_count[cells].sum()
         # Whitening hides a lasting error, which shows that devices have stopped or resumed.
@@ -197,6 +216,7 @@ class PlantObserver:
         scale_w = np.abs(predicted_w) + _SMALL_CHANGE_HOME_W * home_count
         errors = (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
         self.model.widen_gains(_GAIN_ADAPTATION * errors * np.abs(predicted_w) / scale_w)
-        noise_w = _RELATIVE_NOISE * scale_w + _HOME_NOISE_W * home_count**0.5
+        pending_w = np.abs(level_w.sum(axis=1) * self.model.gains - predicted_w)
+        noise_w = _RELATIVE_NOISE * (scale_w + pending_w) + _HOME_NOISE_W * home_count**0.5
         noise_w += np.abs(self._compute_timing_errors_w(reading.time_s, age_s).sum(axis=1))
-        self.model.update_values(regressors_w, measured_w, noise_w)
+        self.model.update_values(regressors_w + level_w, measured_w + change_w, noise_w)

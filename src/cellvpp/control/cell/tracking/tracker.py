@@ -41,11 +41,12 @@ from cellvpp.control.cell.tracking.readings import (
     find_usable_cells,
     merge_readings,
 )
+from cellvpp.control.cell.tracking.solar_floors import SolarFloors
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import DOWN, UP, Offers, scale_battery_offers, split_by_side, sum_spans
+from cellvpp.market.offers import DOWN, Offers, scale_battery_offers, split_by_side, sum_spans
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
@@ -96,6 +97,7 @@ class Tracker:
         self._trend = BaselineTrend(home_counts)
         self._limit_steps = LimitSteps(scope.mask_homes(self._is_direct), context.timing.renewal_s)
         self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
+        self._floors = SolarFloors(len(home_counts))
         self._memory = TrackerMemory(
             context, log, scope, self.observer, self._law, offering.compliance
         )
@@ -321,36 +323,26 @@ class Tracker:
         observer, offers = self.observer, self._offers
         home_count = int(offers.leased_home_count.sum())
         weights = answers.reachable_count / max(home_count, 1)
-        present_w = observer.predict_bands_w(self._context.now_s)
-        stopped = doubt.compute_stopped_fraction(
-            present_w / observer.model.gains, offers.available_w
+        sun_w = self._trend.predict_solar_step_w(end_s)
+        trend_w = self._trend.compute_errors_w(end_s)
+        observer.commands.clip_solar(self._floors.compute_floors_w())
+        band_w = observer.predict_bands_w(end_s)
+        # `sun_w` omits the ramp's acceleration. A fall that is this new can also triple.
+        lowest_w = min(sun_w, self._trend.predict_step_w(end_s)) - trend_w[DOWN]
+        lowest_w -= 2 * min(trend_w[DOWN], max(-sun_w, 0))
+        loss_w, largest_loss_w = self._floors.predict_losses_w(
+            band_w[:, SOLAR].sum(), observer.model.gains[SOLAR], sun_w, lowest_w
         )
-        residual_w = observer.compute_residual_w(self._context.now_s)
-        read_w = observer.predict_reading_w()[SOLAR]
-        curtailed_w = -(read_w + residual_w)
-        fall_w = -stopped * self._trend.predict_solar_step_w(end_s)
-        loss_w = doubt.compute_solar_loss_w(curtailed_w, fall_w)
-        # Commands follow the falling offers, which releases curtailment that the cloud has already
-        # ended (the residual) or will end (the loss). That power must not be subtracted twice.
-        release_w = max(observer.predict_kinds_w(end_s)[SOLAR] - read_w, 0)
-        overlap_w = min(release_w, loss_w + stopped * max(residual_w, 0))
-        delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
-        delivered_w += weights * (residual_w + loss_w - overlap_w)
+        weather_w = np.array([largest_loss_w - loss_w, loss_w])  # the ramp may also end
+        delivered_w = band_w.sum(axis=1) * fractions
+        delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + loss_w)
         plant_home_count = self.terms.home_count or int(
             self._context.topology.layout.home_start[-1]
         )
-        bias_w = observer.compute_bias_w(end_s, home_count, plant_home_count)
-        # A ramp may also end early. A cloud can end no more curtailment than remains.
-        trend_w = self._trend.compute_errors_w(end_s)
-        weather_w = stopped * trend_w[::-1]
-        # `fall_w` omits the ramp's acceleration.
-        weather_w[UP] += max(-stopped * self._trend.predict_step_w(end_s) - max(fall_w, 0), 0)
-        weather_w[UP] = doubt.compute_solar_loss_w(curtailed_w - loss_w, weather_w[UP])
-        weather_w[DOWN] = max(weather_w[DOWN], loss_w, -fall_w)
-        home_w = doubt.MAX_FREQUENT_BIAS_W / plant_home_count
-        drift_w = np.outer(weights, trend_w[::-1] if follows_baseline else weather_w)
-        sun_w, band_w = self._trend.predict_solar_step_w(end_s), observer.commands.band_w
-        bias_w = np.hypot(bias_w, doubt.compute_battery_loss_w(band_w, offers.available_w, sun_w))
+        bias_w = np.hypot(
+            observer.compute_bias_w(end_s, home_count, plant_home_count),
+            doubt.compute_battery_loss_w(observer.commands.band_w, offers.available_w, sun_w),
+        )
         bias_w = np.outer(weights, bias_w + weather_w)
         bias_w += split_by_side(self._unexplained_w * fractions)
         is_measured = any(sample.answer_count for sample in self._answer_samples.values())
@@ -360,10 +352,11 @@ class Tracker:
             bias_w += split_by_side(late_w - delivered_w)
         estimate.delivered_w[:] = delivered_w
         estimate.bias_w[:] += bias_w
-        error_w = np.minimum(bias_w.sum(axis=0), home_w * self._scope.home_count)
-        estimate.error_w[:] = (
-            np.outer(self._scope.cells, error_w) / self._scope.cells.sum() + drift_w
-        )
+        error_w = weather_w + observer.compute_spread_w(end_s)
+        error_w += doubt.MAX_FREQUENT_BIAS_W * self._scope.home_count / plant_home_count
+        error_w = np.minimum(bias_w.sum(axis=0), error_w)
+        estimate.error_w[:] = np.outer(self._scope.cells, error_w) / self._scope.cells.sum()
+        estimate.error_w[:] += np.outer(weights, trend_w[::-1]) * follows_baseline
         estimate.trend_w[:] = np.outer(weights, trend_w)
 
     def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
@@ -435,6 +428,9 @@ class Tracker:
 
     def _compute_command(self, share_w: float, addressed: BoolArray, times: FrameTimes) -> Command:
         available_w = self.get_available_w(addressed)
+        if self.is_learning:
+            solar_w, floors_w = available_w[:, DOWN, SOLAR], self._floors.compute_floors_w()
+            solar_w[:] = np.minimum(solar_w, -(1 + _SOLAR_MARGIN) * floors_w)
         ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
         kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
         commands = self._law.compute_commands(
@@ -464,6 +460,7 @@ class Tracker:
         self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )
+        self._floors.record_reading(reading, is_usable)
         if not is_usable.any():
             return
         age_s = self.observer.model.link_delay_s
@@ -471,7 +468,8 @@ class Tracker:
         has_age = reading.age_s < np.where(self._has_polled_homes, MAX_LINK_DELAY_S, np.inf)
         if (cells := is_usable & has_age).any():
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
-        self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
+        floors_w, offering_count = self._floors.compute_floors_w(), int(offering_counts.sum())
+        self.observer.record_reading(reading, is_usable, age_s, offering_count, floors_w)
         round_trip_s = self.observer.model.link_delay_s + age_s
         steps_w = self._limit_steps.sum_metered_w(now_s, round_trip_s)
         self._trend.record_reading(reading, is_usable, age_s, steps_w)
@@ -530,3 +528,11 @@ class Tracker:
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
         self._totals = self._scope.mask_record(totals)
+        # Meters take a polled home's power for its baseline.
+        table, baseline_w = telemetry.table, offering.flexibility.device_baseline_w
+        power_w = np.where(self._is_direct[table.home], baseline_w, telemetry.measured_w.clip(0))
+        power_w *= offering.is_offering[table.home]
+        solar_w = sum_spans(power_w, table.band_start)[SOLAR::KIND_COUNT]
+        is_reduced = offering.offer_fractions[:, DOWN] < 1  # the devices can do more than that
+        offered_w = np.where(is_reduced, solar_w, self._offers.available_w[:, DOWN, SOLAR])
+        self._floors.record_offers(offered_w, solar_w)
