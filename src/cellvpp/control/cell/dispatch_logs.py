@@ -37,7 +37,7 @@ def remap_log(log: DispatchLog, old_cells: Int32Array, old_homes: Int32Array) ->
         members=None if log.members is None else remap_array(log.members, old_cells),
         shares=log.shares and remap_shares(log.shares, old_cells, old_homes),
         commands=[
-            (_remap_terms(terms, old_cells), remap_array(band_w, old_cells))
+            (_remap_terms(terms, band_w, old_cells), remap_array(band_w, old_cells))
             for terms, band_w in log.commands
         ],
     )
@@ -54,10 +54,19 @@ def _restrict_log(log: DispatchLog, members: BoolArray | None) -> DispatchLog:
     for terms, band_w in log.commands:
         pulse = terms.pulse and terms.pulse._replace(band_w=terms.pulse.band_w * members[:, None])
         kept = terms._replace(addressed=terms.addressed & members, pulse=pulse)
-        commands.append((kept, band_w * members[:, None]))
+        kept_w = band_w * members[:, None]
+        commands.append((_reduce_share(kept, band_w, kept_w), kept_w))
     return replace(log, members=members, commands=commands)
 
 
-def _remap_terms(terms: CommandTerms, old_cells: Int32Array) -> CommandTerms:
+def _remap_terms(terms: CommandTerms, band_w: Int32Array, old_cells: Int32Array) -> CommandTerms:
     pulse = terms.pulse and terms.pulse._replace(band_w=remap_array(terms.pulse.band_w, old_cells))
-    return terms._replace(addressed=remap_array(terms.addressed, old_cells), pulse=pulse)
+    terms = terms._replace(addressed=remap_array(terms.addressed, old_cells), pulse=pulse)
+    return _reduce_share(terms, band_w, remap_array(band_w, old_cells))
+
+
+def _reduce_share(terms: CommandTerms, band_w: Int32Array, kept_w: Int32Array) -> CommandTerms:
+    """Cells that leave keep their setpoints, so a new head must not resume their part elsewhere."""
+    if not (total_w := int(np.abs(band_w).sum())):
+        return terms
+    return terms._replace(share_w=round(terms.share_w * int(np.abs(kept_w).sum()) / total_w))
