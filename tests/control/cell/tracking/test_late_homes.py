@@ -91,7 +91,7 @@ def test_head_that_has_not_measured_the_delay_allows_for_earlier_setpoints():
     assert report.expected_mw == pytest.approx(measure_change_mw(cluster), abs=0.005)
 
 
-@pytest.mark.parametrize(("pulse_fraction", "lowest_mw"), [(0, -0.95), (1, -0.98)])
+@pytest.mark.parametrize(("pulse_fraction", "lowest_mw"), [(0, -0.96), (1, -0.98)])
 def test_steady_target_is_short_while_setpoints_expire_on_slow_links(pulse_fraction, lowest_mw):
     """A home with its own controller counts their validity from a request that it sent earlier."""
     grid = GridSpec(homes=1200, cells=6, feeders=1, ev_chargers=1200)

@@ -65,6 +65,7 @@ from cellvpp.protocol.messages import MeteredBaseline
 
 _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, not slow links
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
+_ONSET_FACTOR: Final = 3.0  # of a trend's error: a cloud's first readings show a third of its slope
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
 
 
@@ -327,9 +328,8 @@ class Tracker:
         trend_w = self._trend.compute_errors_w(end_s)
         observer.commands.clip_solar(self._floors.compute_floors_w())
         band_w = observer.predict_bands_w(end_s)
-        # `sun_w` omits the ramp's acceleration. A fall that is this new can also triple.
-        lowest_w = min(sun_w, self._trend.predict_step_w(end_s)) - trend_w[DOWN]
-        lowest_w -= 2 * min(trend_w[DOWN], max(-sun_w, 0))
+        # `sun_w` omits the ramp's acceleration.
+        lowest_w = min(sun_w, self._trend.predict_step_w(end_s)) - _ONSET_FACTOR * trend_w[DOWN]
         loss_w, largest_loss_w = self._floors.predict_losses_w(
             band_w[:, SOLAR].sum(), observer.model.gains[SOLAR], sun_w, lowest_w
         )
