@@ -13,6 +13,7 @@ Testing describes the seeds and model checks that also cover P1 to P4.
 | Any powers inside the defaults and live envelopes keep every bus within the normal band, with no response from any device | all four | `envelopes/safety/`, `control/cell/leasing/` | `upper_voltages`, `lower_voltages`, `default_voltages`, `measured_voltages`, `field_audit` |
 | A model change activates only once every live envelope and stored default fits the new model | all four | `control/model_change/` | `model_activation` |
 | A CSIP-AUS control is charged for as long as its client can follow it, across a crash of the gateway too | clocks, wall clocks, devices | `gateways/csip_aus/test_controls.py` | `controls_fit_leases`, `clients_are_charged` |
+| A SunSpec inverter reverts by the end of its lease, also after a crash of the gateway | clocks, devices | `gateways/sunspec/test_leases.py` | |
 | **P2.** The live envelopes under a feeder, from all epochs, fit the headroom that was computed for a round that is still live | clocks, devices, disks | `leases/test_ledger.py`, `lease_model/`, `simulator/virtual/test_rules.py` | `published_headroom` |
 | An operator limit binds a reachable home within a renewal period plus its settle time, and then holds while the cluster is down | clocks, devices, disks | `control/limits/` | `limit_bounds_envelopes`, `limit_bounds_true_power`, `limits_are_durable` |
 | A derate binds within one grant lease (the slow one, with polled homes) plus margins, but never goes below the defaults | clocks, devices, disks | `control/test_envelope_loop.py` | `feeder_ratings` |

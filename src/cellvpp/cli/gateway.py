@@ -1,21 +1,26 @@
 """`cellvpp gateway`: gateways for real devices."""
 
+import math
 from contextlib import suppress
-from importlib.util import find_spec
+from pathlib import Path
 from typing import Annotated, Final
 
 import typer
 
 from cellvpp.cli.event_loop import run_until_signal
+from cellvpp.cli.extras import check_extra
 from cellvpp.cli.host_options import HostPath
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.directory import GatewayDirectory
 from cellvpp.gateways.csip_aus.trial import create_test_client
+from cellvpp.gateways.directory import ExternalGatewayDirectory
+from cellvpp.gateways.sunspec.timing import DeviceTiming
 from cellvpp.runtime.process.logs import configure_logging
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 
 DEFAULT_PORT: Final = 8443
+_TIMING: Final = DeviceTiming()
 
 GatewayId = Annotated[int | None, typer.Option("--id", help="Default: the only external gateway.")]
 HttpsPort = Annotated[int, typer.Option(min=1, max=65_535, help="The gateway's HTTPS port.")]
@@ -37,14 +42,46 @@ def serve_csip_aus(
 
     It reads server.pem, ca.pem and clients.csv from DATA_DIR/csip-aus.
     """
-    if find_spec("envoy_schema") is None:
-        raise InputError("this command needs the csip-aus extra: pip install 'cellvpp[csip-aus]'")
+    check_extra("csip-aus", "envoy_schema")
     from cellvpp.gateways.csip_aus.process import serve_gateway
 
     directory = GatewayDirectory(ClusterDirectory(host_path), gateway_id)
     with directory.cluster.lock(directory.peer.name), suppress(KeyboardInterrupt):
         configure_logging(directory.peer.name)
         run_until_signal(serve_gateway(directory, bind_address, port, enterprise_number))
+
+
+@app.command("sunspec")
+def serve_sunspec(
+    host_path: HostPath,
+    gateway_id: GatewayId = None,
+    devices: Annotated[
+        Path | None,
+        typer.Option(help="The table of devices.", show_default="DATA_DIR/sunspec/devices.csv"),
+    ] = None,
+    max_write_delay_s: Annotated[
+        float, typer.Option(min=0.1, max=3, help="The longest time until a device applies a write.")
+    ] = _TIMING.max_write_delay_s,
+    response_s: Annotated[
+        float, typer.Option(min=0, max=600, help="The longest time until power follows a setting.")
+    ] = _TIMING.response_s,
+    read_interval_s: Annotated[
+        float, typer.Option(min=0.2, max=4, help="The time between readings of a device.")
+    ] = _TIMING.read_interval_s,
+) -> None:
+    """Control batteries and solar inverters over SunSpec Modbus TCP until SIGINT or SIGTERM."""
+    check_extra("sunspec", "pymodbus", "sunspec2")
+    from cellvpp.gateways.sunspec.process import serve_gateway
+
+    timing = DeviceTiming(max_write_delay_s, response_s, read_interval_s)
+    if any(map(math.isnan, timing)):
+        raise InputError("--max-write-delay-s, --response-s and --read-interval-s must be numbers")
+    directory = ExternalGatewayDirectory(ClusterDirectory(host_path), gateway_id, "sunspec")
+    with directory.cluster.lock(directory.peer.name), suppress(KeyboardInterrupt):
+        configure_logging(directory.peer.name)
+        run_until_signal(
+            serve_gateway(directory, devices or directory.path / "devices.csv", timing)
+        )
 
 
 @app.command("test-client")

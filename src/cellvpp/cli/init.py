@@ -1,7 +1,7 @@
 """`cellvpp init`: the files of a cluster on several machines."""
 
 from pathlib import Path
-from typing import Annotated, Any, Final
+from typing import Annotated, Any
 
 import typer
 from msgspec.structs import replace
@@ -16,13 +16,16 @@ from cellvpp.deployment.provisioning import (
     initialise_cluster,
     list_host_names,
 )
-from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
+from cellvpp.deployment.settings import (
+    REAL_SETTLE_S,
+    ClusterSettings,
+    get_stated_settle_s,
+    resolve_network,
+)
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import Scenario, find_scenario_file, load_scenario
-
-_REAL_SETTLE_S: Final = 15.0  # that grid codes give a real inverter to follow a lower limit
 
 
 def run_command(
@@ -50,7 +53,7 @@ def run_command(
         raise InputError("pass exactly one of --settings and --scenario")
     table = read_toml_file(settings_path, dict[str, Any])
     if any(host.gateways for host in hosts) and get_stated_settle_s(table) is None:
-        settings = replace(settings, timing=settings.timing.extend_settle_time(_REAL_SETTLE_S))
+        settings = replace(settings, timing=settings.timing.extend_settle_time(REAL_SETTLE_S))
     spec = settings.create_cluster_spec()
     operator = ClusterDirectory(output_directory)
     config = initialise_cluster(operator, spec, hosts)

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated, Final
@@ -11,15 +11,18 @@ import typer
 from msgspec.structs import replace
 
 from cellvpp.cli.event_loop import run_until_signal
+from cellvpp.cli.extras import check_extra
 from cellvpp.cli.network_options import OpenBranches
 from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_options import PortOption, check_port
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.external_homes import list_external_homes
 from cellvpp.deployment.migration import migrate_directory
+from cellvpp.deployment.settings import REAL_SETTLE_S
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_plan import read_field_plan
 from cellvpp.simulator.live.cluster import launch_cluster
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
@@ -52,6 +55,9 @@ def run_command(
     external_homes: Annotated[
         int, typer.Option(min=0, help="Leave this many solar homes to `cellvpp gateway`.")
     ] = 0,
+    sunspec_homes: Annotated[
+        int, typer.Option(min=0, help="Serve this many battery homes over SunSpec Modbus.")
+    ] = 0,
 ) -> None:
     """Run a cluster, a simulated fleet and a scenario's events until SIGINT or SIGTERM.
 
@@ -76,10 +82,9 @@ def run_command(
         base = replace(base, grid=replace(base.grid, open_branches=tuple(open_branch)))
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
-    if external_homes:
-        _check_external_homes(directory, external_homes)
-        polled = base.timing.polled or _TRIAL_LEASE_CLASS
-        base = replace(base, timing=replace(base.timing, polled=polled))
+    base = replace(base, timing=_adapt_timing(base.timing, external_homes, sunspec_homes))
+    if external_count := external_homes or sunspec_homes:
+        _check_external_homes(directory, external_count, has_batteries=sunspec_homes > 0)
     keeps_grid = directory.cluster_file.exists() and not (scenario or preset or network)
     stored = directory.load_index() if keeps_grid else None
     # Without an end, the fleet is audited for as long as it runs.
@@ -88,19 +93,38 @@ def run_command(
         with suppress(KeyboardInterrupt):
             run_until_signal(
                 _serve_cluster(
-                    plan._replace(api_port=port, external_home_count=external_homes), data_dir
+                    plan._replace(
+                        api_port=port,
+                        external_home_count=external_count,
+                        has_external_batteries=sunspec_homes > 0,
+                    ),
+                    data_dir,
                 )
             )
     print_next_step(data_dir, "up", "--data-dir", data_dir)
 
 
-def _check_external_homes(directory: ClusterDirectory, home_count: int) -> None:
+def _adapt_timing(timing: Timing, external_count: int, sunspec_count: int) -> Timing:
+    if external_count and sunspec_count:
+        raise InputError("--external-homes cannot be combined with --sunspec-homes")
+    if sunspec_count:
+        check_extra("sunspec", "pymodbus", "sunspec2")
+        return timing.extend_settle_time(REAL_SETTLE_S)
+    return replace(timing, polled=timing.polled or _TRIAL_LEASE_CLASS) if external_count else timing
+
+
+def _check_external_homes(
+    directory: ClusterDirectory, home_count: int, has_batteries: bool
+) -> None:
     if directory.cluster_file.exists():
         ids = {gateway.id for gateway in directory.load_config().gateways if gateway.is_external}
-        if (stored_count := len(list_external_homes(directory, ids))) != home_count:
+        homes = list_external_homes(directory, ids)
+        stored_count = sum((home.battery_w > 0) == has_batteries for home in homes)
+        if stored_count != home_count:
             raise InputError(
                 f"data directory {directory.path} holds a cluster with {stored_count} external "
-                f"homes, not {home_count}; choose a new directory"
+                f"{'battery homes' if has_batteries else 'homes'}, not {home_count}; "
+                "choose a new directory"
             )
 
 
@@ -123,7 +147,14 @@ def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:
 
 
 async def _serve_cluster(plan: LaunchPlan, data_directory: Path) -> None:
-    async with launch_cluster(plan, data_directory, typer.echo) as cluster:
+    async with (
+        launch_cluster(plan, data_directory, typer.echo) as cluster,
+        AsyncExitStack() as stack,
+    ):
+        if plan.has_external_batteries:
+            from cellvpp.gateways.sunspec.trial import run_trial
+
+            await stack.enter_async_context(run_trial(cluster.directory, typer.echo))
         capacity = await retry_request(cluster.client.get_capacity)
         example = ("--export-change-mw", f"{-abs(capacity.down_mw) / 4:.4g}")
         client_file = data_directory / cluster.directory.client_file.name

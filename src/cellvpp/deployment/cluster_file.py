@@ -63,6 +63,7 @@ class ClusterSpec(Table, frozen=True):
     polled_battery_fraction: float = 0.0  # of the homes with one
     separate_heads: bool = False
     external_home_count: int = 0  # served by an external gateway, beside the simulated fleets
+    has_external_batteries: bool = False  # those homes are direct homes with a battery
 
 
 class FileFormat(msgspec.Struct):

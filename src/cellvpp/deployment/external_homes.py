@@ -7,7 +7,7 @@ import numpy as np
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
-from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
+from cellvpp.grid.model import DIRECT_CLASS, NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.source import GridSource
 from cellvpp.model.bundle import BundleSource
 from cellvpp.model.store import load_record
@@ -17,23 +17,36 @@ class ExternalHome(NamedTuple):
     id: int
     name: str
     solar_w: int
+    battery_w: int
+    battery_wh: int
 
 
 class ExternalHomesGrid:
-    """A grid whose first `home_count` homes with only solar are polled, through `gateway_id`."""
+    """A grid in which `gateway_id` serves the first `home_count` eligible homes.
 
-    def __init__(self, source: GridSource, home_count: int, gateway_id: int) -> None:
+    With `has_batteries`, they are direct homes with a battery. Else they are polled, with solar.
+    """
+
+    def __init__(
+        self, source: GridSource, home_count: int, gateway_id: int, has_batteries: bool = False
+    ) -> None:
         self._source, self._gateway_id = source, gateway_id
+        self._lease_class = DIRECT_CLASS if has_batteries else POLLED_CLASS
         self.layout, self.phase_count = source.layout, source.phase_count
         self.fingerprint = source.fingerprint
         grid = source.build(range(1))
         homes = grid.homes
-        is_eligible = (homes.solar_w > 0) & (homes.battery_w == 0) & (homes.ev_charger_w == 0)
+        is_eligible = (homes.solar_w > 0) & (homes.battery_w == 0)
+        option, devices = "--external-homes", "solar and no other device"
+        if has_batteries:
+            is_eligible = homes.battery_w > 0
+            option, devices = "--sunspec-homes", "a battery and no charger"
+        is_eligible &= homes.ev_charger_w == 0
         self._home_ids = np.asarray(grid.ids.homes)[is_eligible][:home_count]
         if len(self._home_ids) < home_count:
             raise InputError(
-                f"--external-homes {home_count} exceeds the {len(self._home_ids)} homes "
-                "of the first feeder that have solar and no other device"
+                f"{option} {home_count} exceeds the {len(self._home_ids)} homes "
+                f"of the first feeder that have {devices}"
             )
 
     def build(self, feeders: range) -> Grid:
@@ -41,7 +54,7 @@ class ExternalHomesGrid:
         contracts, is_external = grid.get_contracts(), np.isin(grid.ids.homes, self._home_ids)
         gateway, lease_class = contracts.gateway.copy(), contracts.lease_class.copy()
         gateway[gateway == self._gateway_id] = NO_GATEWAY
-        gateway[is_external], lease_class[is_external] = self._gateway_id, POLLED_CLASS
+        gateway[is_external], lease_class[is_external] = self._gateway_id, self._lease_class
         return grid._replace(contracts=contracts._replace(gateway=gateway, lease_class=lease_class))
 
 
@@ -57,6 +70,8 @@ def list_external_homes(directory: ClusterDirectory, gateway_ids: Set[int]) -> l
                     int(grid.ids.homes[home]),
                     grid.get_home_name(home),
                     int(grid.homes.solar_w[home]),
+                    int(grid.homes.battery_w[home]),
+                    int(grid.homes.battery_wh[home]),
                 )
                 for home in np.flatnonzero(is_external).tolist()
             ]

@@ -123,7 +123,9 @@ def create_cluster_config(
     head_sites = _list_head_sites(hosts, shards, gateways)
     placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads, head_sites)
     if spec.external_home_count:
-        source = ExternalHomesGrid(source, spec.external_home_count, len(gateways))
+        source = ExternalHomesGrid(
+            source, spec.external_home_count, len(gateways), spec.has_external_batteries
+        )
         gateways += (GatewayConfig(len(gateways), 0, 0, hosts[0].name, is_external=True),)
     config = ClusterConfig(
         cluster_id=secrets.token_hex(16),

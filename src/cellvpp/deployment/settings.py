@@ -1,7 +1,7 @@
 """The settings file of `cellvpp init`. A scenario has the same tables, and more."""
 
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Final, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -11,6 +11,8 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.timing import Timing
+
+REAL_SETTLE_S: Final = 15.0  # that grid codes give a real inverter to follow a lower limit
 
 
 class ClusterTable(Table, frozen=True):

@@ -88,7 +88,11 @@ async def launch_cluster(
     )
     await compile_kernels(plan.phase_count, directory.logs, report_progress)
     async with AsyncExitStack() as resources:
-        spec = replace(scenario.create_cluster_spec(), external_home_count=plan.external_home_count)
+        spec = replace(
+            scenario.create_cluster_spec(),
+            external_home_count=plan.external_home_count,
+            has_external_batteries=plan.has_external_batteries,
+        )
         config = resources.enter_context(
             prepare_local_cluster(
                 directory,

@@ -35,6 +35,7 @@ class LaunchPlan(NamedTuple):
     api_port: int | None = None
     keeps_grid: bool = False  # the grid is the data directory's, and not the scenario's
     external_home_count: int = 0  # of a new cluster: the homes of an external gateway
+    has_external_batteries: bool = False
 
 
 @contextmanager

@@ -1,0 +1,73 @@
+"""A home's energy counters, and the change series of a shard's homes."""
+
+import math
+import secrets
+from collections import defaultdict
+from typing import Final
+
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, ChangePoint
+
+_POINT_INTERVAL_S: Final = 0.5
+
+
+class ChangeSeries:
+    """Sums the energy of homes that are read at different times, in intervals of fixed length."""
+
+    def __init__(self, start_s: float, delay_s: float) -> None:
+        """Every reading up to a time has arrived `delay_s` after it."""
+        self._first_index, self._delay_s = math.ceil(start_s / _POINT_INTERVAL_S), delay_s
+        # The watt-seconds and the home-seconds, by the index of the interval.
+        self._sums = defaultdict[int, list[float]](lambda: [0.0, 0.0])
+        self._point_count = round(CHANGE_SERIES_S / _POINT_INTERVAL_S)
+
+    def add_power(self, start_s: float, end_s: float, change_w: float) -> None:
+        first_index = max(math.floor(start_s / _POINT_INTERVAL_S), self._first_index)
+        for index in range(first_index, math.ceil(end_s / _POINT_INTERVAL_S)):
+            boundary_s = index * _POINT_INTERVAL_S
+            overlap_s = min(end_s, boundary_s + _POINT_INTERVAL_S) - max(start_s, boundary_s)
+            sums = self._sums[index]
+            sums[0] += change_w * overlap_s
+            sums[1] += overlap_s
+        if len(self._sums) > 4 * self._point_count:  # no head polls
+            self.list_points(end_s)
+
+    def list_points(self, now_s: float) -> list[ChangePoint]:
+        end_index = math.floor((now_s - self._delay_s) / _POINT_INTERVAL_S)
+        self._first_index = max(self._first_index, end_index - self._point_count)
+        for index in [index for index in self._sums if index < self._first_index]:
+            del self._sums[index]
+        points = [ChangePoint(self._first_index * _POINT_INTERVAL_S, 0, 0)]
+        for index in range(self._first_index, end_index):
+            change_ws, home_s = self._sums[index]
+            home_count = round(home_s / _POINT_INTERVAL_S)
+            points.append(
+                ChangePoint((index + 1) * _POINT_INTERVAL_S, round(change_ws), home_count)
+            )
+        return points if len(points) > 1 else []
+
+
+class EnergyCounters:
+    """Integrates a home's readings by the trapezoidal rule."""
+
+    def __init__(self) -> None:
+        self.net_export_ws = self.change_ws = 0.0
+        self.epoch = secrets.randbits(30)
+        self.series: ChangeSeries | None = None  # of its shard
+        self._previous: tuple[float, float, float] | None = None
+
+    def add_reading(self, time_s: float, net_export_w: float, change_w: float) -> None:
+        """An unknown `net_export_w` is NaN, and makes its counter NaN."""
+        if self._previous:
+            previous_s, previous_export_w, previous_change_w = self._previous
+            mean_change_w = (change_w + previous_change_w) / 2
+            self.change_ws += mean_change_w * (time_s - previous_s)
+            self.net_export_ws += (net_export_w + previous_export_w) / 2 * (time_s - previous_s)
+            if self.series:
+                self.series.add_power(previous_s, time_s, mean_change_w)
+        if math.isnan(self.net_export_ws) != math.isnan(net_export_w):
+            self.net_export_ws, self.epoch = 0 * net_export_w, self.epoch + 1
+        self._previous = time_s, net_export_w, change_w
+
+    def mark_gap(self) -> None:
+        if self._previous:
+            self._previous, self.epoch = None, self.epoch + 1
