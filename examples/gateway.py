@@ -20,7 +20,7 @@ import time
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from functools import partial
-from itertools import islice
+from itertools import compress, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -278,6 +278,7 @@ class Register:
             )
             for index, home_id in enumerate(frame["home_ids"])
         ]
+        self.cell_ids = frame["cell_ids"]
         self.lease_classes = frame["lease_class"]
         self.direct_homes = [
             home
@@ -310,8 +311,8 @@ class Shard:
         self._polled_version = None
         self._boot_id = secrets.randbits(63)
         self._newest_envelopes = self._newest_setpoints = (0, 0), 0  # an id and its checksum
-        self._newest_sequence = 0
-        self._pending_reading = None  # the time that it is due, and the call that sends it
+        self._sequences = {}  # by cell id, of its newest dispatch
+        self._pending_readings = {}  # by sequence: the time that it is due, and the call to send it
         self._periodic_reading = None  # its period, and the call that sends it
         self._periodic_sent_s = 0.0
         self._change_series = deque([(read_clock_s(), 0, 0)], CHANGE_POINT_COUNT)
@@ -334,8 +335,9 @@ class Shard:
 
     def send_due_readings(self):
         now_s = read_clock_s()
-        if self._pending_reading and now_s >= self._pending_reading[0]:
-            self._send_pending_reading()
+        for sequence, (due_s, _) in list(self._pending_readings.items()):
+            if now_s >= due_s:
+                self._pending_readings.pop(sequence)[1]()
         if self._periodic_reading and now_s >= self._periodic_sent_s + self._periodic_reading[0]:
             self._periodic_sent_s = now_s
             self._periodic_reading[1]()
@@ -427,12 +429,15 @@ class Shard:
     def _accept_setpoints(self, frame, register, reply):
         lease_id = tuple(frame["lease_id"])
         self._newest_setpoints = max(self._newest_setpoints, (lease_id, frame.get("checksum", 0)))
-        if lease_id[1] > self._newest_sequence:
-            if self._pending_reading:
-                self._send_pending_reading()
-            self._newest_sequence = lease_id[1]
-            send_reading = partial(send_meter_reading, register, reply, lease_id[1])
-            self._pending_reading = read_clock_s() + frame["meter_after_s"], send_reading
+        # Dispatches of different resources address different cells, and run concurrently.
+        sequence, cell_ids = lease_id[1], list(compress(register.cell_ids, frame["addressed"]))
+        previous = {self._sequences.get(cell_id, 0) for cell_id in cell_ids}
+        if sequence > max(previous, default=0) and sequence not in self._pending_readings:
+            for each in previous & self._pending_readings.keys():
+                self._pending_readings.pop(each)[1]()
+            self._sequences |= dict.fromkeys(cell_ids, sequence)
+            send_reading = partial(send_meter_reading, register, reply, sequence)
+            self._pending_readings[sequence] = read_clock_s() + frame["meter_after_s"], send_reading
         changes_w = {home: {} for home in register.homes}
         for (home, kind), change_w in zip(register.devices, frame["change_w"], strict=True):
             changes_w[home][kind] = change_w
@@ -446,10 +451,6 @@ class Shard:
         self._add_change_point()
         confirmed = encode_readings(confirmed_w)
         reply("Acknowledgement", lease_id=lease_id, is_final=True, confirmed_w=confirmed)
-
-    def _send_pending_reading(self):
-        (_, send_reading), self._pending_reading = self._pending_reading, None
-        send_reading()
 
 
 def send_meter_reading(register, reply, sequence):

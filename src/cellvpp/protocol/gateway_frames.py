@@ -117,6 +117,7 @@ class HomeRegister(GatewayFrame, frozen=True):
     nominal_voltage_v: Annotated[Float32Array | None, "cells"] = None
     # 1: while the home keeps a volt-var curve, its default is de-energised, also before any lease.
     has_unsafe_curve: Annotated[UInt8Array | None, "homes"] = None
+    feeder_ids: OptionalPerCell = None  # for `Telemetry.feeder_series`
 
 
 class Poll(GatewayFrame, frozen=True):
@@ -126,6 +127,7 @@ class Poll(GatewayFrame, frozen=True):
     needs_home_readings: bool = False  # `net_export_*`, `capabilities`, `reading_age_ms`
     meter_period_s: float = 0.0  # of periodic `MeterReading`; 0 for none
     is_urgent: bool = False  # a new head has no telemetry, and can start from the stored answers
+    needs_feeder_series: bool = False  # the shard's feeders belong to several resources
 
 
 class Telemetry(GatewayFrame, frozen=True):
@@ -191,6 +193,7 @@ class Telemetry(GatewayFrame, frozen=True):
     next_block_import_limit_w: OptionalPerHome = None
     next_block_battery_w: OptionalPerHome = None
     change_series: list[ChangePoint] = []  # the first point is only a start
+    feeder_series: list[tuple[int, list[ChangePoint]]] = []  # the same by feeder id
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""

@@ -129,7 +129,7 @@ class Metering(HeadMessage, frozen=True):
 
 
 class ChangeSeries(HeadMessage, frozen=True):
-    """The change that all of a shard's homes have made in consecutive spans of the recent past."""
+    """The change that a resource's homes in a shard have made in recent consecutive spans."""
 
     shard: int
     sent_at: datetime
@@ -137,6 +137,7 @@ class ChangeSeries(HeadMessage, frozen=True):
     ages_s: Float64Array  # (spans + 1,) of their boundaries, at that time
     power_w: Float64Array  # (3, spans) the mean, and the low and the high end of its range
     unknown_home_count: Float64Array  # (spans,) with neither a reading nor an estimate
+    members: BoolArray | None = None  # (feeders,) those whose homes it covers; None for all
 
 
 class MeteredBaseline(HeadMessage, frozen=True):
@@ -231,7 +232,7 @@ class BlockOrder(HeadMessage, frozen=True):
 
     token: Token
     validity_s: float  # afterwards no lease may be sent with these parts
-    parts: tuple[BlockPart, ...]  # in the order of their starts
+    parts: tuple[BlockPart, ...]  # by resource, and then in the order of their starts
     periods: tuple[BlockPeriod, ...]  # of each part
 
 

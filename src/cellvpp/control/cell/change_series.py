@@ -1,19 +1,22 @@
-"""Tells the dispatcher the change from the baseline that all of a shard's homes have just made.
+"""Tells the dispatcher the change from the baseline that each resource's homes here have just made.
 
 Each gateway repeats its direct homes' recent energy in every `Telemetry`, so a new head knows the
 time before its start. Offline and polled homes are estimated. Any other home counts as unknown.
 
 A gateway's first frame may have waited through a pause, so its series counts only from a frame
-that echoes a lease of this head.
+that echoes a lease of this head. A gateway with homes of several resources must send a series for
+each feeder.
 """
 
 from collections import deque
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.host.context import HeadContext
@@ -21,13 +24,15 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import DOWN, UP, sum_rows
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import Float64Array
+from cellvpp.numerics.arrays import BoolArray, Float64Array
+from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import (
     CHANGE_SERIES_S,
     COARSE_SPAN_S,
     FINE_SERIES_S,
     LAPSED,
     OFFLINE,
+    ChangePoint,
     Telemetry,
 )
 from cellvpp.protocol.messages import ChangeSeries
@@ -37,12 +42,24 @@ _MAX_UNKNOWN_FRACTION: Final = 0.005  # of the homes, up to which a span does no
 _COUNT_VARIANCE: Final = 25.0  # a smaller step in the number of estimated homes does not date it
 
 
+class _Series(NamedTuple):
+    times_s: Float64Array  # (points,) on the head's clock
+    sums: Float64Array  # (2, points) the energy and the homes' time since the first point
+
+
 class _GatewaySeries(NamedTuple):
     boot_id: int
     token_s: float
     offset_s: float  # from the gateway's clock to the head's, by the fastest recent frame
-    times_s: Float64Array  # (points,) on the head's clock
-    sums: Float64Array  # (2, points) the energy and the homes' time since the first point
+    parts: dict[int | None, _Series]  # by feeder id, or None for all of its homes
+
+
+class _Source(NamedTuple):
+    """Homes of a resource that one series covers."""
+
+    gateway_id: int
+    feeder_id: int | None
+    home_count: int
 
 
 class _Unmetered(NamedTuple):
@@ -53,6 +70,12 @@ class _Unmetered(NamedTuple):
     change_w: float
     low_w: float
     high_w: float
+
+
+class _Resource(NamedTuple):
+    sources: list[_Source]
+    estimates: deque[_Unmetered]
+    series_due_s: float  # by then, a gateway has answered a poll that asks for its feeders' series
 
 
 class ChangeReporter:
@@ -67,7 +90,7 @@ class ChangeReporter:
         self._offering = offering
         self._series: dict[int, _GatewaySeries] = {}  # by gateway id
         self._undated_ids: set[int] = set()  # of the gateways whose series does not count yet
-        self._estimates: deque[_Unmetered] = deque(maxlen=64)
+        self._resources: dict[ResourceScope, _Resource] = {}
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
 
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
@@ -83,37 +106,70 @@ class ChangeReporter:
             return
         self._undated_ids.discard(gateway.id)
         if frame.change_series:
-            times_s, energy_ws, home_counts = np.array(frame.change_series, np.float64).T
-            steps = np.stack([energy_ws[1:], home_counts[1:] * np.diff(times_s)])
-            sums = np.cumulative_sum(steps, axis=1, include_initial=True)
-            series = _GatewaySeries(boot_id, token_s, offset_s, times_s + offset_s, sums)
-            self._series[gateway.id] = series
+            pairs = [(None, frame.change_series), *frame.feeder_series]
+            parts = {key: _integrate_points(points, offset_s) for key, points in pairs if points}
+            self._series[gateway.id] = _GatewaySeries(boot_id, token_s, offset_s, parts)
 
-    def send_series(self) -> None:
-        """Call this after each round. A series ends where that of any gateway in contact does."""
-        context, requests = self._context, self._telemetry.list_requests()
-        now_s = context.now_s
+    def send_series(self, scopes: Sequence[ResourceScope]) -> None:
+        """Call this after each round, with the resources that the shard has."""
+        now_s = self._context.now_s
         is_starting = now_s < self._first_polls_due_s
-        if is_starting and len(requests) < len(self._telemetry.gateways):
+        if is_starting and len(self._telemetry.list_requests()) < len(self._telemetry.gateways):
             return
-        self._estimates.append(self._estimate_unmetered(now_s))
-        if is_starting and self._undated_ids:
-            return
-        live = [self._series[each.id] for each, _ in requests if each.id in self._series]
+        known = self._resources
+        self._resources = {each: known.get(each) or self._create_resource(each) for each in scopes}
+        estimate, is_unmetered = self._estimate_unmetered(now_s)
+        for scope, resource in self._resources.items():
+            home_count = int(np.count_nonzero(scope.mask_homes(is_unmetered)))
+            resource.estimates.append(_sum_estimate(scope.mask_record(estimate), home_count, now_s))
+            is_awaited = now_s < resource.series_due_s and any(
+                each.gateway_id in self._series and not self._get_series(each)
+                for each in resource.sources
+            )
+            if not (is_awaited or (is_starting and self._undated_ids)):
+                self._send_resource_series(scope, resource)
+
+    def _create_resource(self, scope: ResourceScope) -> _Resource:
+        model, sources = self._model, []
+        for gateway_id in sorted(scope.gateway_ids):
+            homes = self._telemetry.gateways[gateway_id].home_indices
+            if scope.homes[homes].all():
+                sources.append(_Source(gateway_id, None, len(homes)))
+                continue
+            first_homes = self._telemetry.table.home_start[model.grid.mv.connection_start]
+            counts = np.diff(homes[scope.homes[homes]].searchsorted(first_homes)).tolist()
+            pairs = zip(model.shard.feeders, counts, strict=True)
+            sources += [
+                _Source(gateway_id, feeder_id, count) for feeder_id, count in pairs if count
+            ]
+        due_s = self._context.now_s + self._context.timing.offer_validity_s
+        return _Resource(sources, deque(maxlen=64), due_s)
+
+    def _get_series(self, source: _Source) -> _Series | None:
+        series = self._series.get(source.gateway_id)
+        return series.parts.get(source.feeder_id) if series else None
+
+    def _send_resource_series(self, scope: ResourceScope, resource: _Resource) -> None:
+        """A series ends where that of any gateway in contact does."""
+        context, now_s, gateways = self._context, self._context.now_s, self._telemetry.gateways
+        pairs = [(each, series) for each in resource.sources if (series := self._get_series(each))]
+        live = [series for each, series in pairs if gateways[each.gateway_id].request]
         end_s = min((series.times_s[-1] for series in live), default=now_s)
         start_s = end_s - FINE_SERIES_S
-        round_times_s = [each.time_s for each in self._estimates if not live]
+        round_times_s = [each.time_s for each in resource.estimates if not live]
         points_s: list[ArrayLike] = [
             [start_s, end_s],
             round_times_s,
-            *(s.times_s for s in self._series.values()),
+            *(series.times_s for _, series in pairs),
         ]
         times_s = np.unique(np.hstack(points_s).round(3).clip(start_s, end_s))
         coarse_s = np.arange(end_s - CHANGE_SERIES_S, start_s - COARSE_SPAN_S / 2, COARSE_SPAN_S)
         times_s = np.append(coarse_s, times_s)
-        metered_w, metered_count, blind_count = self._sum_gateways(times_s)
-        home_count = len(self._telemetry.status)
-        power_w, excess_count = self._interpolate_estimates(times_s, home_count - metered_count)
+        metered_w, metered_count, blind_count = self._sum_sources(resource.sources, times_s)
+        home_count = scope.home_count
+        power_w, excess_count = self._interpolate_estimates(
+            resource.estimates, times_s, home_count - metered_count
+        )
         # Between two rounds, a home can lose or regain its link with neither round's estimate.
         unknown_count = excess_count.clip(0, blind_count)
         moving_count = abs(excess_count - unknown_count)
@@ -122,45 +178,42 @@ class ChangeReporter:
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
         arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
         times = context.settings.read_wall_clock(), context.convert_to_dispatcher_time(now_s)
-        context.send_to_head(ChangeSeries(DISPATCHER_GROUP, self._model.shard.id, *times, *arrays))
+        context.send_to_head(
+            ChangeSeries(
+                DISPATCHER_GROUP, self._model.shard.id, *times, *arrays, scope.feeder_members
+            )
+        )
 
-    def _sum_gateways(self, times_s: Float64Array) -> Float64Array:
+    def _sum_sources(self, sources: list[_Source], times_s: Float64Array) -> Float64Array:
         """Return each span's metered power, its homes, and the homes that no series covers."""
         sums = np.zeros((3, len(times_s)))
-        for gateway in self._telemetry.gateways.values():
-            sums[2] += len(gateway.home_indices) * times_s
-            if series := self._series.get(gateway.id):
+        for source in sources:
+            sums[2] += source.home_count * times_s
+            if series := self._get_series(source):
                 sums[:2] += [np.interp(times_s, series.times_s, row) for row in series.sums]
-                sums[2] -= len(gateway.home_indices) * times_s.clip(*series.times_s[[0, -1]])
+                sums[2] -= source.home_count * times_s.clip(*series.times_s[[0, -1]])
         means: Float64Array = np.diff(sums) / np.diff(times_s)
         return np.vstack([means[:2], means[2].clip(0).round()])
 
-    def _estimate_unmetered(self, now_s: float) -> _Unmetered:
-        """A polled home that holds a lease changes only for a block."""
+    def _estimate_unmetered(self, now_s: float) -> tuple[Estimate, BoolArray]:
+        """Also mark those homes. A polled home that holds a lease changes only for a block."""
         status, is_polled = self._telemetry.status, self._model.register.is_polled
         is_offline = status == OFFLINE
         is_listed = is_offline | (is_polled & (status == LAPSED))
         estimate = self._offering.estimator.estimate_homes(is_listed, now_s)
         if self._offering.polled:
             self._offering.polled.add_estimate(estimate, now_s)
-        estimate = sum_rows(estimate)
-        doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
-        doubt_w += combine_spans_w(estimate.saturation_w2)
-        doubt_w += estimate.common_w + estimate.bias_w + estimate.hidden_w
-        change_w, home_count = float(estimate.expected_w), int((is_offline | is_polled).sum())
-        return _Unmetered(
-            now_s, home_count, change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP]
-        )
+        return estimate, is_offline | is_polled
 
     def _interpolate_estimates(
-        self, times_s: Float64Array, home_count: Float64Array
+        self, history: deque[_Unmetered], times_s: Float64Array, home_count: Float64Array
     ) -> tuple[Float64Array, Float64Array]:
         """Return each span's power as `ChangeSeries` has it, and its homes beyond the estimates.
 
         `home_count` homes have no reading in each span. If many go offline or return between two
         rounds, that number says which round's estimate applies.
         """
-        estimates, middle_s = np.array(self._estimates).T, (times_s[1:] + times_s[:-1]) / 2
+        estimates, middle_s = np.array(history).T, (times_s[1:] + times_s[:-1]) / 2
         indices = estimates[0].searchsorted(middle_s)
         # Of the next rounds, take the first that has detected the homes without a reading.
         next_counts = estimates[1].take(indices + np.arange(3)[:, None], mode="clip")
@@ -185,3 +238,18 @@ class ChangeReporter:
             np.maximum(earlier.high_w, later.high_w) + doubt_w,
         ]
         return np.array(power_w), home_count - estimated_count
+
+
+def _integrate_points(points: list[ChangePoint], offset_s: float) -> _Series:
+    times_s, energy_ws, home_counts = np.array(points, np.float64).T
+    steps = np.stack([energy_ws[1:], home_counts[1:] * np.diff(times_s)])
+    return _Series(times_s + offset_s, np.cumulative_sum(steps, axis=1, include_initial=True))
+
+
+def _sum_estimate(estimate: Estimate, home_count: int, now_s: float) -> _Unmetered:
+    estimate = sum_rows(estimate)
+    doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
+    doubt_w += combine_spans_w(estimate.saturation_w2)
+    doubt_w += estimate.common_w + estimate.bias_w + estimate.hidden_w
+    change_w = float(estimate.expected_w)
+    return _Unmetered(now_s, home_count, change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP])

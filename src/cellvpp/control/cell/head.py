@@ -270,7 +270,7 @@ class CellHead:
         self.dispatches.handle_new_offers()
         self.envelopes.demand.solar_margin = self.dispatches.compute_solar_margin()
         self._history.record_round()
-        self._changes.send_series()
+        self._changes.send_series(self.dispatches.list_scopes())
 
     def _send_metering(
         self, resource: str, sequence: int, readings: dict[int, MeterReading]

@@ -40,7 +40,7 @@ class Poller:
         self._on_telemetry = on_telemetry
         # The fields of each `Poll`:
         self.needs_device_readings = self.needs_home_readings = False
-        self.meter_period_s = 0.0
+        self.meter_period_s, self.needs_feeder_series = 0.0, False
         self.is_assessment_due: Callable[[], bool] = lambda: False  # it needs home readings too
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
@@ -148,7 +148,8 @@ class Poller:
         needs_device_readings = self.needs_device_readings or is_energy_due
         options = needs_device_readings, needs_home_readings, self.meter_period_s
         is_urgent = self._poll_count == 1 and not gateway.request
-        self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options, is_urgent))
+        frame = Poll(*gateway.header, *options, is_urgent, self.needs_feeder_series)
+        self._context.send_to_gateway(gateway.id, frame)
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
         # An overloaded node may have the answers in its own queue.

@@ -39,10 +39,14 @@ class RegisterSender:
         default_v = self._model.tiers.planning.nominal_voltage_v
         cells = np.arange(len(shard.cells))[gateway.cells]
         nominal_v = [supplies.get_nominal_voltage_v(cell, default_v) for cell in cells]
+        cell_start = self._model.grid.mv.connection_start
         frame = HomeRegister(
             *gateway.header,
             settle_s=context.timing.margins.settle_s,
             cell_ids=np.asarray(shard.cells, np.int32)[gateway.cells],
+            feeder_ids=np.asarray(shard.feeders, np.int32).repeat(np.diff(cell_start))[
+                gateway.cells
+            ],
             home_counts=np.diff(gateway.home_start),
             home_ids=np.asarray(shard.homes, np.int32)[gateway.homes],
             names=names.view(np.uint8)[is_text.ravel()].tobytes(),

@@ -99,6 +99,9 @@ class ResourceLoops:
     def compute_solar_margin(self) -> float:
         return max(loop.tracker.compute_solar_margin() for loop in self.loops.values())
 
+    def list_scopes(self) -> list[ResourceScope]:
+        return [loop.scope for loop in self.loops.values()]
+
     def find_loop(self, sequence: int) -> DispatchLoop | None:
         """Return the loop of a recent dispatch."""
         if len(self.loops) == 1:
@@ -148,5 +151,6 @@ class ResourceLoops:
     def _request_readings(self) -> None:
         """A gateway sends one periodic reading for all resources, if any of them learns."""
         is_learning = any(loop.tracker.is_learning for loop in self.loops.values())
+        self._poller.needs_feeder_series = any(not each.cells.all() for each in self.list_scopes())
         self._poller.needs_device_readings |= is_learning
         self._poller.meter_period_s = CORRECTION_PERIOD_S * is_learning

@@ -163,16 +163,22 @@ class FrameValidator:
                 for name, valid in _select_ranges(gateway, frame, self._default_ranges)
             },
             load_w=load_w,
-            change_series=self._validate_change_series(gateway, frame),
+            change_series=self._validate_change_series(gateway, frame, frame.change_series),
+            feeder_series=[
+                (feeder_id, self._validate_change_series(gateway, frame, points))
+                for feeder_id, points in frame.feeder_series[: gateway.lengths["cells"]]
+            ],
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),
         )
 
-    def _validate_change_series(self, gateway: Gateway, frame: Telemetry) -> list[ChangePoint]:
-        if len(frame.change_series) < 2:
+    def _validate_change_series(
+        self, gateway: Gateway, frame: Telemetry, points: list[ChangePoint]
+    ) -> list[ChangePoint]:
+        if len(points) < 2:
             return []
-        times_s, energy_ws, home_counts = np.array(frame.change_series, np.float64).T
+        times_s, energy_ws, home_counts = np.array(points, np.float64).T
         # Each home's energy is rounded.
         largest_w = self._ranges.sums.cell_change_w.high_threshold[gateway.cells].sum()
         largest_ws = largest_w * np.diff(times_s) + len(gateway.home_indices)
@@ -181,7 +187,7 @@ class FrameValidator:
         ages_s = frame.token.time_s - times_s
         is_timely = ((ages_s >= 0) & (ages_s <= _MAX_SERIES_AGE_S)).all()
         if is_valid.all() and is_timely and len(times_s) <= MAX_CHANGE_POINT_COUNT:
-            return frame.change_series
+            return points
         message = "sent a change_series with an impossible time, energy or home count"
         self._alarms.set_gateway_alarm(gateway, "change_series", message)
         return []

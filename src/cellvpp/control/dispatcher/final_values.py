@@ -16,7 +16,8 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.dispatcher.measured_change import MeasuredChange, Measurement
-from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.dispatcher.regions import Region
+from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
@@ -41,10 +42,16 @@ class _Interval(NamedTuple):
 
 class FinalValues:
     def __init__(
-        self, context: HeadContext, state: DispatcherState, read_time: Callable[[], datetime]
+        self,
+        context: HeadContext,
+        state: ResourceState,
+        region: Region,
+        read_time: Callable[[], datetime],
     ) -> None:
         self._context, self._state, self._read_time = context, state, read_time
-        self._change = MeasuredChange(context)
+        self._change = MeasuredChange(context, region.shard_home_counts)
+        # For the intervals in which the resource had other feeders, which may have been all.
+        self._unknown_change = MeasuredChange(context, [len(context.topology.index.ids.homes)])
         self._open: deque[_Interval] = deque()
         self._newest: Report | None = None
         self._inherit_reports()
@@ -110,10 +117,12 @@ class FinalValues:
             if not self._change.covers_time(end_s) and interval.report.sequence > overdue_sequence:
                 return
             self._open.popleft()
-            measured = self._change.measure_period(start_s, end_s)
+            is_current = interval.report.sequence >= self._state.first_sequence
+            change = self._change if is_current else self._unknown_change
+            measured = change.measure_period(start_s, end_s)
             is_confirmable = measured.unknown_count >= 1 and interval.opened_s <= end_s
             bounds_w = self._list_confirmed_bounds_w(interval) if is_confirmable else []
-            entry = _create_entry(interval.report, measured, bounds_w, self._change)
+            entry = _create_entry(interval.report, measured, bounds_w, change)
             self._context.commit(entry, lambda: None)
 
     def _list_confirmed_bounds_w(self, interval: _Interval) -> list[float]:
@@ -123,7 +132,9 @@ class FinalValues:
         """
         report, previous, bounds_mw = interval.report, interval.previous, []
         gap_s = (report.issued_at - previous.issued_at).total_seconds() if previous else math.inf
-        if not previous or gap_s > 2 * self._context.timing.dispatch_interval_s:
+        if not previous or previous.sequence < self._state.first_sequence <= report.sequence:
+            return []
+        if gap_s > 2 * self._context.timing.dispatch_interval_s:
             return []
         for end in (self._state.archive.get(each.sequence) or each for each in (previous, report)):
             if (end.metered_home_fraction or 0) < 1 - MAX_UNMETERED_FRACTION:

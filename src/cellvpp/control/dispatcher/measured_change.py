@@ -1,10 +1,11 @@
-"""The recent change of all homes from their baseline, as the shards' `ChangeSeries` show it.
+"""The change of a resource's homes from their baseline, as its shards' `ChangeSeries` show it.
 
 Invariant: a span keeps the time at which it was measured, however long its message took. A series
 that cannot be dated is dropped, and the next one repeats it.
 """
 
 import math
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -34,9 +35,10 @@ class Measurement(NamedTuple):
 
 
 class MeasuredChange:
-    def __init__(self, context: HeadContext) -> None:
+    def __init__(self, context: HeadContext, home_counts: Sequence[int]) -> None:
+        """`home_counts` has a resource's homes in each of its shards, which messages index."""
         self._context = context
-        self._home_counts = {shard.id: len(shard.homes) for shard in context.topology.shards}
+        self._home_counts = dict(enumerate(home_counts))
         self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)

@@ -30,26 +30,20 @@ class MeteringLog:
         self._collector = MeterCollector(
             context, len(market.shards), context.timing.report_cutoff_s, self._sum_shards
         )
-        self._final_values = (
-            FinalValues(context, state, read_time)
-            if market.region.is_whole and market.region.name == "default"
-            else None
-        )
+        self._final_values = FinalValues(context, self._state, market.region, read_time)
         self._deferred_entry: Metered | None = None  # of the open plan
         for sequence in sorted(self._state.unmetered_sequences):
             self._start_timeout(sequence)
 
     def handle_metering(self, message: Metering | ChangeSeries) -> None:
         if isinstance(message, ChangeSeries):
-            if self._final_values:
-                self._final_values.handle_series(message)
+            self._final_values.handle_series(message)
         elif message.sequence >= self._state.first_sequence:
             self._collector.add(message.sequence, message.shard, message)
 
     def handle_report(self, sequence: int) -> None:
         """Log the readings that preceded the committed report `sequence`, or start its timeout."""
-        if self._final_values:
-            self._final_values.handle_report(sequence)
+        self._final_values.handle_report(sequence)
         entry, self._deferred_entry = self._deferred_entry, None
         if entry:
             self._commit_entry(entry)

@@ -88,5 +88,5 @@ class ResourceDispatcher:
                 members = region.shard_members[shard]
                 power_w = message.power_w if members is None else message.power_w[members]
                 self._metering.handle_metering(replace(message, shard=shard, power_w=power_w))
-            case ChangeSeries() if region.has_shard_members(shard, None):
+            case ChangeSeries() if region.has_shard_members(shard, message.members):
                 self._metering.handle_metering(replace(message, shard=shard))

@@ -77,8 +77,22 @@ class ShardGateway:
         generator = np.random.default_rng([settings.seed, shard.cells[0], 2])
         self.link = Link(scheduler, generator, settings.physics_step_s)
         self.telemetry = TelemetryCollector(homes, self.link, scope.homes)
+        cell_start = settings.index.layout.cell_start[
+            settings.index.get_positions(shard, "feeders")
+        ]
+        cell_start = np.append(cell_start - cell_start[0], np.int32(len(shard.cells)))
+        cell_feeder_ids = np.asarray(shard.feeders).repeat(np.diff(cell_start))
+        self._feeder_ids = np.unique(
+            cell_feeder_ids[scope.cells]
+        ).tolist()  # those of its own homes
+        self._needs_feeder_series = False
         self.meters = Meters(
-            homes.sensors.powers, homes.leases.state, self._home_start, homes.polled.is_direct
+            homes.sensors.powers,
+            homes.leases.state,
+            self._home_start,
+            homes.polled.is_direct,
+            list(shard.feeders),
+            cell_start,
         )
         homes.counters.observers.append(self.meters.record_energy)
         self._meter_period_s, self._has_meter_timer = 0.0, False
@@ -151,6 +165,7 @@ class ShardGateway:
         if frame.model_version != ANY_VERSION:
             self._head_node, self._meter_period_s = node_id, frame.meter_period_s
             self.telemetry.select_readings(frame)
+            self._needs_feeder_series = frame.needs_feeder_series
             self.meters.has_kind_sums = bool(
                 frame.meter_period_s or len(self._homes.polled.indices)
             )
@@ -177,8 +192,11 @@ class ShardGateway:
     def _send_telemetry(self, node_id: int) -> None:
         token = Token(self._settings.boot_id, self._scheduler.now_s)
         frame = self.telemetry.create_telemetry(self._scope.header, token)
-        points = self.meters.list_change_points(token.time_s - self.link.max_delay_s)
-        self._send(node_id, replace(frame, change_series=points))
+        list_points = partial(self.meters.list_change_points, token.time_s - self.link.max_delay_s)
+        series = [
+            (each, list_points(each)) for each in self._feeder_ids if self._needs_feeder_series
+        ]
+        self._send(node_id, replace(frame, change_series=list_points(), feeder_series=series))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if any(each.is_delivering(node_id, frame) for each in self._dispatches):

@@ -11,7 +11,7 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
-from cellvpp.market.offers import sum_spans
+from cellvpp.market.offers import sum_by_parent, sum_spans
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
     UNKNOWN,
@@ -68,7 +68,11 @@ class Meters:
         state: ControllerState,
         home_start: Int32Array,
         is_direct: BoolArray,
+        feeder_ids: list[int],
+        cell_start: Int32Array,
     ) -> None:
+        """`cell_start` divides the cells among `feeder_ids`."""
+        self._feeder_ids, self._cell_start = feeder_ids, cell_start
         self._is_direct = is_direct
         self._polled_homes = np.flatnonzero(~is_direct)
         self._polled_start = self._polled_homes.searchsorted(home_start)
@@ -86,6 +90,8 @@ class Meters:
         self._factor = np.ones(len(home_start) - 1, np.float32)
         self._is_frozen = np.zeros(len(self._factor), np.bool_)
         self.change_points: list[ChangePoint] = []
+        self.feeder_points: dict[int, list[ChangePoint]] = {}  # by id
+        self._count_feeder_homes()
         self._frozen_sums = np.zeros((_KIND_CHANGE.stop, len(self._factor)), np.int32)
 
     @property
@@ -94,6 +100,7 @@ class Meters:
 
     def set_impairments(self, impairments: Impairments | None) -> None:
         self._is_reachable[:] = self._is_direct & (~impairments.is_offline if impairments else True)
+        self._count_feeder_homes()
         previous_s = self._delay_s
         delay_s = self._delay_s = impairments.delay_s if impairments else None
         if delay_s is not previous_s and np.any(delay_s != previous_s):
@@ -121,16 +128,22 @@ class Meters:
         """Add a span of the reachable direct homes' energy."""
         cell_ws = sum_spans(change_ws * self._is_reachable, self._home_start) * self._factor
         frozen_ws = self._frozen_sums[_CHANGE] * (end_s - start_s)
-        total_ws = round(np.where(self._is_frozen, frozen_ws, cell_ws).sum())
-        points = self.change_points or [ChangePoint(start_s, 0, 0)]
-        if end_s > points[-1].time_s:
-            points.append(ChangePoint(end_s, total_ws, int(np.count_nonzero(self._is_reachable))))
-        self.change_points = _thin_points(points) if len(points) > _THINNED_POINT_COUNT else points
+        cell_ws = np.where(self._is_frozen, frozen_ws, cell_ws)
+        point = ChangePoint(end_s, round(cell_ws.sum()), sum(self._feeder_counts))
+        self.change_points = _append_point(self.change_points, point, start_s)
+        feeder_ws, series = sum_by_parent(cell_ws, self._cell_start).tolist(), self.feeder_points
+        for key, sum_ws, count in zip(
+            self._feeder_ids, feeder_ws, self._feeder_counts, strict=True
+        ):
+            point = ChangePoint(end_s, round(sum_ws), count)
+            series[key] = _append_point(series.get(key, []), point, start_s)
 
-    def list_change_points(self, arrived_s: float) -> list[ChangePoint]:
+    def list_change_points(
+        self, arrived_s: float, feeder_id: int | None = None
+    ) -> list[ChangePoint]:
         """Return the spans that ended by `arrived_s`, whose readings every link has delivered."""
-        points = [each for each in self.change_points if each.time_s <= arrived_s]
-        return points[-MAX_CHANGE_POINT_COUNT:]
+        points = self.change_points if feeder_id is None else self.feeder_points.get(feeder_id, [])
+        return [each for each in points if each.time_s <= arrived_s][-MAX_CHANGE_POINT_COUNT:]
 
     def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
         """Replace the reports of the polled homes that are due. One that is not served has none."""
@@ -148,6 +161,10 @@ class Meters:
         sums = self._read_sums(now_s)
         kind_rows = (_KIND_POWER, _KIND_CHANGE) if self.has_kind_sums else ()
         return [*sums[: _MEAN_AGE + 1], *(sums[rows].T.ravel() for rows in kind_rows)]
+
+    def _count_feeder_homes(self) -> None:
+        first_homes = self._home_start[self._cell_start]
+        self._feeder_counts = sum_spans(self._is_reachable.astype(np.int32), first_homes).tolist()
 
     def _read_sums(self, now_s: float) -> Int32Array:
         if not self.has_delay:
@@ -167,6 +184,15 @@ class Meters:
     def _get_senders(self) -> _Senders:
         bucket_count = self._readings.bucket_count
         return _Senders(self._home_start, self._is_reachable, self._buckets, bucket_count)
+
+
+def _append_point(
+    points: list[ChangePoint], point: ChangePoint, start_s: float
+) -> list[ChangePoint]:
+    points = points or [ChangePoint(start_s, 0, 0)]
+    if point.time_s > points[-1].time_s:
+        points.append(point)
+    return _thin_points(points) if len(points) > _THINNED_POINT_COUNT else points
 
 
 def _thin_points(points: list[ChangePoint]) -> list[ChangePoint]:

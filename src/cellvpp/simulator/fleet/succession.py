@@ -56,8 +56,8 @@ class ShardSuccession:
             self._move_telemetry(old, copier)
         old, copier = self._sources[0]
         for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
-            points = old.gateways.members[gateway_id].meters.change_points
-            new.gateways.members[gateway_id].meters.change_points = points
+            source, meters = (each.gateways.members[gateway_id].meters for each in (old, new))
+            meters.change_points, meters.feeder_points = source.change_points, source.feeder_points
             if frame := old.gateways.members[gateway_id].polled_envelopes:
                 new.gateways.members[gateway_id].polled_envelopes = self._remap_envelopes(frame)
 

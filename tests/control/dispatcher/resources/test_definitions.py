@@ -106,6 +106,11 @@ def test_moved_feeder_follows_its_new_resource(cluster):
     for name, report in reports.items():
         assert report.shortfall_mw < 0.001
         assert measure_change_mw(cluster, name) == pytest.approx(report.target_mw, abs=0.004)
+    cluster.run_for(20)
+    for name in reports:
+        for report in list_reports(cluster, name):
+            assert report.final_range_mw[0] < report.target_mw < report.final_range_mw[1]
+            assert report.final_mw == pytest.approx(report.target_mw, abs=0.006)
 
 
 def test_change_during_a_dispatch_waits_for_its_report(cluster):

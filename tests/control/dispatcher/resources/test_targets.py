@@ -11,6 +11,7 @@ from cellvpp.protocol.messages import Outcome, Summary
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet.meters import Meters
 from tests.control.dispatcher.resources.support import (
     hold_targets,
     list_reports,
@@ -39,12 +40,16 @@ def test_resources_in_one_shard_hold_opposite_targets(gap_s):
     reports = hold_targets(cluster, 3, gap_s, north=0.08, default=-0.3)
     check_targets(cluster, reports)
     assert max(each.shortfall_mw for each in reports.values()) < 0.001
-    cluster.run_for(6)
+    cluster.run_for(10)
     stored = {name: list_reports(cluster, name) for name in reports}
     assert sorted(each.sequence for own in stored.values() for each in own) == [1, 2, 3, 4, 5, 6]
     for own in stored.values():
         assert [each.metered_mw for each in own] == pytest.approx([own[0].target_mw] * 3, abs=0.004)
         assert [each.metered_home_fraction for each in own] == [1, 1, 1]
+        for report in own:
+            low_mw, high_mw = report.final_range_mw
+            assert report.final_mw == pytest.approx(report.target_mw, abs=0.006)
+            assert low_mw < report.target_mw < high_mw < low_mw + 0.15
 
 
 def test_feedback_does_not_mix_opposite_targets_of_slow_devices():
@@ -53,6 +58,21 @@ def test_feedback_does_not_mix_opposite_targets_of_slow_devices():
     hold_targets(cluster, 14, 0.3, north=0.3, default=-1.0)
     for _ in range(3):
         check_targets(cluster, hold_targets(cluster, 1, 0.3, north=0.3, default=-1.0), 0.04)
+
+
+def test_final_range_holds_if_a_shared_gateway_has_no_feeder_series(monkeypatch):
+    list_points = Meters.list_change_points
+    monkeypatch.setattr(
+        Meters,
+        "list_change_points",
+        lambda self, time_s, feeder_id=None: list_points(self, time_s) if feeder_id is None else [],
+    )
+    cluster = start_cluster(resources=SPLIT)
+    hold_targets(cluster, 4, north=0.08, default=-0.3)
+    cluster.run_for(20)
+    for report in list_reports(cluster, "north"):
+        assert report.final_range_mw[0] < 0.08 < report.final_range_mw[1]
+        assert report.final_mw == pytest.approx(0.08, abs=0.006)
 
 
 def test_each_target_expires_by_itself():
