@@ -11,6 +11,7 @@ import typer
 from cellvpp.api import model_changes
 from cellvpp.api.client import Client
 from cellvpp.cli.api_client import DataDirectory, report_error_after_effect, run_with_client
+from cellvpp.cli.network_options import RegisterPath
 from cellvpp.cli.output import print_next_command, print_next_step, print_warning
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import encode_toml
@@ -75,6 +76,7 @@ def diff_model(
     data_directory: DataDirectory,
     network: Network = None,
     settings_path: SettingsPath = None,
+    register: RegisterPath = None,
     allow_withholding: AllowWithholding = False,
     output_path: Annotated[
         Path | None, typer.Option("--output", help="Write every change to this new CSV file.")
@@ -85,7 +87,9 @@ def diff_model(
         raise InputError(f"{output_path} exists")
     with _fetch_active_model(data_directory) as (active, store):
         version = run_with_client(data_directory, Client.get_model).next_version
-        index = _compile_model(active, store, data_directory, network, settings_path, version)
+        index = _compile_model(
+            active, store, data_directory, network, settings_path, version, register
+        )
         _print_diff(active, index, store, allow_withholding, output_path)
 
 
@@ -95,6 +99,7 @@ def apply_model(
     network: Network = None,
     *,
     settings_path: SettingsPath = None,
+    register: RegisterPath = None,
     allow_withholding: AllowWithholding = False,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
     hold: Annotated[
@@ -121,7 +126,9 @@ def apply_model(
     options = ChangeOptions("at_once" if already_switched else activation, disconnected, timeout_s)
     with _fetch_active_model(data_directory) as (active, store):
         version = run_with_client(data_directory, Client.get_model).next_version
-        index = _compile_model(active, store, data_directory, network, settings_path, version)
+        index = _compile_model(
+            active, store, data_directory, network, settings_path, version, register
+        )
         if not _print_diff(active, index, store, allow_withholding):
             _check_no_other_change(data_directory, active)
             return
@@ -181,6 +188,7 @@ def _compile_model(
     network: Path | None,
     settings_path: Path | None,
     version: int = 0,
+    register: Path | None = None,
 ) -> ModelIndex:
     from cellvpp.model import proposal
 
@@ -188,7 +196,7 @@ def _compile_model(
     settings = proposal.update_settings(active, proposal.read_settings_file(settings_path, network))
     if settings_path and tables_settings_path and not settings_path.samefile(tables_settings_path):
         print_warning(f"{tables_settings_path} is not read, because --settings replaces it")
-    changes = proposal.read_proposal(network, settings)
+    changes = proposal.read_proposal(network, settings, register)
     for note in changes.notes:
         typer.echo(note)
     directory = ClusterDirectory(data_directory)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.extras import check_extra
-from cellvpp.cli.network_options import OpenBranches
+from cellvpp.cli.network_options import OpenBranches, RegisterPath
 from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_options import PortOption, check_port
 from cellvpp.deployment.cluster_directory import ClusterDirectory
@@ -42,6 +42,7 @@ def run_command(
     network: Annotated[
         Path | None, typer.Option(help="A network file, instead of a preset.")
     ] = None,
+    register: RegisterPath = None,
     open_branch: OpenBranches = None,
     skip_invalid_cells: Annotated[
         bool,
@@ -76,10 +77,14 @@ def run_command(
             seed=base.grid.seed, preset=preset, network=str(network) if network else None
         )
         base = replace(base, grid=grid)
-    if skip_invalid_cells:
-        base = replace(base, grid=replace(base.grid, skip_invalid_cells=True))
-    if open_branch:
-        base = replace(base, grid=replace(base.grid, open_branches=tuple(open_branch)))
+    options = {
+        "register": register and str(register),
+        "skip_invalid_cells": skip_invalid_cells,
+        "open_branches": tuple(open_branch or ()),
+    }
+    base = replace(
+        base, grid=replace(base.grid, **{key: value for key, value in options.items() if value})
+    )
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
     base = replace(base, timing=_adapt_timing(base.timing, external_homes, sunspec_homes))

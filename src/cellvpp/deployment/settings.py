@@ -49,10 +49,11 @@ class ClusterSettings(Table, frozen=True):
 
 
 def resolve_network(grid: GridSpec, directory: Path) -> GridSpec:
-    """Return `grid` with its network's path, which is relative to `directory`, made absolute."""
-    if grid.network is None:
-        return grid
-    return replace(grid, network=str((directory / grid.network).resolve()))
+    """Return `grid` with its paths, which are relative to `directory`, made absolute."""
+    paths = {"network": grid.network, "register": grid.register}
+    return replace(
+        grid, **{key: str((directory / path).resolve()) for key, path in paths.items() if path}
+    )
 
 
 def get_stated_settle_s(table: dict[str, Any]) -> float | None:

@@ -59,6 +59,7 @@ class GridSpec(
     solar_penetration: float | None = None
     battery_penetration: float | None = None
     ev_penetration: float | None = None
+    register: str | None = None  # a CSV file with the devices and contracts of its homes
     open_branches: tuple[str, ...] = ()  # by name; they must be open in the real network
     skip_invalid_cells: bool = False
     reduce_load_bound: bool = True  # false refuses a network instead of withholding capacity
@@ -69,6 +70,7 @@ class GridSpec(
             raise InputError(f"seed = {self.seed} must be between 0 and 2**63 - 1")
         if self.network is None:
             self._refuse_keys(_PENETRATION_KEYS, "needs grid.network; a preset takes counts")
+            self._refuse_keys(("register",), "needs grid.network")
             if self.open_branches:
                 raise InputError("grid.open_branches needs grid.network")
             self._validate_preset()

@@ -10,10 +10,8 @@ import numpy as np
 
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
-from cellvpp.grid.model import NO_CAP, Grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
-from cellvpp.grid.tables import compute_max_cap_kw
 from cellvpp.model.build.network_import import import_cluster_grid
 from cellvpp.model.bundle import load_bundle, load_grid
 from cellvpp.model.compiler import compile_next_version
@@ -21,9 +19,8 @@ from cellvpp.model.index import GatewayRange, ModelIndex
 from cellvpp.model.parallel import choose_job_mapper
 from cellvpp.model.store import MemoryStore, ModelStore
 from cellvpp.model.tables.assembly import assemble_grid
+from cellvpp.model.tables.cap_check import check_caps
 from cellvpp.model.tables.files import is_model_directory, read_tables
-from cellvpp.model.tables.schema import CAP_NAMES
-from cellvpp.numerics.arrays import Float64Array
 from cellvpp.protocol.timing import Timing
 
 SETTINGS_FILE_NAME: Final = "model.toml"
@@ -70,15 +67,23 @@ def read_settings_file(path: Path | None, network: Path | None) -> dict[str, Any
         raise InputError(f"cannot read {path}: {error}") from error
 
 
-def read_proposal(network: Path | None, settings: ModelSettings) -> Proposal:
-    """Read a model's tables, or import a network in any other format."""
+def read_proposal(
+    network: Path | None, settings: ModelSettings, register: Path | None = None
+) -> Proposal:
+    """Read a model's tables, or import a network in any other format, with its `register`."""
+    spec = settings.grid
+    if register or spec.register:
+        if network is None or is_model_directory(network):
+            raise InputError("a register needs a network file; in exported tables, edit homes.csv")
+        path = str(register or spec.register)
+        spec = msgspec.structs.replace(spec, network=str(network), register=path)
     if network is None:
         return Proposal(None, settings)
     if is_model_directory(network):
         return Proposal(
             StoredGrid(assemble_grid(read_tables(network))), settings, is_from_tables=True
         )
-    imported = import_cluster_grid(network, settings.grid, settings.planning)
+    imported = import_cluster_grid(network, spec, settings.planning)
     settings = msgspec.structs.replace(settings, planning=imported.planning)
     return Proposal(imported.source, settings, imported.notes)
 
@@ -102,7 +107,7 @@ def compile_proposal(
     if source and settings.planning.source_voltage_pu == active.planning.source_voltage_pu:
         _check_source_band(active, source, store)
     if source and proposal.is_from_tables:
-        _check_changed_caps(active, source.grid, store)
+        check_caps(source.grid, (load_grid(store, shard.bundle_digest) for shard in active.shards))
     is_on_disk = not isinstance(store, MemoryStore)
     map_jobs = choose_job_mapper(active.layout, phase_count) if is_on_disk else map
     return compile_next_version(
@@ -149,38 +154,6 @@ def check_withholding(active: ModelIndex, index: ModelIndex, store: ModelStore) 
                     f"with --allow-withholding, {new.grid.get_home_name(homes[0])} and at least "
                     f"{len(homes) - 1:,} more homes get an {direction_name} limit of zero instead"
                 )
-
-
-def _check_changed_caps(active: ModelIndex, grid: Grid, store: ModelStore) -> None:
-    """Raise `InputError` for a cap that seems to be in watts, unless its home already has it."""
-    if not (caps := _list_large_caps(grid, _compute_max_caps_w(grid))):
-        return
-    min_cap_w = min(cap_w for _, _, cap_w in caps)
-    for shard in active.shards:
-        caps -= _list_large_caps(load_grid(store, shard.bundle_digest), min_cap_w - 1)
-    if caps:
-        name, direction, cap_w = min(caps)
-        others = f" (and {len(caps) - 1:,} more caps)" if len(caps) > 1 else ""
-        raise InputError(
-            f"homes.csv: {name} has {CAP_NAMES[direction]} = {cap_w / 1000:g}, which seems to be "
-            f"in W; give kW, or a blank for no cap{others}"
-        )
-
-
-def _compute_max_caps_w(grid: Grid) -> Float64Array:
-    homes = grid.homes
-    return 1000 * compute_max_cap_kw((homes.solar_w + homes.battery_w + homes.ev_charger_w) / 1000)
-
-
-def _list_large_caps(grid: Grid, threshold_w: Float64Array | int) -> set[tuple[str, int, int]]:
-    """Return the home's name, the direction and the watts of each cap above `threshold_w`."""
-    if grid.contracts is None:
-        return set()
-    cap_w = grid.contracts.cap_w
-    return {
-        (grid.get_home_name(home), direction, int(cap_w[direction, home]))
-        for direction, home in np.argwhere((cap_w > threshold_w) & (cap_w != NO_CAP)).tolist()
-    }
 
 
 def _check_source_band(active: ModelIndex, source: StoredGrid, store: ModelStore) -> None:

@@ -21,11 +21,11 @@ _KEY_AND_DEFAULT: Final = {
 def resolve_penetrations(spec: GridSpec, network: Network) -> dict[int, float]:
     """Return the penetration of each kind to draw, and record it among the assumptions.
 
-    The defaults apply only if neither the file nor the spec has any device.
+    The defaults apply only if neither the file nor the spec has any device or a register.
     """
     stated = {kind: getattr(spec, key) for kind, (key, _) in _KEY_AND_DEFAULT.items()}
     penetrations = {kind: value for kind, value in stated.items() if value is not None}
-    if not penetrations and not network.devices:
+    if not (penetrations or network.devices or spec.register):
         penetrations = {kind: default for kind, (_, default) in _KEY_AND_DEFAULT.items()}
     for kind, penetration in penetrations.items():
         network.assumptions.add(f"grid.{_KEY_AND_DEFAULT[kind][0]} = {penetration:.3g}")

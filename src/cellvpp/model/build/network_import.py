@@ -31,6 +31,7 @@ from cellvpp.model.build.import_messages import (
     list_withholding_notes,
 )
 from cellvpp.model.build.load_assumptions import LoadAssumption, assume_load, assume_mean_load
+from cellvpp.model.tables.register_file import apply_register
 
 
 class ImportedGrid(NamedTuple):
@@ -75,7 +76,10 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     imported = import_network(network, planning, options)
     grid = add_drawn_devices(imported.source.grid, penetrations, spec.seed)
     notes = imported.notes + list_withholding_notes(imported.withholding, imported.source, planning)
-    return imported._replace(source=StoredGrid(split_feeders(grid)), notes=notes)
+    grid = split_feeders(grid)
+    if spec.register:
+        grid = apply_register(grid, Path(spec.register))
+    return imported._replace(source=StoredGrid(grid), notes=notes)
 
 
 def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import ARCHIVE_SUFFIX
 
@@ -16,6 +17,8 @@ def prepare_grid(
     A user's network is imported into `directory`, and `report` gets one line per assumption and
     warning. An invalid network raises `InputError` before anything is written.
     """
+    if spec.register and str(spec.network).endswith(ARCHIVE_SUFFIX):
+        raise InputError("grid.register needs the network's own file, not an imported archive")
     if spec.network is None or spec.network.endswith(ARCHIVE_SUFFIX):
         return spec, planning
     # Imported here because Numba loads slowly, and a preset needs none of this.

@@ -35,15 +35,20 @@ def read_tables(directory: Path) -> ModelTables:
     for path in paths:
         if not path.is_file():
             raise InputError(f"{directory} lacks the table {path.name}")
-        if path.stat().st_size > MAX_MODEL_TABLE_BYTES:
-            raise InputError(f"{path} is larger than the limit of {MAX_MODEL_TABLE_BYTES:,} bytes")
     with (directory / "cell_buses.csv").open("rb") as file:
         letters = bytes(filter(lambda byte: chr(byte).isalpha(), file.read(_HEADER_BYTES).lower()))
     phase_count = 3 if b"resistanceaapu" in letters else 1
-    return ModelTables(*(_read_rows(path, list_columns(path.stem, phase_count)) for path in paths))
+    return ModelTables(
+        *(read_rows(path, list_columns(path.stem, phase_count), path.stem) for path in paths)
+    )
 
 
-def _read_rows(path: Path, columns: list[Column]) -> pl.DataFrame:
+def read_rows(path: Path, columns: list[Column], table: str) -> pl.DataFrame:
+    """Read a file that has rows of the model's `table`."""
+    if not path.is_file():
+        raise InputError(f"{path} is not a file")
+    if path.stat().st_size > MAX_MODEL_TABLE_BYTES:
+        raise InputError(f"{path} is larger than the limit of {MAX_MODEL_TABLE_BYTES:,} bytes")
     try:
         rows = _read_plain_csv(path, columns)
     except pl.exceptions.PolarsError as error:
@@ -58,7 +63,7 @@ def _read_rows(path: Path, columns: list[Column]) -> pl.DataFrame:
     rows = rows.with_columns(pl.col(pl.String).str.replace(f"^'{_FORMULA_START}", "$1"))
     for column in columns:
         if column.value_range and column.name in rows:
-            _check_range(path, rows, column.name, *column.value_range)
+            _check_range(path, rows, table, column.name, *column.value_range)
     return rows
 
 
@@ -99,10 +104,12 @@ def _read_spreadsheet_csv(path: Path, columns: list[Column]) -> pl.DataFrame:
     return pl.DataFrame(values, {name: types[name] for name in values})
 
 
-def _check_range(path: Path, rows: pl.DataFrame, name: str, minimum: float, maximum: float) -> None:
+def _check_range(
+    path: Path, rows: pl.DataFrame, table: str, name: str, minimum: float, maximum: float
+) -> None:
     invalid = rows.filter(~pl.col(name).is_between(minimum, maximum))
     if not invalid.is_empty():
-        key = "/".join(invalid.select(KEY_COLUMNS[path.stem]).row(0))
+        key = "/".join(invalid.select(KEY_COLUMNS[table]).row(0))
         raise InputError(
             f"{path}: {name} of {key} must be from {minimum:g} to {maximum:g}, "
             f"not {invalid[name][0]:g}"
