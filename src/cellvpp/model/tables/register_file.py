@@ -24,7 +24,7 @@ def apply_register(grid: Grid, path: Path) -> Grid:
     tables = tabulate_grid(grid)
     homes, rows = tables.homes, _match_names(rows, tables.homes["name"], path)
     blanks = rows.clear(len(homes)).drop(homes.columns, strict=False)
-    homes = pl.concat([homes, blanks], how="horizontal").cast(dict(rows.schema))
+    homes = pl.concat([homes, blanks], how="horizontal").cast(rows.schema)
     homes = homes.update(rows, on="name", include_nulls=True)
     try:
         registered = assemble_grid(tables._replace(homes=homes))
