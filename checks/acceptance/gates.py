@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit.run import audit_run
+from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import list_cell_summaries
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -11,7 +12,14 @@ from cellvpp.simulator.virtual.run import VirtualRun
 from checks.acceptance.measures import compute_measure, compute_series
 from checks.acceptance.workloads import COMMON_GOALS, GOALS, draw_scenario
 
-HIGHER_IS_BETTER = ("on_target_percent", "covered_percent")
+HIGHER_IS_BETTER = (
+    "on_target_percent",
+    "covered_percent",
+    "baseline_covered_percent",
+    "net_export_covered_percent",
+    "all_ranges_covered_percent",
+)
+ONSET_S = 2  # the longest link delay, for which no reading shows that an event has started
 # A regression exceeds both this many standard errors of the paired differences, and the margin.
 STANDARD_ERROR_COUNT = 3
 REGRESSION_MARGIN = 0.5  # in the figure's unit
@@ -22,9 +30,14 @@ def measure_seed(family, seed, home_count):
     records = VirtualRun(VirtualCluster(scenario)).play_to_end()
     series = compute_series(records)
     per_home_w = 1e6 / home_count
+    is_foreseeable = find_foreseeable_intervals(scenario, len(series["covered"]))
+    is_covered = series["covered"] & series["baseline_covered"] & series["net_export_covered"]
     figures = {
         "on_target_percent": 100 * series["on_target"].mean(),
         "covered_percent": 100 * series["covered"].mean(),
+        "baseline_covered_percent": 100 * series["baseline_covered"][is_foreseeable].mean(),
+        "net_export_covered_percent": 100 * series["net_export_covered"][is_foreseeable].mean(),
+        "all_ranges_covered_percent": 100 * is_covered.mean(),
         "width_per_home_w": per_home_w * np.nanmean(series["range_width_mw"]),
         "report_error_per_home_w": per_home_w * np.nanmedian(series["expected_error_mw"]),
         "overstated_percent": 100 * series["overstated_shortfall"].mean(),
@@ -39,6 +52,17 @@ def measure_seed(family, seed, home_count):
         "figures": {name: float(value) for name, value in figures.items()},
         "findings": [f"{each.counter}: {each.detail}" for each in audit_run(records).findings],
     }
+
+
+def find_foreseeable_intervals(scenario, count):
+    """Mark the intervals that a cloud's arrival or clearing does not surprise."""
+    starts_s = scenario.desk.interval_s * np.arange(count)
+    is_foreseeable = np.ones(count, np.bool_)
+    for event in scenario.events:
+        for onset_s in (event.at_s, event.end_s) if isinstance(event, CloudEdge) else ():
+            ages_s = starts_s - onset_s
+            is_foreseeable &= (ages_s <= -scenario.desk.interval_s) | (ages_s > ONSET_S)
+    return is_foreseeable
 
 
 def judge_family(family, runs, reference_runs=None):

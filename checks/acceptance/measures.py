@@ -35,6 +35,12 @@ def compute_series(records, from_s=0, until_s=math.inf):
     def get_reported(name, missing=math.nan):
         return np.array([getattr(each, name) if each else missing for each in reports], float)
 
+    def find_covered(name, true_mw):
+        """A report without the range `name` claims nothing. An interval without a report fails."""
+        ranges_mw = [getattr(each, name, None) or (-math.inf, math.inf) for each in reports]
+        low_mw, high_mw = np.array(ranges_mw).reshape(-1, 2).T
+        return (low_mw <= true_mw) & (true_mw <= high_mw) & ~np.isnan(shortfall_mw)
+
     true_mw, target_mw = get_scored("true_mw"), get_scored("target_mw")
     net_export_mw, absolute_mw = map(get_scored, ("true_net_export_mw", "target_net_export_mw"))
     low_mw, high_mw = get_reported("expected_range_mw", (math.nan, math.nan)).T
@@ -73,6 +79,8 @@ def compute_series(records, from_s=0, until_s=math.inf):
         "range_width_mw": high_mw - low_mw,
         "range_error_mw": range_error_mw,
         "covered": range_error_mw == 0,
+        "baseline_covered": find_covered("baseline_range_mw", net_export_mw - true_mw),
+        "net_export_covered": find_covered("net_export_range_mw", net_export_mw),
         "inaccurate": np.array([bool(each) and each.sequence in inaccurate for each in reports]),
         "overstated_shortfall": shortfall_mw - true_shortfall_mw > tolerance_mw,
         "understated_shortfall": true_shortfall_mw - shortfall_mw > tolerance_mw,

@@ -17,7 +17,6 @@ from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from checks.acceptance.measures import compute_series
-from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=600, cells=3, feeders=1)
 
@@ -81,7 +80,6 @@ def test_delivered_power_allows_for_earlier_commands_over_slow_and_lossy_links(h
     assert list_inaccuracies(list_outcomes(run.play_to_end())[14:]) == []
 
 
-@mark_known_issue("reports lag the limits that grow as an overload ends")
 def test_reports_of_an_absolute_target_are_accurate_after_an_overload():
     scenario = Scenario(
         grid=GridSpec(homes=600, cells=12, feeders=6),

@@ -352,8 +352,8 @@ MUTANTS = {
     ),
     "range-has-no-common-doubt": Mutant(
         "control.dispatcher.ranges",
-        "np.maximum(estimate.common_w, added_w)",
-        "np.minimum(0, added_w)",
+        "np.maximum(estimate.common_w, np.hypot(",
+        "np.maximum(0 * estimate.common_w, np.hypot(",
         BEHAVIOUR_TESTS
         + "test_range_holds_the_true_power_of_cut_cells_and_is_narrow_before_the_cut",
     ),

@@ -69,7 +69,7 @@ def compute_flexibility(
     result: Flexibility,
     offers: Offers,
 ) -> None:
-    """Fill `result`, and the available power and home totals of `offers`.
+    """Fill `result`, and the available power and home totals of `offers`, which is new.
 
     With S the sum of a home's preferred powers, its baseline is B = clip(S, -import, export +
     load). Its devices take up B - S in merit order. Then, again in merit order, each offers what
@@ -86,7 +86,7 @@ def compute_flexibility(
 
     device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
     for band in range(len(table.band_start) - 1):
-        band_up_w = band_down_w = 0
+        band_up_w = band_down_w = span_up_w = span_down_w = 0
         for device in get_span(table.band_start, band):
             home = np.uint32(table.home[device])
             minimum_w, maximum_w = powers.minimum_w[device], powers.maximum_w[device]
@@ -101,6 +101,11 @@ def compute_flexibility(
             result.device_baseline_w[device] = power_w
             band_up_w += up_w
             band_down_w += down_w
+            has_room = homes.is_offering[home] & is_dispatchable[home]
+            span_up_w += (maximum_w - power_w + max(step_w, 0)) * has_room
+            span_down_w += (power_w - minimum_w - min(step_w, 0)) * has_room
+        offers.withheld_w[band // KIND_COUNT, UP] += span_up_w - band_up_w
+        offers.withheld_w[band // KIND_COUNT, DOWN] += span_down_w - band_down_w
         offers.available_w[band // KIND_COUNT, UP, band % KIND_COUNT] = band_up_w
         offers.available_w[band // KIND_COUNT, DOWN, band % KIND_COUNT] = band_down_w
 

@@ -33,7 +33,8 @@ class Offers(NamedTuple):
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
     unobserved_baseline_w: Int64Array  # (rows, 2) the most that weather moves those cells' baseline
     unread_range_w: Int64Array  # (rows, 2) the error of `baseline_w` from missing or old readings
-    overload_w: Int64Array  # (rows, 2) what limits withhold while their head sheds replanning
+    withheld_w: Int64Array  # (rows, 2) what the offering devices would add without limits
+    overload_w: Int64Array  # (rows, 2) the part of that in a head that sheds replanning
     baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
     fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed
     lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
@@ -55,7 +56,7 @@ def create_offers(row_count: int) -> Offers:
         (2, len(HORIZONS_S)),
         (2, 2),
         (EXPIRY_BIN_COUNT,),
-        *[(2,)] * 8,
+        *[(2,)] * 9,
     ]
     shapes += [()] * (len(Offers._fields) - len(shapes))
     return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)

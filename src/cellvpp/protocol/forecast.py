@@ -48,7 +48,7 @@ class Forecast(NamedTuple):
     fallback_w: Float32Array  # from certain lapses
     low_w: Float32Array  # the range of all unreachable homes, without reboots and weather
     high_w: Float32Array
-    expired_w: Float32Array  # lapses that have become part of the baseline since the offers
+    expired_w: Float32Array  # the baseline's known movement: old lapses, and polled homes' limits
     polled_w: Float32Array  # from blocks
 
 

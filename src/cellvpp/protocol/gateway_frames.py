@@ -270,6 +270,8 @@ class MeterReading(GatewayFrame, frozen=True):
     kind_change_w: OptionalPerBand = None
     # Of `home_count`, the homes whose net export rests on an estimated load.
     estimated_home_count: Annotated[Int32Array | None, "cells"] = None
+    polled_net_export_w: Annotated[Int32Array | None, "cells"] = None  # a part of `net_export_w`
+    available_solar_w: Annotated[Int32Array | None, "cells"] = None  # of the direct homes
 
 
 class ChangeNotice(GatewayFrame, frozen=True):

@@ -24,11 +24,10 @@ from cellvpp.market.flexibility import (
     create_flexibility,
     scale_flexibility,
 )
-from cellvpp.market.offers import create_offers, sum_spans
+from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import divide_bands
 from cellvpp.numerics.arrays import (
     EV_CHARGER,
-    KIND_COUNT,
     BoolArray,
     Float32Array,
     Int32Array,
@@ -95,7 +94,9 @@ class CellOffering:
             telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
         )
         if (is_reduced := self.offer_fractions < 1).any():
+            offers.withheld_w[:] += offers.available_w.sum(axis=2)
             scale_flexibility(telemetry.table, self.offer_fractions, flexibility, offers)
+            offers.withheld_w[:] -= offers.available_w.sum(axis=2)
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.limits, self.offered_s = offers, limits, now_s
         self.withdraw_unresponsive()
@@ -115,7 +116,7 @@ class CellOffering:
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)
         if self._context.is_shed(Priority.REPLANNING):
-            self._estimate_withheld_offers()
+            self.offers.overload_w[:] = self.offers.withheld_w * ~is_reduced
         self._estimate_lost_offers()
         self._estimate_lease_age()
         self.memory.commit_round(flexibility.lapse_change_w)
@@ -177,20 +178,6 @@ class CellOffering:
                 pulse_w = np.where(devices, setpoints_w if pulse_w is None else pulse_w, old_w)
             setpoints_w = np.where(devices, setpoints_w, self.setpoints_w)
         self.setpoints_w, self.pulse_w = setpoints_w, pulse_w
-
-    def _estimate_withheld_offers(self) -> None:
-        """Sum what the offering devices would add to the offers without limits."""
-        table, powers, flexibility = self._telemetry.table, self._telemetry.powers, self.flexibility
-        baseline_w = flexibility.device_baseline_w
-        ranges_w = (
-            powers.maximum_w - baseline_w,
-            np.maximum(powers.preferred_w, baseline_w) - powers.minimum_w,
-        )
-        is_counted = (self.is_offering & self._is_dispatchable)[table.home]
-        is_counted[self.compliance.unresponsive] = False
-        for side, withheld_w in enumerate((ranges_w - flexibility.device_w) * is_counted):
-            sums_w = sum_spans(withheld_w, table.band_start[::KIND_COUNT])
-            self.offers.overload_w[:, side] = sums_w * (self.offer_fractions[:, side] == 1)
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

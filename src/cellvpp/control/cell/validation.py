@@ -290,6 +290,8 @@ class FrameValidator:
         optional = {
             "mean_age_ms": _AGE_MS,
             "estimated_home_count": self._ranges.sums.cell_home_count,
+            "polled_net_export_w": self._ranges.sums.cell_net_export_w,
+            "available_solar_w": self._ranges.sums.cell_change_w,
             "kind_power_w": self._ranges.sums.band_power_w,
             "kind_change_w": self._ranges.sums.band_change_w,
         }

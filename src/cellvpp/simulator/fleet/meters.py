@@ -1,6 +1,6 @@
 """The meter readings and change notices of a shard's homes, as their gateway receives them."""
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -42,12 +42,14 @@ _THINNED_POINT_COUNT: Final = 192
 _CHANGE: Final = 0
 _NET_EXPORT: Final = 1
 _HOME_COUNT: Final = 2
-_FIRST_KIND: Final = 3  # each kind's power, and then its change
-_ROW_COUNT: Final = _FIRST_KIND + 2 * KIND_COUNT
+_FIRST_KIND: Final = 3  # each kind's power, then its change, then the available solar power
+_ROW_COUNT: Final = _FIRST_KIND + 2 * KIND_COUNT + 1
 # The sums have one more row before those of the kinds.
 _MEAN_AGE: Final = 3
 _KIND_POWER: Final = slice(4, 4 + KIND_COUNT)
 _KIND_CHANGE: Final = slice(4 + KIND_COUNT, 4 + 2 * KIND_COUNT)
+_AVAILABLE_SOLAR: Final = _KIND_CHANGE.stop
+_POLLED_NET_EXPORT: Final = _AVAILABLE_SOLAR + 1  # only the sums have this row
 
 _BLOCK_LENGTH: Final = 400  # homes whose readings stay in the first-level cache
 
@@ -77,8 +79,8 @@ class Meters:
         self._polled_homes = np.flatnonzero(~is_direct)
         self._polled_start = self._polled_homes.searchsorted(home_start)
         # The polled homes' last reports and their sums. Row `_MEAN_AGE` is unused.
-        self._reports = np.zeros((_KIND_CHANGE.stop, len(self._polled_homes)))
-        self._report_sums = np.zeros((_KIND_CHANGE.stop, len(home_start) - 1))
+        self._reports = np.zeros((_POLLED_NET_EXPORT, len(self._polled_homes)))
+        self._report_sums = np.zeros((_POLLED_NET_EXPORT, len(home_start) - 1))
         self._measured, self._state = measured, state
         _read_meters(measured, state, self._polled_homes[:0])  # loads the kernel before the run
         self._readings, self._changes = Uplink(home_start, _ROW_COUNT), Uplink(home_start, 1)
@@ -92,7 +94,7 @@ class Meters:
         self.change_points: list[ChangePoint] = []
         self.feeder_points: dict[int, list[ChangePoint]] = {}  # by id
         self._count_feeder_homes()
-        self._frozen_sums = np.zeros((_KIND_CHANGE.stop, len(self._factor)), np.int32)
+        self._frozen_sums = np.zeros((_POLLED_NET_EXPORT + 1, len(self._factor)), np.int32)
 
     @property
     def has_delay(self) -> bool:
@@ -151,16 +153,19 @@ class Meters:
         homes = self._polled_homes[columns]
         readings = _read_meters(self._measured, self._state, homes).astype(np.float64)
         reports = np.insert(readings, _MEAN_AGE, 0, axis=0) * is_served[homes]
-        reports[_KIND_CHANGE] = 0  # it covers only the homes that take setpoints
+        reports[_KIND_CHANGE] = reports[_AVAILABLE_SOLAR] = 0  # they cover only direct homes
         cells = self._polled_start.searchsorted(columns, side="right") - 1
         np.add.at(self._report_sums.T, cells, (reports - self._reports[:, columns]).T)
         self._reports[:, columns] = reports
 
-    def read_arrays(self, now_s: float) -> list[Int32Array]:
+    def read_arrays(self, now_s: float) -> list[Any]:
         """Return the arrays of a `MeterReading`, in the order of its fields."""
         sums = self._read_sums(now_s)
-        kind_rows = (_KIND_POWER, _KIND_CHANGE) if self.has_kind_sums else ()
-        return [*sums[: _MEAN_AGE + 1], *(sums[rows].T.ravel() for rows in kind_rows)]
+        if not self.has_kind_sums:
+            return [*sums[: _MEAN_AGE + 1]]
+        kinds_w = (sums[rows].T.ravel() for rows in (_KIND_POWER, _KIND_CHANGE))
+        last_rows = [_POLLED_NET_EXPORT, _AVAILABLE_SOLAR]  # after `estimated_home_count`
+        return [*sums[: _MEAN_AGE + 1], *kinds_w, None, *sums[last_rows]]
 
     def _count_feeder_homes(self) -> None:
         first_homes = self._home_start[self._cell_start]
@@ -172,7 +177,7 @@ class Meters:
         totals, kinds = np.split(self._readings.sum_newest(now_s), [_FIRST_KIND])
         age_ms = 1000 * self._readings.sum_ages_s(_HOME_COUNT, now_s) / totals[_HOME_COUNT].clip(1)
         true_sums = np.vstack([totals, age_ms, kinds]) + self._report_sums
-        sums = true_sums * self._factor
+        sums = np.vstack([true_sums, self._report_sums[_NET_EXPORT]]) * self._factor
         sums[_HOME_COUNT] = true_sums[_HOME_COUNT]
         sums[_MEAN_AGE] = np.where(totals[_HOME_COUNT], age_ms, UNKNOWN)
         return np.where(self._is_frozen, self._frozen_sums, np.rint(sums).astype(np.int32))
@@ -251,6 +256,7 @@ def _read_devices(
     block[_locate_reading(_FIRST_KIND + 3, column)] = battery_w - baseline_w[0]
     block[_locate_reading(_FIRST_KIND + 4, column)] = ev_charger_w - baseline_w[1] - rounding_w
     block[_locate_reading(_FIRST_KIND + 5, column)] = solar_w - baseline_w[2]
+    block[_locate_reading(_FIRST_KIND + 6, column)] = get_devices(measured.preferred_w, home)[2]
 
 
 @kernel

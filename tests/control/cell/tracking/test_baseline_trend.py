@@ -10,15 +10,15 @@ from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 DELAYS_S = np.linspace(0, 2, 100)
 
 
-def predict_baselines_w(compute_baseline_w, times_s):
+def predict_baselines_w(compute_baseline_w, times_s, sun_gain=0):
     """Return the prediction for one home, 2 s after each of `times_s`."""
     trend, predictions_w = BaselineTrend(np.array([1])), []
+    trend.record_polled_homes(np.array([sun_gain]), read_s=0)
     for time_s in times_s:
         net_export_w = compute_baseline_w(time_s - DELAYS_S).mean(keepdims=True)
-        reading = SimpleNamespace(
-            time_s=time_s, net_export_w=net_export_w, change_w=0, home_count=1
-        )
+        reading = SimpleNamespace(time_s=time_s, direct_baseline_w=net_export_w, home_count=1)
         reading.kind_power_w = reading.kind_change_w = np.full((1, 3), np.nan)
+        reading.available_solar_w = net_export_w
         trend.record_reading(reading, np.array([True]), DELAYS_S.mean())
         predictions_w.append(trend.compute_drift_w(np.zeros(1), time_s + 2))
     return np.array(predictions_w)
@@ -48,3 +48,15 @@ def test_decelerating_ramp_is_extrapolated_to_its_end(sign):
     predicted_w = predict_baselines_w(compute_baseline_w, times_s)
     # A linear extrapolation has an error of 12 W.
     assert predicted_w[10:] == pytest.approx(compute_baseline_w(times_s[10:] + 2), abs=3.5)
+
+
+def test_polled_homes_move_with_the_available_solar_power_of_direct_homes():
+    times_s = np.arange(10.0)
+    predicted_w = predict_baselines_w(lambda time_s: 2 * time_s, times_s, sun_gain=3)
+    assert predicted_w[4:] == pytest.approx((1 + 3) * 2 * (times_s[4:] + 2), rel=0.01)
+
+
+def test_alternating_noise_is_not_extrapolated():
+    times_s = np.arange(10.0)
+    predicted_w = predict_baselines_w(lambda time_s: time_s.max(keepdims=True) % 2, times_s)
+    assert predicted_w == pytest.approx(times_s % 2)

@@ -31,6 +31,11 @@ CHARGING: Final = 1  # the fraction of the chargers that are active
 # The other elements of the surroundings.
 DEFAULT_EXPORT: Final = 2  # per home, in W
 SPREAD: Final = 3  # the standard deviation of the irradiance
+# Of the sun's movement since a polled home's reading, by which its own roof may differ.
+_STALE_SOLAR_ERROR: Final = 0.5
+# The same of the direct homes' mean load, which is older than the sun and has a sampling error.
+_STALE_LOAD_ERROR: Final = 1.5
+_HOME_LOAD_NOISE_W: Final = 500.0  # of one home's load from one poll to the next; independent
 
 
 class Weather:
@@ -45,7 +50,11 @@ class Weather:
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
         self.surroundings = np.full(4, np.nan)  # see `PlanTerms`
         self._polled_rating_w = sum_spans(register.solar_w * register.is_polled, home_start)
+        self._polled_counts = sum_spans(register.is_polled.astype(np.int32), home_start)
+        # Of the rounds in one poll interval: each cell's irradiance, and the observers' mean load.
         self._irradiances: deque[Float64Array] = deque(maxlen=poll_round_count)
+        self._loads_w: deque[float] = deque(maxlen=poll_round_count)
+        self._load_noise_w = 0.0
         self._was_observed, self._spread = np.zeros(cell_count, np.bool_), np.nan
 
     def record_readings(self, readings: Readings) -> None:
@@ -56,6 +65,11 @@ class Weather:
         self._reduce_deviations(self.means[IRRADIANCE].values, sums[IRRADIANCE, 1] > 0)
         self.update_values()
         self._irradiances.append(self.values[IRRADIANCE].copy())
+        if self._loads_w.maxlen:
+            loads_w = readings.load_w[self._is_counted & (readings.status != OFFLINE)]
+            if len(loads_w):
+                self._loads_w.append(float(loads_w.mean()))
+                self._load_noise_w = _HOME_LOAD_NOISE_W / len(loads_w) ** 0.5
 
     def update_values(self) -> None:
         self.values[:] = [mean.describe_values().clip(0, 1) for mean in self.means]
@@ -71,9 +85,15 @@ class Weather:
         return _sum_sun_range_w(self._home_start, self._ratings_w[0], self.values, readings)
 
     def estimate_stale_solar_w(self) -> Float64Array:
-        """Return how far the sun has moved each cell's polled homes since their readings."""
+        """Return the error of each cell's polled homes, from the weather since their readings.
+
+        Their sun follows their neighbours', but their loads stay as read.
+        """
         moved = np.nan_to_num(self.values[IRRADIANCE] - list(self._irradiances or self.values[:1]))
-        return np.asarray(self._polled_rating_w * np.abs(moved.mean(axis=0)))
+        solar_w = self._polled_rating_w * _STALE_SOLAR_ERROR * np.abs(moved.mean(axis=0))
+        load_w = abs(self._loads_w[-1] - np.mean(self._loads_w)) if self._loads_w else 0.0
+        load_w = _STALE_LOAD_ERROR * max(load_w - self._load_noise_w, 0)
+        return np.asarray(solar_w + self._polled_counts * load_w)
 
     def _reduce_deviations(self, irradiance: Float64Array, is_observed: BoolArray) -> None:
         """As the observed cells become more uniform, the others approach their mean too."""

@@ -15,6 +15,7 @@ import numpy as np
 from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import IRRADIANCE
 from cellvpp.control.cell.polled.devices import PolledDevices
+from cellvpp.control.cell.polled.fetched_limits import FetchedLimits
 from cellvpp.control.cell.polled.responses import ResponseMonitor
 from cellvpp.control.cell.polled.terms import (
     BlockTerms,
@@ -32,6 +33,7 @@ from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
+    EXPORT,
     SOLAR,
     BoolArray,
     Float32Array,
@@ -84,7 +86,11 @@ class PolledEstimator:
         )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
-        self._baseline_steps_w = np.zeros(count)  # at the next poll
+        self._fetched_limits = FetchedLimits(self.devices, context.timing)
+        # (cells,) by which the baseline moves with each watt of the direct homes' available solar.
+        self.sun_gains = np.zeros(len(telemetry.home_counts))
+        self.sun_read_s = context.now_s  # when direct homes measured the sun of `powers`
+        self._is_leased, self._sent_limits_w = np.zeros(count, np.bool_), zeros_w
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
         self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
         self._direct_home_count = len(register.is_polled) - count
@@ -98,9 +104,10 @@ class PolledEstimator:
         devices, homes, now_s = self.devices, self.devices.homes, self._context.now_s
         self._reported = devices.record_readings(limits, flexibility)
         self.powers = devices.apply_weather(self._reported, self._record.weather.values[IRRADIANCE])
-        is_leased = limits.is_offering[homes]
+        self._is_leased = is_leased = limits.is_offering[homes]
         shift_w = self.powers.compute_power_w() - self.powers.load_w - flexibility.baseline_w[homes]
         offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased).astype(np.int64)
+        self._update_sun_gains(limits.is_offering)
         self._lapse_change_w = (flexibility.lapse_change_w[homes] * is_leased).astype(np.float64)
         offers.polled_lapse_change_w[:] = devices.sum_by_cell(self._lapse_change_w)
         probabilities = self._record.restarts.compute_probabilities(self._record.evidence, now_s)
@@ -125,6 +132,7 @@ class PolledEstimator:
 
     def update_terms(self, planned: BlockTerms, limits_w: Int32Array) -> None:
         """Expect `planned` at the homes that poll after the next round, inside `limits_w`."""
+        self._sent_limits_w = limits_w
         if self._telemetry.fetched_blocks is None and np.isnan(planned.end_s).all():
             self._terms, self._changes_w = join_terms(planned), self._changes_w[:0]
             return
@@ -137,19 +145,17 @@ class PolledEstimator:
         self._terms, powers = join_terms(held, following), self.powers._replace(limits_w=limits_w)
         changes_w = self.powers.compute_changes_w(held), powers.compute_changes_w(following)
         self._changes_w = np.concatenate(changes_w) * self.responses.gains
-        # Under a block's limit, a new envelope moves the baseline and the change in opposite ways.
-        step_w = powers.compute_power_w() - self.powers.compute_power_w()
-        has_limit = ~np.isnan(np.fmin(following.export_limit_w, following.import_limit_w))
-        self._baseline_steps_w = step_w * has_limit.any(axis=0) * (self._reboot_probabilities < 1)
 
     def add_blocks(self, offers: Offers, forecast: Forecast) -> None:
         if len(self._changes_w) or self._inherited:
             times_s = self._context.now_s + compute_leads_s(self._context.timing)
             forecast.polled_w[:] = np.column_stack([*map(self._predict_cells_w, times_s)])
             offers.committed_w[:] = self._compute_committed_w()
-            for step, time_s in enumerate(times_s):
-                steps_w = self._baseline_steps_w * (self._polls_s <= time_s)
-                forecast.expired_w[:, step] += self.devices.sum_by_cell(steps_w)
+        fetches_s = np.where(self._is_leased, [self._fetched_s, self._polls_s], np.inf)
+        fetches_s -= self._context.now_s
+        self._fetched_limits.add_movement(
+            forecast.expired_w, self.powers, self._sent_limits_w, fetches_s
+        )
         # A plan counts expected reboots as possible lapses, so it errs towards too little.
         reboot_w = self.devices.sum_by_cell(self._lapse_change_w * self._expected_reboots)[:, None]
         forecast.low_w[:] += reboot_w.clip(max=0)
@@ -245,11 +251,24 @@ class PolledEstimator:
         changes_w[indices[SOLAR]] = (total_w - battery_w).clip(max=0)
         self.device_changes_w = changes_w[:-1]
 
+    def _update_sun_gains(self, is_offering: BoolArray) -> None:
+        """The sun moves only the baseline of a leased home that is below its export limit."""
+        devices, powers = self.devices, self.powers
+        is_unlimited = powers.preferred_w < powers.limits_w[EXPORT] + powers.load_w
+        rating_w = devices.sum_by_cell(devices.solar_rating_w * (self._is_leased & is_unlimited))
+        direct_rating_w = self._record.weather.sums[:, IRRADIANCE, 1]
+        self.sun_gains = rating_w / np.where(direct_rating_w, direct_rating_w, np.inf)
+        read_s = self._telemetry.compute_reading_times_s()
+        is_dated = is_offering & np.isfinite(read_s)
+        is_dated[devices.homes] = False
+        self.sun_read_s = float(read_s[is_dated].mean()) if is_dated.any() else self._context.now_s
+
     def _record_fetches(self) -> None:
         telemetry, homes, now_s = self._telemetry, self.devices.homes, self._context.now_s
         status, fetched_s = self._record.evidence.readings.status[homes], telemetry.fetched_s[homes]
         self._is_online = status != OFFLINE
         has_fetched = fetched_s > self._fetched_s + _MIN_FETCH_GAP_S
+        self._fetched_limits.record_limits(self.powers.limits_w, has_fetched)
         # Earlier terms are forgotten, so those that took over from them count as settled.
         replaced = self._held_terms.clip_period(-np.inf, fetched_s)
         is_settled = replaced.start_s <= self._replaced_s

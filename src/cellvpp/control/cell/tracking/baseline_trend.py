@@ -29,18 +29,33 @@ class BaselineTrend:
         self._slopes_w_per_s = deque([0.0] * 4, 4)  # limited; oldest first
         self._ramp = Ramp()  # as of `_measured_s`
         self._solar_mean_w, self._solar_slope_w_per_s = self._mean_w, 0.0
+        self._available_mean_w = self._mean_w
+        self._sun_gains = np.zeros(len(home_counts))  # see `PolledEstimator`
+        # The time of each reading, and the sum of the sun's steps at the polled homes until then.
+        self._polled_sums_w = deque([(0.0, 0.0)], 2 * _SLOPE_HISTORY_LENGTH)
+        self._offers_read_s = -np.inf
+
+    def record_polled_homes(self, sun_gains: Float64Array, read_s: float) -> None:
+        """The offers give polled homes the sun that direct homes measured at `read_s`."""
+        self._sun_gains, self._offers_read_s = sun_gains, read_s
 
     def record_reading(
         self, reading: ShardReading, is_usable: BoolArray, age_s: float, steps_w: float = 0.0
     ) -> None:
         """`steps_w` is the sum of the limit steps in `reading`, which are not extrapolated."""
-        mean_w = (reading.net_export_w - reading.change_w) / np.maximum(reading.home_count, 1)
+        mean_w = reading.direct_baseline_w / np.maximum(reading.home_count, 1)
         mean_w[~is_usable] = np.nan
         solar_w = (reading.kind_power_w - reading.kind_change_w)[:, SOLAR]
         solar_mean_w = np.where(is_usable, solar_w / np.maximum(reading.home_count, 1), np.nan)
+        available_mean_w = np.where(is_usable, reading.available_solar_w, np.nan)
+        available_mean_w /= np.maximum(reading.home_count, 1)
+        polled_w = self._sum_homes(self._sun_gains * (available_mean_w - self._available_mean_w))
+        self._available_mean_w = available_mean_w
+        self._polled_sums_w.append((reading.time_s - age_s, self._polled_sums_w[-1][1] + polled_w))
         mean_step_w = (steps_w - self._steps_w) / max(self._home_counts.sum(), 1)
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
-            raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w - mean_step_w) / elapsed_s
+            step_w = self._sum_homes(mean_w - self._mean_w - mean_step_w) + polled_w
+            raw_slope_w_per_s = step_w / elapsed_s
             slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
             self._slopes_w_per_s.append(slope_w_per_s)
             self._ramp = Ramp(slope_w_per_s, self._compute_acceleration_w_per_s2())
@@ -57,7 +72,9 @@ class BaselineTrend:
     ) -> float:
         """Return the baseline at `now_s`, less that of offers with `offered_mean_w` per home."""
         unread_w = self.predict_step_w(now_s) + steps_w - self._steps_w
-        return self._sum_homes(self._mean_w - offered_mean_w) + unread_w
+        times_s, sums_w = np.array(self._polled_sums_w).T
+        unread_w += sums_w[-1] - np.interp(self._offers_read_s, times_s, sums_w)
+        return self._sum_homes(self._mean_w - offered_mean_w) + float(unread_w)
 
     def predict_step_w(self, time_s: float) -> float:
         """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""
@@ -82,8 +99,9 @@ class BaselineTrend:
         return np.asarray(np.hypot(np.ptp(self._raw_slopes_w_per_s) * lead_s / 2, unmade_w))
 
     def _limit_slope(self, slope_w_per_s: float, spread_count: int) -> float:
-        """Link delays spread a step over `spread_count` readings; only a ramp lasts longer."""
+        """Noise changes its sign, and link delays spread a step over `spread_count` readings."""
         history = self._raw_slopes_w_per_s
+        slope_w_per_s = sorted([0, slope_w_per_s, 2 * history[0]])[1]
         sustained_w_per_s = _MAX_SLOPE_GROWTH * history[min(spread_count, len(history) - 1)]
         new_w_per_s = _MAX_NEW_SLOPE_HOME_W_PER_S * int(self._home_counts.sum())
         limits_w_per_s = sustained_w_per_s, -new_w_per_s, new_w_per_s

@@ -6,7 +6,14 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.model.gateway_scope import GatewayScope
-from cellvpp.numerics.arrays import KIND_COUNT, UNKNOWN, BoolArray, Float64Array, Int64Array
+from cellvpp.numerics.arrays import (
+    KIND_COUNT,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.protocol.gateway_frames import MeterReading
 
 _HOME_COUNT_TOLERANCE: Final = 0.015  # relative
@@ -25,6 +32,8 @@ class ShardReading(NamedTuple):
     kind_power_w: Float64Array  # (cells, kinds)
     kind_change_w: Float64Array
     direct_change_w: Float64Array  # without the polled homes, whose readings are minutes old
+    direct_baseline_w: Float64Array  # likewise
+    available_solar_w: Float64Array  # likewise; 0 from a gateway that omits it
 
 
 class CellTotals(NamedTuple):
@@ -33,8 +42,8 @@ class CellTotals(NamedTuple):
     offering_count: Int64Array
     lapsed_count: Int64Array
     offline_count: Int64Array
-    load_w: Int64Array  # of the offering homes, as is `baseline_w`
-    baseline_w: Int64Array
+    load_w: Int64Array  # of the offering homes
+    baseline_w: Int64Array  # of the direct ones among them
 
 
 def merge_readings(
@@ -44,23 +53,32 @@ def merge_readings(
 ) -> ShardReading:
     """Sum `readings`, each of which has its gateway and its arrival time."""
     cell_count = len(has_polled_homes)
-    totals, kinds_w = np.zeros((5, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
+    totals, kinds_w = np.zeros((7, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
     for gateway, frame, received_s in readings:
         age_ms = 0 if frame.mean_age_ms is None else frame.mean_age_ms
         weights = frame.home_count * (age_ms != UNKNOWN)
         totals[:3, gateway.cells] += frame.change_w, frame.net_export_w, frame.home_count
-        totals[3:, gateway.cells] += (age_ms / 1000 + now_s - received_s) * weights, weights
+        totals[3:5, gateway.cells] += (age_ms / 1000 + now_s - received_s) * weights, weights
+        direct_w = frame.net_export_w - _decode_powers_w(frame.polled_net_export_w)
+        totals[5, gateway.cells] += np.where(weights, direct_w, 0)  # no age: no direct homes
+        if frame.available_solar_w is not None:
+            totals[6, gateway.cells] += _decode_powers_w(frame.available_solar_w)
         for sum_w, band_w in zip(kinds_w, (frame.kind_power_w, frame.kind_change_w), strict=True):
             if band_w is None:
                 sum_w[gateway.cells] = np.nan
             else:
-                known_w = np.where(band_w == UNKNOWN, np.nan, band_w)
-                sum_w[gateway.cells] += known_w.reshape(-1, KIND_COUNT)
-    change_w, net_export_w, home_count, age_sums_s, weight_sums = totals
+                sum_w[gateway.cells] += _decode_powers_w(band_w).reshape(-1, KIND_COUNT)
+    change_w, net_export_w, home_count, age_sums_s, weight_sums, direct_export_w, solar_w = totals
     age_s = age_sums_s / np.where(weight_sums, weight_sums, np.nan)
     power_w, kind_w = kinds_w
     direct_w = np.where(has_polled_homes, kind_w.sum(axis=1), change_w)
-    return ShardReading(now_s, change_w, net_export_w, home_count, age_s, power_w, kind_w, direct_w)
+    baseline_w = np.where(has_polled_homes, direct_export_w, net_export_w) - direct_w
+    sums = change_w, net_export_w, home_count, age_s, power_w, kind_w
+    return ShardReading(now_s, *sums, direct_w, baseline_w, solar_w)
+
+
+def _decode_powers_w(power_w: Int32Array | None) -> Float64Array:
+    return np.where(power_w == UNKNOWN, np.nan, np.nan if power_w is None else power_w)
 
 
 def find_usable_cells(

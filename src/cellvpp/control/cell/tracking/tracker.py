@@ -519,13 +519,15 @@ class Tracker:
     def _sum_telemetry(self) -> None:
         offering, telemetry = self._offering, self._telemetry
         home_start = telemetry.table.home_start
-        self._totals_s = self._context.now_s
+        self._totals_s, is_direct = self._context.now_s, offering.is_offering & self._is_direct
+        if polled := offering.polled:
+            self._trend.record_polled_homes(polled.sun_gains, polled.sun_read_s)
         totals = CellTotals(
             self._offers.leased_home_count,
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
             telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
             sum_spans(telemetry.compute_expected_load_w() * offering.is_offering, home_start),
-            sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
+            sum_spans(offering.flexibility.baseline_w * is_direct, home_start),
         )
         self._totals = self._scope.mask_record(totals)
         # Meters take a polled home's power for its baseline.

@@ -1,0 +1,46 @@
+"""Ranges hold while limits and weather move the baseline and the offers."""
+
+import msgspec
+import numpy as np
+
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+from checks.acceptance.measures import compute_series
+
+GRID = {"homes": 1200, "cells": 6, "feeders": 2}
+FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
+
+
+def play_scenario(duration_s, target, *events, grid=GRID, field=FIELD, **keys):
+    table = {"duration_s": duration_s, "grid": grid, "field": field, "events": events} | keys
+    scenario = msgspec.convert(table | {"desk": {"targets": [{"at_s": 0} | target]}}, Scenario)
+    records = VirtualRun(VirtualCluster(scenario, physics_step_s=1)).play_to_end()
+    return compute_series(records)
+
+
+def test_net_export_follows_the_limits_that_polled_homes_fetch():
+    """A polled home's reading precedes the limits that it fetches with it."""
+    field = FIELD | {"polled_fraction": 0.8, "poll_interval_s": 300}
+    field |= {"volt_var": True, "volt_watt": True}
+    grid = {"homes": 1800, "cells": 9, "feeders": 2, "size_skew": 1.0, "phases": 3}
+    series = play_scenario(48, {"net_export_mw": 1.6}, grid=grid, field=field, start_time="14:30")
+    assert series["net_export_covered"].all()
+    assert series["baseline_covered"].all()
+    assert np.median(abs(series["true_net_export_mw"] - 1.6)) < 0.04
+
+
+def test_range_of_an_unmet_target_allows_for_limits_that_grow_after_the_report():
+    limit = {"kind": "operator_limit", "name": "works", "feeders": [0, 1], "export_limit_mw": 0.2}
+    limit |= {"at_s": 0, "duration_s": 25}
+    series = play_scenario(36, {"export_change_mw": 0.5}, limit, field=FIELD | {"model": "ideal"})
+    assert np.diff(series["true_mw"]).max() > 0.2
+    assert series["covered"][2:].all()
+
+
+def test_ranges_allow_for_a_load_that_polled_homes_have_not_reported():
+    heat_wave = {"kind": "heat_wave", "at_s": 16, "factor": 1.6, "ramp_s": 20}
+    field = FIELD | {"polled_fraction": 0.8, "poll_interval_s": 120}
+    series = play_scenario(56, {"net_export_mw": 2.2}, heat_wave, field=field)
+    assert series["net_export_covered"][6:].all()  # from 8 s after the onset
+    assert series["baseline_covered"][6:].all()
