@@ -9,13 +9,16 @@ from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     SOLAR,
+    BoolArray,
     Int32Array,
     Int64Array,
 )
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 
 
-def measure_uncontrollable_w(homes: SimulatedHomes, has_ev_current_steps: bool) -> int:
+def measure_uncontrollable_w(
+    homes: SimulatedHomes, has_ev_current_steps: bool, members: BoolArray | bool = True
+) -> int:
     """Return the part of the audit's feasible decrease that the devices cannot make.
 
     An unresponsive device stays at its power. A charger stays off if its least current exceeds
@@ -33,7 +36,7 @@ def measure_uncontrollable_w(homes: SimulatedHomes, has_ev_current_steps: bool) 
         _clip_to_envelopes(homes, device_w.sum(axis=0), powers.load_w)
         for device_w in (lowest_w, powers.minimum_w)
     )
-    return int((controllable_w - audited_w) @ homes.polled.is_direct)
+    return int((controllable_w - audited_w) @ (homes.polled.is_direct & members))
 
 
 def _clip_to_envelopes(

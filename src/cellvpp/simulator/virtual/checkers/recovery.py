@@ -13,7 +13,9 @@ from cellvpp.audit.records import Lapses, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore, compute_feasible_w
 from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
+from cellvpp.grid.model import Grid
 from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
+from cellvpp.numerics.arrays import BoolArray
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
 from cellvpp.simulator.virtual.checkers.device_bounds import (
@@ -81,8 +83,14 @@ class PendingLeaseMonitor:
         simulations = self._cluster.fleet.machine.simulations.values()
         has_steps = self._cluster.scenario.field.create_model().has_ev_current_steps
         self.uncontrollable_w[post_index] = sum(
-            measure_uncontrollable_w(shard.homes, has_steps) for shard in simulations
+            measure_uncontrollable_w(shard.homes, has_steps, self._mark_default_homes(shard.grid))
+            for shard in simulations
         )
+
+    def _mark_default_homes(self, grid: Grid) -> BoolArray:
+        other_ids = [each for own in self._cluster.scenario.resources for each in own.feeders]
+        home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start])
+        return np.isin(np.asarray(grid.ids.feeders), other_ids, invert=True).repeat(home_counts)
 
     def _record_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
