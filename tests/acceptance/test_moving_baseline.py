@@ -2,11 +2,19 @@
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
+from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from checks.acceptance.measures import compute_series
+from tests.acceptance.comparison import (
+    History,
+    check_equal_messages,
+    compute_distance_mw,
+    play_history,
+)
 
 GRID = {"homes": 1200, "cells": 6, "feeders": 2}
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
@@ -44,3 +52,22 @@ def test_ranges_allow_for_a_load_that_polled_homes_have_not_reported():
     series = play_scenario(56, {"net_export_mw": 2.2}, heat_wave, field=field)
     assert series["net_export_covered"][6:].all()  # from 8 s after the onset
     assert series["baseline_covered"][6:].all()
+
+
+def test_only_the_report_that_precedes_every_sign_of_a_cloud_misses_its_range():
+    """No finite range holds both truths, because a cloud can be of any speed and size."""
+    cloud = CloudEdge(at_s=40.5, solar_systems=300, ramp_s=20)
+    table = {"duration_s": 64, "grid": GRID | {"cells": 24}, "field": FIELD}
+    table["desk"] = {"targets": [{"at_s": 0, "net_export_mw": 2.2}]}
+    scenario, index = msgspec.convert(table, Scenario), 40 // 4
+    pair = [play_history(replace(scenario, events=events)) for events in ((), (cloud,))]
+
+    until_report = [
+        History([each for each in frames if each[0] < 41], series, reports[: index + 1])
+        for frames, series, reports in pair
+    ]
+    check_equal_messages(until_report)
+    assert compute_distance_mw(pair, "true_net_export_mw")[index] > 0.005
+    for history in pair:
+        for name in ("covered", "baseline_covered", "net_export_covered"):
+            assert np.delete(history.series[name], index).all(), name

@@ -10,15 +10,21 @@ from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 DELAYS_S = np.linspace(0, 2, 100)
 
 
+def create_reading(time_s, solar_w):
+    """One direct home exports all of its available `solar_w`."""
+    reading = SimpleNamespace(time_s=time_s, direct_baseline_w=solar_w, home_count=1)
+    reading.kind_power_w = reading.kind_change_w = np.full((1, 3), np.nan)
+    reading.available_solar_w = solar_w
+    return reading
+
+
 def predict_baselines_w(compute_baseline_w, times_s, sun_gain=0):
     """Return the prediction for one home, 2 s after each of `times_s`."""
     trend, predictions_w = BaselineTrend(np.array([1])), []
     trend.record_polled_homes(np.array([sun_gain]), read_s=0)
     for time_s in times_s:
         net_export_w = compute_baseline_w(time_s - DELAYS_S).mean(keepdims=True)
-        reading = SimpleNamespace(time_s=time_s, direct_baseline_w=net_export_w, home_count=1)
-        reading.kind_power_w = reading.kind_change_w = np.full((1, 3), np.nan)
-        reading.available_solar_w = net_export_w
+        reading = create_reading(time_s, net_export_w)
         trend.record_reading(reading, np.array([True]), DELAYS_S.mean())
         predictions_w.append(trend.compute_drift_w(np.zeros(1), time_s + 2))
     return np.array(predictions_w)
@@ -60,3 +66,16 @@ def test_alternating_noise_is_not_extrapolated():
     times_s = np.arange(10.0)
     predicted_w = predict_baselines_w(lambda time_s: time_s.max(keepdims=True) % 2, times_s)
     assert predicted_w == pytest.approx(times_s % 2)
+
+
+@pytest.mark.parametrize(
+    ("available_w", "expected_w"),
+    [([900, 900, 890], [0, 120]), ([900, 890, 880], [0, 0]), ([900, 880, 875], [0, 0])],
+)
+def test_only_a_steepening_ramp_of_the_sun_is_an_onset(available_w, expected_w):
+    trend = BaselineTrend(np.array([1]))
+    for time_s, power_w in enumerate(available_w):
+        trend.record_reading(
+            create_reading(time_s, np.array([power_w], float)), np.array([True]), 0
+        )
+    assert trend.compute_onset_w(2 + 4) == pytest.approx(expected_w)

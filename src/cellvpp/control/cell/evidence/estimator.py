@@ -202,7 +202,7 @@ class HomeEstimator:
         return self._record.series.unreported_ratio * self.estimate_failing_w(now_s)
 
     def _add_unread_power(self, offers: Offers) -> None:
-        """Bound the loads that online homes do not read, and the sun since polled homes did."""
+        """Bound the loads that online homes do not read, and the weather since polled homes did."""
         telemetry, readings = self._telemetry, self._record.evidence.readings
         homes = np.flatnonzero((readings.status != OFFLINE) > telemetry.has_load_reading)
         cells, load_w = telemetry.find_cells(homes), readings.load_w[homes]
@@ -210,7 +210,7 @@ class HomeEstimator:
         for side, range_w in ((UP, error_w), (DOWN, np.where(load_w, error_w, _UNKNOWN_LOAD_W))):
             offers.unread_range_w[:, side] = np.bincount(cells, range_w, len(offers.baseline_w))
         if self._timing.polled:
-            stale_w = self._record.weather.estimate_stale_solar_w()
+            stale_w = self._record.weather.estimate_stale_power_w()
             offers.unread_range_w[:] += stale_w.astype(np.int64)[:, None]
 
     def _find_expiring_before_poll(

@@ -84,7 +84,7 @@ class Weather:
         """Return the most that the sun can add to and remove from each cell's default export."""
         return _sum_sun_range_w(self._home_start, self._ratings_w[0], self.values, readings)
 
-    def estimate_stale_solar_w(self) -> Float64Array:
+    def estimate_stale_power_w(self) -> Float64Array:
         """Return the error of each cell's polled homes, from the weather since their readings.
 
         Their sun follows their neighbours', but their loads stay as read.

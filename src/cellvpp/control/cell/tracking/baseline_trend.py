@@ -16,6 +16,7 @@ _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spr
 _MAX_NEW_SLOPE_HOME_W_PER_S: Final = 25.0
 _SLOPE_HISTORY_LENGTH: Final = 6  # readings; about the lead of a report
 _UNMADE_STEP_FRACTION: Final = 1 / 3  # of an extrapolated step, if its ramp ends within that lead
+_ONSET_GROWTH: Final = 1.5  # link delays hide a part of a new acceleration
 
 
 class BaselineTrend:
@@ -30,6 +31,7 @@ class BaselineTrend:
         self._ramp = Ramp()  # as of `_measured_s`
         self._solar_mean_w, self._solar_slope_w_per_s = self._mean_w, 0.0
         self._available_mean_w = self._mean_w
+        self._sun_steps_w = deque([0.0] * 2, 2)  # of all homes' available solar; oldest first
         self._sun_gains = np.zeros(len(home_counts))  # see `PolledEstimator`
         # The time of each reading, and the sum of the sun's steps at the polled homes until then.
         self._polled_sums_w = deque([(0.0, 0.0)], 2 * _SLOPE_HISTORY_LENGTH)
@@ -47,11 +49,7 @@ class BaselineTrend:
         mean_w[~is_usable] = np.nan
         solar_w = (reading.kind_power_w - reading.kind_change_w)[:, SOLAR]
         solar_mean_w = np.where(is_usable, solar_w / np.maximum(reading.home_count, 1), np.nan)
-        available_mean_w = np.where(is_usable, reading.available_solar_w, np.nan)
-        available_mean_w /= np.maximum(reading.home_count, 1)
-        polled_w = self._sum_homes(self._sun_gains * (available_mean_w - self._available_mean_w))
-        self._available_mean_w = available_mean_w
-        self._polled_sums_w.append((reading.time_s - age_s, self._polled_sums_w[-1][1] + polled_w))
+        polled_w = self._record_sun(reading, is_usable, age_s)
         mean_step_w = (steps_w - self._steps_w) / max(self._home_counts.sum(), 1)
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
             step_w = self._sum_homes(mean_w - self._mean_w - mean_step_w) + polled_w
@@ -97,6 +95,26 @@ class BaselineTrend:
         lead_s = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH)
         unmade_w = split_by_side(-_UNMADE_STEP_FRACTION * self.predict_step_w(time_s))[0]
         return np.asarray(np.hypot(np.ptp(self._raw_slopes_w_per_s) * lead_s / 2, unmade_w))
+
+    def compute_onset_w(self, time_s: float) -> Float64Array:
+        """Return what a steepening ramp of the sun may add by `time_s`, up and down.
+
+        The available solar power has no steps of load or limits, so one reading suffices.
+        """
+        previous_w, step_w = self._sun_steps_w
+        growth_w = (step_w - previous_w) * ((step_w - previous_w) * step_w > 0)
+        lead = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH) / CORRECTION_PERIOD_S
+        return split_by_side(_ONSET_GROWTH * growth_w * lead**2 / 2).ravel()
+
+    def _record_sun(self, reading: ShardReading, is_usable: BoolArray, age_s: float) -> float:
+        """Return the step that the direct homes' available solar implies for polled homes."""
+        mean_w = np.where(is_usable, reading.available_solar_w, np.nan)
+        mean_w /= np.maximum(reading.home_count, 1)
+        step_w, self._available_mean_w = mean_w - self._available_mean_w, mean_w
+        polled_w = self._sum_homes(self._sun_gains * step_w)
+        self._sun_steps_w.append(self._sum_homes(step_w) + polled_w)
+        self._polled_sums_w.append((reading.time_s - age_s, self._polled_sums_w[-1][1] + polled_w))
+        return polled_w
 
     def _limit_slope(self, slope_w_per_s: float, spread_count: int) -> float:
         """Noise changes its sign, and link delays spread a step over `spread_count` readings."""

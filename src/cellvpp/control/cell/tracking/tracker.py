@@ -357,7 +357,8 @@ class Tracker:
         error_w = np.minimum(bias_w.sum(axis=0), error_w)
         estimate.error_w[:] = np.outer(self._scope.cells, error_w) / self._scope.cells.sum()
         estimate.error_w[:] += np.outer(weights, trend_w[::-1]) * follows_baseline
-        estimate.trend_w[:] = np.outer(weights, trend_w)
+        onset_w = self._trend.compute_onset_w(end_s)
+        estimate.trend_w[:] = np.outer(weights, np.hypot(trend_w, onset_w))
 
     def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
         """A home that the newest setpoints miss at `end_s` holds any unexpired ones, or none."""
