@@ -58,6 +58,7 @@ def read_true_changes(cluster, resource):
 
 
 def play_afternoon(cluster):
+    """Return the check of the energy that is left for the evening."""
     command = [sys.executable, EXAMPLE, cluster.operator.path, "--duration-s", str(AFTERNOON_S)]
     with subprocess.Popen(command) as trader:
         time.sleep(FAILOVER_S)
@@ -66,7 +67,13 @@ def play_afternoon(cluster):
         print(f"killed the dispatcher's head, node {head}", flush=True)
     if trader.returncode:
         raise RuntimeError(f"the example exited with {trader.returncode}")
+    stored_mwh = cluster.call_api(lambda client: client.get_capacity(resource="south")).stored_mwh
+    reserve_mwh = cluster.call_api(lambda client: client.get_schedule("south")).minimum_stored_mwh
     time.sleep(EVENING_S)
+    return (
+        f"{stored_mwh:.3f} MWh stored, for a reserve of {reserve_mwh:.3f}",
+        stored_mwh >= reserve_mwh > 0,
+    )
 
 
 def check_resource(cluster, resource, field):
@@ -117,11 +124,7 @@ def check_resource(cluster, resource, field):
         abs(error) <= MAX_ENERGY_ERROR[field],
     )
     if resource == "south":
-        battery_mw = [report.planned_by_kind_mw.battery for report, _ in limited]
-        yield (
-            f"{len(limited)} reports limited by the reserve",
-            len(limited) >= 3 and max(battery_mw) < 0.2 * reports[0].target_mw,
-        )
+        yield f"{len(limited)} reports limited by the reserve", len(limited) >= 3
         last, true_mw = whole[-1]
         yield (
             f"the evening block delivers {true_mw:.3f} of {last.target_mw:.3f} MW",
@@ -132,15 +135,16 @@ def check_resource(cluster, resource, field):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--field", choices=list(MAX_ENERGY_ERROR), default="ideal")
-    field, failure_count = parser.parse_args().field, 0
+    field = parser.parse_args().field
     with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as cluster:
         start_cluster(cluster, create_scenario(field))
-        play_afternoon(cluster)
+        results = [play_afternoon(cluster)]
         for resource in FEEDERS:
-            for detail, has_passed in check_resource(cluster, resource, field):
-                print("pass" if has_passed else "FAIL", f"{resource}: {detail}")
-                failure_count += not has_passed
-    sys.exit(bool(failure_count))
+            checks = check_resource(cluster, resource, field)
+            results += [(f"{resource}: {detail}", has_passed) for detail, has_passed in checks]
+    for detail, has_passed in results:
+        print("pass" if has_passed else "FAIL", detail)
+    sys.exit(not all(has_passed for _, has_passed in results))
 
 
 if __name__ == "__main__":

@@ -96,16 +96,19 @@ def limit_to_horizon(totals: Offers, horizon_s: float) -> Int64Array:
     return sustained_w
 
 
-def compute_spare_power_w(offers: Offers, reserve_wh: float, duration_s: ArrayLike) -> Float64Array:
-    """Return the power that uses the stored energy above `reserve_wh` in `duration_s`."""
-    spare_wh = max(int(offers.stored_wh.sum()) - reserve_wh, 0)
+def compute_spare_energy_wh(offers: Offers, reserve_wh: float) -> float:
+    return max(int(offers.stored_wh.sum()) - reserve_wh, 0)
+
+
+def compute_spare_power_w(spare_wh: float, duration_s: ArrayLike) -> Float64Array:
+    """Return the power that takes `spare_wh` from batteries in `duration_s`."""
     return np.asarray(3600 * BATTERY_EFFICIENCY * spare_wh / np.asarray(duration_s))
 
 
-def limit_to_reserve(offers: Offers, reserve_wh: float) -> tuple[float, Int64Array]:
-    """Return what `reserve_wh` leaves: a fraction of the batteries' offers, and `sustained_w`."""
+def limit_to_reserve(offers: Offers, spare_wh: float) -> tuple[float, Int64Array]:
+    """Return what `spare_wh` allows: a fraction of the batteries' offers, and `sustained_w`."""
     up_w, battery_w = offers.available_w[:, UP].sum(), offers.available_w[:, UP, BATTERY].sum()
-    spare_w = compute_spare_power_w(offers, reserve_wh, (RESERVE_TAPER_S, *HORIZONS_S))
+    spare_w = compute_spare_power_w(spare_wh, (RESERVE_TAPER_S, *HORIZONS_S))
     sustained_w = offers.sustained_w.copy()
     factors = (up_w - battery_w + spare_w[1:]) / sustained_w[:, UP].sum(axis=0).clip(1)
     sustained_w[:, UP] = sustained_w[:, UP] * factors.clip(max=1)

@@ -1,14 +1,14 @@
 """Where each resource's feeders are in the active model, and a view of their offers."""
 
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Final, TypeVar
+from typing import Any, Final, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.grid.ids import ABSENT
-from cellvpp.market.endurance import limit_to_reserve
+from cellvpp.market.endurance import compute_spare_energy_wh, limit_to_reserve
 from cellvpp.market.offers import Offers, copy_rows, map_fields, scale_battery_offers
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, Selection
@@ -60,6 +60,14 @@ class Region:
         return expanded
 
 
+class _SpareEnergy(NamedTuple):
+    """What batteries stored above `reserve_wh` when a plan was made."""
+
+    reserve_wh: float
+    spare_wh: float
+    expiry_s: float
+
+
 class RegionOffers:
     """An `OfferTable` of one resource's feeders, less what its energy reserve withholds.
 
@@ -68,16 +76,22 @@ class RegionOffers:
 
     def __init__(self, table: OfferTable, region: Region, get_reserve_wh: Callable[[], float]):
         self._table, self._region, self._rows = table, region, region.rows
-        self._get_reserve_wh = get_reserve_wh
+        self._get_reserve_wh, self._spare = get_reserve_wh, _SpareEnergy(0.0, 0.0, -np.inf)
         self.cell_counts, self.home_counts = (
             table.cell_counts[region.rows],
             table.home_counts[region.rows],
         )
 
+    def hold_spare_energy(self, now_s: float, expiry_s: float) -> None:
+        """Call this for each plan. Corrections would otherwise follow energy that no report has."""
+        if reserve_wh := self._get_reserve_wh():
+            spare_wh = compute_spare_energy_wh(self.get_unreserved_offers(now_s), reserve_wh)
+            self._spare = _SpareEnergy(reserve_wh, spare_wh, expiry_s)
+
     def get_offers(self, now_s: float) -> Offers:
         offers = self.get_unreserved_offers(now_s)
         if reserve_wh := self._get_reserve_wh():
-            fraction, sustained_w = limit_to_reserve(offers, reserve_wh)
+            fraction, sustained_w = self._limit_to_reserve(offers, reserve_wh, now_s)
             available_w = scale_battery_offers(offers.available_w, fraction)
             return offers._replace(available_w=available_w, sustained_w=sustained_w)
         return offers
@@ -87,12 +101,9 @@ class RegionOffers:
 
     def compute_battery_fraction(self, now_s: float) -> float:
         """Return `PlanTerms.battery_fraction`."""
-        reserve_wh = self._get_reserve_wh()
-        return (
-            limit_to_reserve(self.get_unreserved_offers(now_s), reserve_wh)[0]
-            if reserve_wh
-            else 1.0
-        )
+        if reserve_wh := self._get_reserve_wh():
+            return self._limit_to_reserve(self.get_unreserved_offers(now_s), reserve_wh, now_s)[0]
+        return 1.0
 
     def get_available_w(self, now_s: float) -> Int64Array:
         available_w = self._table.get_available_w(now_s)[self._rows]
@@ -126,6 +137,13 @@ class RegionOffers:
         has_answered = region.expand_rows(has_answered)
         self._table.complete_estimate(expanded, has_answered, end_s, expiry_s, region.members)
         copy_rows(estimate, _ALL_ROWS, region.select_rows(expanded))
+
+    def _limit_to_reserve(
+        self, offers: Offers, reserve_wh: float, now_s: float
+    ) -> tuple[float, Int64Array]:
+        is_held = self._spare.reserve_wh == reserve_wh and now_s < self._spare.expiry_s
+        spare_wh = self._spare.spare_wh if is_held else compute_spare_energy_wh(offers, reserve_wh)
+        return limit_to_reserve(offers, spare_wh)
 
     def _locate_rows(self, feeders: slice) -> Selection:
         return feeders if isinstance(self._rows, slice) else self._rows[feeders]

@@ -220,6 +220,7 @@ class Sequencer:
         request, origin, target.expiry_s = self._combiner.combine_target(
             target.request, target.is_scheduled, expiry_s
         )
+        self._market.offers.hold_spare_energy(context.now_s, target.expiry_s)
         return replace(
             self._market.create_plan(self._allocate_sequence(), request),
             logged_at=context.create_log_time(),

@@ -147,6 +147,33 @@ def test_polled_homes_serve_the_block_of_their_own_resource():
         assert list_reports(cluster, name)[-1].polled_mw == pytest.approx(change_mw, abs=0.005)
 
 
+def test_report_holds_while_the_sun_charges_batteries_above_the_reserve():
+    grid, field = (
+        GridSpec(homes=6000, cells=30, feeders=6),
+        FieldSettings(battery_state_of_charge=0.5),
+    )
+    cluster = start_cluster(grid=grid, resources=SPLIT, field=field, start_time="15:00")
+    capacity = cluster.send_request(GetCapacity(), Capacity)
+    set_schedule(cluster, "default", minimum_stored_mwh=capacity.stored_mwh)
+    for _ in range(4):
+        report = hold_targets(cluster, 1, default=capacity.up_mw)["default"]
+        low_mw, high_mw = report.expected_range_mw
+        assert low_mw <= measure_change_mw(cluster, "default") <= high_mw
+        assert report.shortfall_by_cause_mw.reserve > capacity.up_mw / 2
+
+
+def test_discharge_ends_at_the_reserve():
+    cluster = start_cluster(resources=SPLIT, start_time="15:00")
+    capacity = cluster.send_request(GetCapacity(0, "north"), Capacity)
+    reserve_mwh = capacity.stored_mwh - capacity.bands[0].up_mw * 60 / 3600
+    block = create_block(cluster, 0, export_change_mw=capacity.up_mw)
+    set_schedule(cluster, "north", block, minimum_stored_mwh=reserve_mwh)
+    cluster.run_for(200)
+    stored_mwh = cluster.send_request(GetCapacity(0, "north"), Capacity).stored_mwh
+    assert reserve_mwh < stored_mwh < (reserve_mwh + capacity.stored_mwh) / 2
+    assert list_reports(cluster, "north")[-1].shortfall_by_cause_mw.reserve > 0
+
+
 def test_reserve_stops_the_discharge_until_a_block_releases_it():
     cluster = start_cluster(resources=SPLIT, start_time="21:00")
     before = cluster.send_request(GetCapacity(0, "north"), Capacity)

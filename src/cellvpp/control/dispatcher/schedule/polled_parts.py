@@ -19,7 +19,11 @@ from cellvpp.control.dispatcher.schedule.blocks import find_preceding_block
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore, compute_reserve_wh
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.endurance import compute_spare_power_w, limit_to_horizon
+from cellvpp.market.endurance import (
+    compute_spare_energy_wh,
+    compute_spare_power_w,
+    limit_to_horizon,
+)
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, map_fields, sum_rows
 from cellvpp.numerics.arrays import BATTERY
 from cellvpp.protocol.requests import PostTarget
@@ -125,7 +129,8 @@ class PartPlanner:
         fraction = min(abs(target_w) / (direct_w[BATTERY] + battery_w), 1) if battery_w else 0
         schedule = self._store.get_active(self._market.region.name)
         if side == UP and battery_w and (reserve_wh := compute_reserve_wh(schedule, block)):
-            spare_w = float(compute_spare_power_w(totals, reserve_wh, horizon_s))
+            spare_wh = compute_spare_energy_wh(totals, reserve_wh)
+            spare_w = float(compute_spare_power_w(spare_wh, horizon_s))
             spare_fraction = min(spare_w / (direct_w[BATTERY] + battery_w), 1)
             fraction, battery_w = min(fraction, spare_fraction), spare_fraction * battery_w
             direct_w[BATTERY] *= spare_fraction
