@@ -58,3 +58,12 @@ A live run of 3,000 homes with 30 s polls held -6.95 MW within 0.2% through a ki
 was 2.7 MW beyond its target of 0 at first, and at 0 within 36 s. Eleven of its 50 intervals were off target, in the ramp and after the
 cancellation. There the estimate lagged by up to 0.4 MW, with no audited violation. The likely cause is that the simulator serves polls in batches of 4 s, which
 30 s is not a multiple of.
+
+## Reports while polled homes' limits move
+
+On 36 polled homes with slow devices, a block of zero export made 46 of 180 ranges miss, in nine runs. The planner lowers the envelopes of homes under a block's limit, and
+later raises them. Each step moves the change, which the estimate followed at once, although devices take up to 15 s. The range now spans the change inside limits that lag
+by `settle_s`, and one range misses.
+
+`polled_mw` also had no discount, so `delivered_mw` followed every error of the estimate. It now has that doubt, the slowest ramp, and two standard deviations of the
+homes' responses. With the range's 3.9, and a start one interval late, it was 0 in a block's first report and 7% low on 600 exact homes.

@@ -40,6 +40,7 @@ class Estimate(NamedTuple):
     error_w: Float64Array  # (rows, 2) the part of that by which `delivered_w` is often wrong
     late_w: Float64Array  # (rows, 2) the most that earlier setpoints make on slow links
     hidden_w: Float64Array  # (rows, 2) doubt about the change that the baseline offsets exactly
+    polled_error_w: Float64Array  # (rows, 2) the doubt about `polled_w`
 
 
 class Forecast(NamedTuple):
@@ -53,7 +54,7 @@ class Forecast(NamedTuple):
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((6, row_count)), *np.zeros((7, row_count, 2)))
+    return Estimate(*np.zeros((6, row_count)), *np.zeros((8, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

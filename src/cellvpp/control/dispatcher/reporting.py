@@ -66,8 +66,12 @@ def build_report(
         excess_w = estimate.delivered_w + polled_w - expected_w
         present_w = np.append(excess_w + present.high_w, -excess_w - present.low_w)
         np.maximum(doubts.change_w, present_w, out=doubts.change_w)
-    discounts_w, direct_discounts_w = compute_discounts_w(
-        expected_w, np.array([doubts.target_w, doubts.direct_w]), market.home_count
+    doubts_w = doubts.target_w, doubts.direct_w, doubts.direct_w + estimate.polled_error_w
+    discounts_w, direct_discounts_w, reachable_discounts_w = compute_discounts_w(
+        expected_w, np.array(doubts_w), market.home_count
+    )
+    polled_w = compute_delivered_w(
+        target_w, polled_w, reachable_discounts_w - direct_discounts_w, np.zeros(2), False
     )
     # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
     direct_discounts_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)

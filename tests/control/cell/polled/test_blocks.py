@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.audit.false_report import list_outcomes
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.grid.spec import GridSpec
@@ -364,6 +365,27 @@ def test_homes_that_ignore_their_terms_are_not_counted_once_they_have_reported()
     polled_w = meter.measure_interval().reachable_w
     outcomes = run.play_to_end().list_received_reports()
     assert outcomes[-1][1].polled_mw == pytest.approx(polled_w / 1e6, rel=0.05)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_reports_of_a_few_slow_polled_homes_are_accurate_while_their_limits_move(seed):
+    field = FieldSettings(
+        "realistic",
+        unresponsive_fraction=0.3,
+        polled_fraction=1.0,
+        polled_battery_fraction=0.7,
+        poll_interval_s=16,
+    )
+    scenario = Scenario(
+        seed=seed,
+        duration_s=100,
+        grid=GridSpec(homes=36, cells=2, feeders=1),
+        field=field,
+        desk=DeskTable(blocks=(ScenarioBlock(40, net_export_mw=0.0),)),
+    )
+    outcomes = list_outcomes(VirtualRun(VirtualCluster(scenario)).play_to_end())
+    assert [each.inaccuracy for each in outcomes if each.inaccuracy] == []
+    assert min(each.report.delivered_mw for each in outcomes) < -0.005
 
 
 def test_block_is_met_while_the_envelopes_rise():

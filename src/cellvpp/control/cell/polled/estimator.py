@@ -91,6 +91,7 @@ class PolledEstimator:
         self.sun_gains = np.zeros(len(telemetry.home_counts))
         self.sun_read_s = context.now_s  # when direct homes measured the sun of `powers`
         self._is_leased, self._sent_limits_w = np.zeros(count, np.bool_), zeros_w
+        self._lagged_limits_w, self._lagged_s = np.zeros((2, count)), -np.inf
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
         self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
         self._direct_home_count = len(register.is_polled) - count
@@ -104,6 +105,7 @@ class PolledEstimator:
         devices, homes, now_s = self.devices, self.devices.homes, self._context.now_s
         self._reported = devices.record_readings(limits, flexibility)
         self.powers = devices.apply_weather(self._reported, self._record.weather.values[IRRADIANCE])
+        self._update_lagged_limits(now_s)
         self._is_leased = is_leased = limits.is_offering[homes]
         shift_w = self.powers.compute_power_w() - self.powers.load_w - flexibility.baseline_w[homes]
         offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased).astype(np.int64)
@@ -222,6 +224,11 @@ class PolledEstimator:
         estimate.saturation_w2[:] += sum_by_cell(independent_w**2 + (early_w - late_w) ** 2)
         estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
         estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
+        # A span is two standard deviations.
+        error_w = np.hypot(common_w.sum(), _DEVIATION_COUNT * np.linalg.norm(independent_w) / 2)
+        cell_error_w = error_w * sum_by_cell(common_w) / max(common_w.sum(), 1)
+        slow_w = sum_by_cell(self._predict_homes_w(time_s, _SLOWEST_RAMP_FACTOR))
+        estimate.polled_error_w[:] += cell_error_w[:, None] + _span_outcomes_w(expected_w, slow_w)
         # A home that seems offline may still fetch its gateway's last round.
         sent = join_terms(self.sent_terms or self._no_terms)
         sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
@@ -232,7 +239,12 @@ class PolledEstimator:
             (each.compute_changes_w(self._terms) * weights).sum(axis=0) for each in variants
         )
         hidden_w = _span_outcomes_w(change_w, *outcomes_w)
-        estimate.hidden_w[:] += np.column_stack([sum_by_cell(side_w) for side_w in hidden_w.T])
+        lagged = self.powers._replace(limits_w=self._lagged_limits_w.astype(np.int32))
+        lagged_w = (lagged.compute_changes_w(self._terms) * weights).sum(axis=0)
+        hidden_w += _span_outcomes_w(change_w, lagged_w)
+        hidden_w = np.column_stack([sum_by_cell(side_w) for side_w in hidden_w.T])
+        estimate.hidden_w[:] += hidden_w
+        estimate.polled_error_w[:] += hidden_w
 
     def _compute_committed_w(self) -> Float64Array:
         """Return `Offers.committed_w`, from the largest change that each home may still make."""
@@ -250,6 +262,13 @@ class PolledEstimator:
         changes_w[indices[EV_CHARGER]] = (total_w - battery_w).clip(min=0)
         changes_w[indices[SOLAR]] = (total_w - battery_w).clip(max=0)
         self.device_changes_w = changes_w[:-1]
+
+    def _update_lagged_limits(self, now_s: float) -> None:
+        """Under a block's limit, a new envelope moves the change as slowly as devices settle."""
+        settle_s = max(self._context.timing.margins.settle_s, 1e-3)
+        fraction = -np.expm1((self._lagged_s - now_s) / settle_s)
+        self._lagged_limits_w += fraction * (self.powers.limits_w - self._lagged_limits_w)
+        self._lagged_s = now_s
 
     def _update_sun_gains(self, is_offering: BoolArray) -> None:
         """The sun moves only the baseline of a leased home that is below its export limit."""
