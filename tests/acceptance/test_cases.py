@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from cellvpp.audit.false_report import find_false_reports
+from cellvpp.audit.false_report import find_false_reports, list_outcomes
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -44,3 +44,10 @@ def test_case_gives_its_expected_values(directory, physics_step_s, window, bound
     for name, (minimum, maximum) in bounds.items():
         assert minimum <= compute_measure(series, name) <= maximum, name
     assert list(find_false_reports(records)) == []
+
+
+def test_range_and_shortfall_are_accurate_as_a_cloud_ends_full_curtailment():
+    records = play_case(Path(__file__).parent / "cases/saturated-cloud", DEFAULT_PHYSICS_STEP_S)
+    outcomes = list_outcomes(records)[64 // 4 :]
+    assert compute_measure(compute_series(records, from_s=64), "mean_covered") >= 0.85
+    assert all("has delivered_mw" in each.inaccuracy for each in outcomes if each.inaccuracy)
