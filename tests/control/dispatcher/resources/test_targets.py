@@ -157,8 +157,7 @@ def test_report_holds_while_the_sun_charges_batteries_above_the_reserve():
     set_schedule(cluster, "default", minimum_stored_mwh=capacity.stored_mwh)
     for _ in range(4):
         report = hold_targets(cluster, 1, default=capacity.up_mw)["default"]
-        low_mw, high_mw = report.expected_range_mw
-        assert low_mw <= measure_change_mw(cluster, "default") <= high_mw
+        assert measure_change_mw(cluster, "default") == pytest.approx(report.expected_mw, abs=0.01)
         assert report.shortfall_by_cause_mw.reserve > capacity.up_mw / 2
 
 
