@@ -28,8 +28,12 @@ class FieldDetector:
     But such a match suggests a passing offset, as from changing limits, so more time is required.
     """
 
-    def __init__(self, is_direct: BoolArray, dispatch_interval_s: float) -> None:
+    def __init__(
+        self, is_direct: BoolArray, dispatch_interval_s: float, members: BoolArray | None = None
+    ) -> None:
+        """`members` marks the homes of its resource, by which the tolerance scales; None is all."""
         self._is_direct = is_direct
+        self._members = np.ones_like(is_direct) if members is None else members
         # Two readings at the usual rate of targets, less their jitter.
         self._min_duration_s = 0.75 * dispatch_interval_s
         self._min_interrupted_s = 2.75 * dispatch_interval_s
@@ -44,7 +48,8 @@ class FieldDetector:
         cells = (reading.home_count[gateway.cells] == answer_counts) & np.isfinite(change_w)
         direct_w = answers_w * (has_answer & self._is_direct[gateway.homes])
         confirmed_w = sum_spans(direct_w, gateway.home_start)[cells].sum()
-        error_w, home_count = abs(change_w[cells].sum() - confirmed_w), len(gateway.home_indices)
+        error_w = abs(change_w[cells].sum() - confirmed_w)
+        home_count = int(np.count_nonzero(self._members[gateway.homes]))
         key = gateway.id, bool(confirmed_w > 0)
         if error_w <= compute_tolerance_w(confirmed_w, home_count) / 2:
             self._remove_if_refuted(key, confirmed_w, error_w, home_count)

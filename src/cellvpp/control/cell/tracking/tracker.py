@@ -110,7 +110,9 @@ class Tracker:
         self._is_addressed: BoolArray = scope.cells  # by the newest command
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
-        self._detector = FieldDetector(self._is_direct, context.timing.dispatch_interval_s)
+        self._detector = FieldDetector(
+            self._is_direct, context.timing.dispatch_interval_s, scope.homes
+        )
         self._answer_samples = self._memory.answer_samples
         self._timed_dispatches_s: dict[int, float] = {}  # by gateway id, their starts
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
