@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from cellvpp.protocol.entries import Finalised
 from cellvpp.protocol.requests import GetReport, Refusal
 from checks.harness.api import start_fake_cluster
 from checks.harness.processes import run_async, run_cli
@@ -99,7 +100,7 @@ async def test_dispatch_waits_for_the_final_value(tmp_path, capsys, monkeypatch)
             isinstance(each, GetReport) for node in cluster.nodes for each in node.requests
         ):
             await asyncio.sleep(0.01)
-        cluster.archive.set_final(1, -790.5, (-801.0, -780.0))
+        cluster.archive.set_final(Finalised(1, -790.5, (-801.0, -780.0)))
         assert await command == 0
     assert (
         "Dispatch 1: final -790.5000 MW, between -801.0000 and -780.0000" in capsys.readouterr().out

@@ -36,6 +36,7 @@ from cellvpp.api.routes import (
     rankings,
     resources,
     schedules,
+    settlement,
     unresponsive,
 )
 from cellvpp.api.schemas import ErrorBody
@@ -55,6 +56,7 @@ ENDPOINTS: Final = (
     *limits.ENDPOINTS,
     *resources.ENDPOINTS,
     *schedules.ENDPOINTS,
+    *settlement.ENDPOINTS,
     *unresponsive.ENDPOINTS,
     *history.ENDPOINTS,
     *anomalies.ENDPOINTS,

@@ -6,7 +6,7 @@ import itertools
 import operator
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Iterable
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any, Final, Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -26,6 +26,7 @@ from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.operator_log import Operation, OperationPage
 from cellvpp.protocol.resources import ResourceList, ResourceView
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
+from cellvpp.protocol.settlement import SettlementPage
 from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
@@ -204,6 +205,26 @@ class Client:
             if page.next_cursor is None:
                 return
             query = msgspec.structs.replace(query, cursor=page.next_cursor)
+
+    async def get_settlement(
+        self,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        resource: str = DEFAULT_RESOURCE,
+    ) -> SettlementPage:
+        """Return the total and every 5-minute row of a period, by default the last 24 hours."""
+        path = f"{_format_resource_path(resource)}/intervals"
+
+        async def fetch_page(since: datetime | None, until: datetime | None) -> SettlementPage:
+            query = _validate_input(schemas.PeriodParameters, since=since, until=until)
+            return await self._get(path + _format_query(query), SettlementPage)
+
+        page = first = await fetch_page(since, until)
+        until = first.total.start + timedelta(seconds=first.total.duration_s)
+        while page.next_since:
+            page = await fetch_page(page.next_since, until)
+            first.intervals.extend(page.intervals)
+        return msgspec.structs.replace(first, next_since=None)
 
     async def stream_reports(
         self, cursor: int | None = None, resource: str = DEFAULT_RESOURCE

@@ -200,9 +200,23 @@ class PeriodParameters(Input, frozen=True):
     until: Annotated[Timestamp | None, Meta(description="Latest issued_at, exclusive")] = None
 
     def __post_init__(self) -> None:
-        for name, value in (("since", self.since), ("until", self.until)):
-            if value and not _MIN_TIMESTAMP <= value <= _MAX_TIMESTAMP:
-                raise ValueError(f"`{name}` = {value} is outside the years 1 to 9999 in UTC")
+        _check_years(self.since, self.until)
+
+
+def _check_years(since: datetime | None, until: datetime | None) -> None:
+    for name, value in (("since", since), ("until", until)):
+        if value and not _MIN_TIMESTAMP <= value <= _MAX_TIMESTAMP:
+            raise ValueError(f"`{name}` = {value} is outside the years 1 to 9999 in UTC")
+
+
+class SettlementParameters(ResourceParameters, frozen=True):
+    since: Annotated[Timestamp | None, Meta(description="Default: a day before until")] = None
+    until: Annotated[Timestamp | None, Meta(description="Exclusive. Default: now")] = None
+
+    def __post_init__(self) -> None:
+        _check_years(self.since, self.until)
+        if self.since and self.until and self.since > self.until:
+            raise ValueError("`since` must not be after `until`")
 
 
 class ReportPeriodParameters(PeriodParameters, frozen=True):

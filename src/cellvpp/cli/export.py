@@ -1,6 +1,8 @@
 """`cellvpp export`: a running cluster's reports as a CSV file."""
 
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Final
@@ -27,6 +29,19 @@ Timestamp = Annotated[
 ]
 
 
+@contextmanager
+def stage_output(output_path: Path) -> Iterator[Path]:
+    """Yield a temporary path, which replaces `output_path` unless the block raises."""
+    if output_path.exists() and not output_path.is_file():
+        raise InputError(f"--output {output_path} is not a regular file")
+    try:
+        with tempfile.TemporaryDirectory(dir=output_path.resolve().parent) as staging_directory:
+            yield (staging_path := Path(staging_directory, "output.csv"))
+            staging_path.replace(output_path.resolve())
+    except OSError as error:
+        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+
+
 def run_command(
     data_directory: DataDirectory,
     output_path: Annotated[Path, typer.Option("--output", help="The CSV file to write.")],
@@ -35,8 +50,6 @@ def run_command(
     resource: Resource = DEFAULT_RESOURCE,
 ) -> None:
     """Write a running cluster's reports, from --since and before --until, to a CSV file."""
-    if output_path.exists() and not output_path.is_file():
-        raise InputError(f"--output {output_path} is not a regular file")
 
     async def write_reports(client: Client, path: Path) -> int:
         report_count = 0
@@ -47,14 +60,7 @@ def run_command(
                 report_count += 1
         return report_count
 
-    try:
-        with tempfile.TemporaryDirectory(dir=output_path.resolve().parent) as staging_directory:
-            staging_path = Path(staging_directory, "dispatches.csv")
-            count = run_with_client(
-                data_directory, lambda client: write_reports(client, staging_path)
-            )
-            staging_path.replace(output_path.resolve())
-    except OSError as error:
-        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+    with stage_output(output_path) as path:
+        count = run_with_client(data_directory, lambda client: write_reports(client, path))
     typer.echo(f"Wrote {count:,} reports to {output_path}")
     print_next_command("status", "--data-dir", data_directory)

@@ -28,6 +28,7 @@ _SUMMARIES_BY_GROUP: Final = {
         "schedule": "Set, show and cancel blocks of power that run without a desk.",
         "resource": "Define regions of feeders that take targets of their own.",
         "export": "Write a running cluster's reports to a CSV file.",
+        "settlement": "Print a period's energy and score, and write its 5-minute table.",
     },
     "Study and simulate": {
         "up": "Run a cluster and a simulated fleet until interrupted.",

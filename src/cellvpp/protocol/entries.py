@@ -259,6 +259,15 @@ class Finalised(Entry, frozen=True, tag=41):
     sequence: int
     final_mw: float
     range_mw: tuple[float, float]
+    end_mw: float | None = None
+
+
+class Settled(Entry, frozen=True, tag=95):
+    """Adds consecutive samples of 10 s to a resource's settlement."""
+
+    resource: str
+    start_s: int  # Unix time
+    samples: Float32Array  # (samples, `SampleColumn`s)
 
 
 class Barrier(Entry, frozen=True, tag=7):
@@ -446,6 +455,7 @@ DispatcherEntry = (
     | Reported
     | Metered
     | Finalised
+    | Settled
     | Barrier
     | EpochStart
     | ChildEvidence
@@ -517,6 +527,7 @@ class ResourceSnapshot(msgspec.Struct, frozen=True):
     previous_client_sequence: int
     unmetered_sequences: list[int] | None  # None from 0.4.0 and earlier
     first_sequence: int = 0  # earlier dispatches had other feeders
+    settled: Settled | None = None  # its recent samples. With them, the last part has its rows
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

@@ -48,6 +48,14 @@ class ListReports(BaseRequest, frozen=True):
     resource: str = DEFAULT_RESOURCE
 
 
+class ListIntervals(BaseRequest, frozen=True):
+    """Answered by a `SettlementPage`. `until` defaults to now, and `since` to a day before it."""
+
+    resource: str = DEFAULT_RESOURCE
+    since: datetime | None = None
+    until: datetime | None = None
+
+
 class GetCapacity(BaseRequest, frozen=True):
     """Answered by a `Capacity`."""
 
@@ -259,6 +267,7 @@ HeadRequest = (
     PostTarget
     | GetReport
     | ListReports
+    | ListIntervals
     | GetCapacity
     | ListFeeders
     | GetFeeder

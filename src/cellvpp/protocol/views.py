@@ -75,12 +75,13 @@ class Report(View, frozen=True):
     block_starts_at: datetime | None = None  # of the block that the target includes
     posted_change_mw: float | None = None  # the posted change that was added to that block
     committed_until: datetime | None = None  # polled homes may hold a block that this target omits
+    final_end_mw: float | None = None  # the change at the interval's end; null if not measured
 
 
 # The fields of a `Report` that are added after its interval.
 METERED_FIELDS: Final = (
     *("metered_mw", "metered_net_export_mw", "metered_home_fraction"),
-    *("final_mw", "final_range_mw"),
+    *("final_mw", "final_range_mw", "final_end_mw"),
 )
 
 

@@ -4,6 +4,7 @@
 import { getMonotonicTimeMs } from "./clock.js";
 import { createClusterView } from "./cluster.js";
 import { createDispatchesView } from "./desk/dispatches.js";
+import { createSettlementView } from "./desk/settlement.js";
 import { createDeskView } from "./desk/view.js";
 import { createCard, createHeading, createNote } from "./elements.js";
 import { createCellView } from "./network/cell.js";
@@ -17,6 +18,7 @@ const CACHED_VIEW_COUNT = 8;
 const VIEWS = {
   "/": createDeskView,
   "/dispatches": createDispatchesView,
+  "/settlement": createSettlementView,
   "/network": createNetworkView,
   "/limits": createLimitsView,
   "/operations": createOperatorLogView,

@@ -48,8 +48,8 @@ class FinalValues:
         region: Region,
         read_time: Callable[[], datetime],
     ) -> None:
-        self._context, self._state, self._read_time = context, state, read_time
-        self._change = MeasuredChange(context, region.shard_home_counts)
+        self._context, self._state, self.read_time = context, state, read_time
+        self.change = MeasuredChange(context, region.shard_home_counts)
         # For the intervals in which the resource had other feeders, which may have been all.
         self._unknown_change = MeasuredChange(context, [len(context.topology.index.ids.homes)])
         self._open: deque[_Interval] = deque()
@@ -62,8 +62,12 @@ class FinalValues:
             self._open_interval(report)
 
     def handle_series(self, message: ChangeSeries) -> None:
-        self._change.store_series(message)
+        self.change.store_series(message)
         self._finalise_intervals()
+
+    def has_open_interval(self, before_s: float) -> bool:
+        """Return whether a report issued before `before_s` still lacks its final value."""
+        return bool(self._open) and self._compute_start_s(self._open[0]) < before_s
 
     def _inherit_reports(self) -> None:
         """Final values are logged in order, so the open intervals follow the newest of them."""
@@ -73,14 +77,14 @@ class FinalValues:
             (each.sequence for each in reports if each.final_mw is not None), default=0
         )
         for report in reversed(reports):
-            is_recent = (self._read_time() - report.issued_at).total_seconds() < _FIRST_FINAL_AGE_S
+            is_recent = (self.read_time() - report.issued_at).total_seconds() < _FIRST_FINAL_AGE_S
             if report.sequence > final_sequence and (final_sequence or is_recent):
                 self._open_interval(report)
             self._newest = report
 
     def _compute_start_s(self, interval: _Interval) -> float:
         """The majority's time lags by its messages' delay, so it only overrules a wrong clock."""
-        time, own_time = self._read_time(), self._context.settings.read_wall_clock()
+        time, own_time = self.read_time(), self._context.settings.read_wall_clock()
         if abs((own_time - time).total_seconds()) <= TOLERANCE_S:
             time = own_time
         age_s = (time - interval.report.issued_at).total_seconds()
@@ -114,11 +118,11 @@ class FinalValues:
             if len(self._open) > 1:
                 next_s = self._compute_start_s(self._open[1])
                 end_s = min(end_s, max(next_s, start_s + _MIN_INTERVAL_S))
-            if not self._change.covers_time(end_s) and interval.report.sequence > overdue_sequence:
+            if not self.change.covers_time(end_s) and interval.report.sequence > overdue_sequence:
                 return
             self._open.popleft()
             is_current = interval.report.sequence >= self._state.first_sequence
-            change = self._change if is_current else self._unknown_change
+            change = self.change if is_current else self._unknown_change
             measured = change.measure_period(start_s, end_s)
             is_confirmable = measured.unknown_count >= 1 and interval.opened_s <= end_s
             bounds_w = self._list_confirmed_bounds_w(interval) if is_confirmable else []
@@ -160,4 +164,6 @@ def _create_entry(
         doubt_w += measured.unknown_count * HOME_BOUND_W
     low_w, high_w = min(final_w[0], mean_w) - doubt_w, max(final_w[1], mean_w) + doubt_w
     mean_mw, low_mw, high_mw = (convert_to_mega(round(each)) for each in (mean_w, low_w, high_w))
-    return Finalised(report.sequence, mean_mw, (low_mw, high_mw))
+    is_measured = measured.unknown_count <= MAX_UNMETERED_FRACTION * change.home_count
+    end_mw = convert_to_mega(round(measured.last_w + share_w)) if is_measured else None
+    return Finalised(report.sequence, mean_mw, (low_mw, high_mw), end_mw)

@@ -32,6 +32,7 @@ from cellvpp.protocol.requests import (
     GetReport,
     LimitRequest,
     ListFeeders,
+    ListIntervals,
     ListOperations,
     ListReports,
     LogOperation,
@@ -41,7 +42,7 @@ from cellvpp.protocol.requests import (
     ResourceRequest,
     ScheduleRequest,
 )
-from cellvpp.protocol.views import Report, ReportPage, View
+from cellvpp.protocol.views import Report, View
 
 _BEACON_PERIOD_S: Final = 0.5
 
@@ -94,10 +95,11 @@ class DispatcherHead:
             case GetReport(sequence):
                 is_found = isinstance(self._get_report(sequence), Report)
                 self._confirm_unless(is_found, respond, lambda: self._get_report(sequence))
-            case ListReports() as query:
+            case ListReports() | ListIntervals() as query:
                 own = self.state.resources.get(query.resource)
-                is_found = bool(own and query.request_id and own.archive.find(query.request_id))
-                self._confirm_unless(is_found, respond, lambda: self._list_reports(query))
+                request_id = query.request_id if isinstance(query, ListReports) else None
+                is_found = bool(own and request_id and own.archive.find(request_id))
+                self._confirm_unless(is_found, respond, lambda: self._list_page(query))
             case LogOperation(operation):
                 context.commit(LoggedOperation(operation), lambda: respond(operation))
             case ListOperations() as page:
@@ -224,10 +226,12 @@ class DispatcherHead:
         report = resource and resource.archive.get(sequence)
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
-    def _list_reports(self, query: ListReports) -> ReportPage | Refusal:
-        if resource := self.state.resources.get(query.resource):
+    def _list_page(self, query: ListReports | ListIntervals) -> View | Refusal:
+        if not (resource := self.state.resources.get(query.resource)):
+            return self.resources.describe_absence(query.resource)
+        if isinstance(query, ListReports):
             return resource.archive.list_page(query)
-        return self.resources.describe_absence(query.resource)
+        return resource.settlement.list_page(query, self._schedules.read_time().timestamp())
 
     def _send_beacons(self) -> None:
         context = self.context

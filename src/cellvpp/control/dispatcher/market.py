@@ -172,15 +172,19 @@ class Market:
             *(region.name, region.shard_members[shard]),
         )
 
+    def estimate_baseline_w(self) -> int:
+        offers = self.offers.get_offers(self._context.now_s)
+        return int(estimate_baselines_w(offers, self.home_count).sum())
+
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:
         now_s = self._context.now_s
-        totals = sum_rows(offers := self.offers.get_offers(now_s))
+        totals = sum_rows(self.offers.get_offers(now_s))
         available_w = limit_to_horizon(totals, horizon_s)
         forecast = self.offers.compute_forecast(now_s, np.array([now_s]))
         health, polled = self.plant.health.get_health(now_s), self._context.timing.polled
         rows = self.region.rows
         return Capacity(
-            baseline_mw=convert_to_mega(estimate_baselines_w(offers, self.home_count).sum()),
+            baseline_mw=convert_to_mega(self.estimate_baseline_w()),
             up_mw=convert_to_mega(available_w[UP].sum()),
             down_mw=convert_to_mega(available_w[DOWN].sum()),
             bands=[

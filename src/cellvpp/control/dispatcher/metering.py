@@ -7,6 +7,7 @@ from datetime import datetime
 from cellvpp.control.dispatcher.final_values import FinalValues
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.resource_state import ResourceState
+from cellvpp.control.dispatcher.settlement.sampler import SettlementSampler
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext
@@ -31,6 +32,7 @@ class MeteringLog:
             context, len(market.shards), context.timing.report_cutoff_s, self._sum_shards
         )
         self._final_values = FinalValues(context, self._state, market.region, read_time)
+        SettlementSampler(context, self._state, market, self._final_values)
         self._deferred_entry: Metered | None = None  # of the open plan
         for sequence in sorted(self._state.unmetered_sequences):
             self._start_timeout(sequence)

@@ -19,6 +19,7 @@ import numpy as np
 import xxhash
 import zstandard
 
+from cellvpp.protocol.entries import Finalised
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report, ReportPage
 
@@ -133,10 +134,11 @@ class ReportArchive:
                 )
             )
 
-    def set_final(self, sequence: int, final_mw: float, range_mw: tuple[float, float]) -> None:
-        """Add a report's first final value. An unknown `sequence` is ignored."""
-        if (report := self.get(sequence)) and report.final_mw is None:
-            self.add(msgspec.structs.replace(report, final_mw=final_mw, final_range_mw=range_mw))
+    def set_final(self, entry: Finalised) -> None:
+        """Add a report's first final value. An unknown sequence is ignored."""
+        if (report := self.get(entry.sequence)) and report.final_mw is None:
+            ends = {"final_range_mw": entry.range_mw, "final_end_mw": entry.end_mw}
+            self.add(msgspec.structs.replace(report, final_mw=entry.final_mw, **ends))
 
     def get(self, sequence: int) -> Report | None:
         if unsealed := self._unsealed.get(sequence):

@@ -1,9 +1,10 @@
-"""One resource's part of the dispatcher's replicated state: its plans, reports and clients."""
+"""One resource's part of the dispatcher's replicated state: its plans, reports and settlement."""
 
 import math
 
 from cellvpp.control.dispatcher.client_sequences import ClientSequences
 from cellvpp.control.dispatcher.report_archive import ReportArchive
+from cellvpp.control.dispatcher.settlement.table import SettlementTable
 from cellvpp.control.model_change.state import remap_fields
 from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.entries import Metered, Plan, ResourceSnapshot
@@ -22,6 +23,7 @@ class ResourceState:
         self._previous_client_sequence = 0  # the newest post of another client
         self.client_sequences = ClientSequences({}, [])
         self.archive = ReportArchive()
+        self.settlement = SettlementTable()
         self.unmetered_sequences: set[int] = set()  # of the reports that await a `Metered`
 
     def open_dispatch(self, plan: Plan) -> None:
@@ -64,6 +66,7 @@ class ResourceState:
     def create_snapshot(self) -> tuple[ResourceSnapshot, list[bytes]]:
         clients = self.client_sequences
         parts = [*clients.segments, *self.archive.create_snapshot()]
+        parts += [self.settlement.rows] if self.settlement.recent else []
         header = ResourceSnapshot(
             open_plan=self.open_plan,
             reported_plan=self.reported_plan,
@@ -74,6 +77,7 @@ class ResourceState:
             previous_client_sequence=self._previous_client_sequence,
             unmetered_sequences=sorted(self.unmetered_sequences),
             first_sequence=self.first_sequence,
+            settled=self.settlement.recent,
         )
         return header, parts
 
@@ -83,6 +87,8 @@ class ResourceState:
         self._previous_client_sequence = header.previous_client_sequence
         if header.last_post is None and (plan := header.reported_plan):
             self._last_post = plan.request.client_id, plan.sequence
+        if header.settled:
+            self.settlement, parts = SettlementTable(parts[-1], header.settled), parts[:-1]
         archive_start = header.client_segment_count
         self.client_sequences = ClientSequences(header.client_sequences, parts[:archive_start])
         self.archive.restore_snapshot(parts[archive_start:])

@@ -34,6 +34,7 @@ from cellvpp.protocol.entries import (
     ResourceChange,
     ResourceSnapshot,
     Schedule,
+    Settled,
 )
 from cellvpp.protocol.resources import MAX_RESOURCE_COUNT
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
@@ -84,7 +85,7 @@ class DispatcherState:
                 self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
             case ChildEvidence() as feeders:
                 self.feeders, self.baselines_w = feeders, None
-            case Metered() | Finalised() as metered:
+            case Metered() | Finalised() | Settled() as metered:
                 self._add_metered(metered)
             case (
                 LoggedOperation()
@@ -188,10 +189,13 @@ class DispatcherState:
             del changes[each], self.resources[each]
             self.schedules.pop(each, None)
 
-    def _add_metered(self, entry: Metered | Finalised) -> None:
-        if resource := self.find_resource(entry.sequence):
+    def _add_metered(self, entry: Metered | Finalised | Settled) -> None:
+        if isinstance(entry, Settled):
+            if own := self.resources.get(entry.resource):
+                own.settlement.add_samples(entry)
+        elif resource := self.find_resource(entry.sequence):
             if isinstance(entry, Finalised):
-                resource.archive.set_final(entry.sequence, entry.final_mw, entry.range_mw)
+                resource.archive.set_final(entry)
             else:
                 resource.add_metered(entry)
 

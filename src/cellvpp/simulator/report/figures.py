@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from cellvpp.audit.records import RESERVE_CASES, ExcursionEvent
 from cellvpp.audit.voltage import NORMAL_ALLOWANCE_PU
-from cellvpp.simulator.report.performance import compute_performance_score
+from cellvpp.market.performance import compute_performance_score
 from cellvpp.simulator.report.run import Run
 from cellvpp.simulator.summary import Excursions, Summary
 from cellvpp.simulator.tracking_summary import ReportAccuracy, Statistics

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.simulator.report.performance import compute_performance_score
+from cellvpp.market.performance import compute_performance_score, sum_window
 
 SIGNAL_MW = np.random.default_rng(1).uniform(-800, 800, 360)
 
@@ -44,3 +44,13 @@ def test_constant_signal_is_scored_by_precision_alone():
 @pytest.mark.parametrize("targets_mw", [[], [0, 0, 0]])
 def test_empty_or_zero_signal_has_no_score(targets_mw):
     assert compute_performance_score(targets_mw, targets_mw, 4) is None
+
+
+def test_samples_without_a_response_do_not_count():
+    response_mw = np.where(np.arange(360) % 7, SIGNAL_MW, np.nan)
+    assert compute_performance_score(SIGNAL_MW, response_mw, 10) == pytest.approx((1, 1, 1))
+
+
+def test_two_measured_samples_are_not_correlated_at_a_later_shift():
+    signal_mw = np.array([5, 3, 0, np.nan])
+    assert sum_window(signal_mw, np.array([np.nan, 3, 0, 1])).compute_score() == (1, None, None)

@@ -1,0 +1,31 @@
+# The 5-minute settlement table
+
+## The problem
+
+A trader summed ten minutes of targets to -58 kWh, `metered_mw` to +44 and history to +63, and imported the score from the simulator.
+
+## Options
+
+| source | why not, or why |
+| --- | --- |
+| sum the reports' `final_mw` on each request | 30 days are 648,000 reports, paged through the head. A final value covers 4 s, so a desk that posts every 10 s would settle 40% of its energy, and an outage none |
+| the feeders' history rows | They have no target, nor samples for a score. Each request reads one feeder |
+| log samples of 10 s, and keep them | 10 MB for each resource on every replica, and 8,640 windows to score in a read |
+| **log samples, and fold them into rows of sums** | 76 bytes a row. Every column adds, so a total is a sum of rows |
+
+Only the last was built; the other figures are arithmetic. A head logs 30 s at a time, also without a target, so that no row depends on when the desk started.
+
+## On target
+
+The audit judges true power at an interval's end. `final_mw` is the interval's mean, which lags a moving target by design, so reports gained `final_end_mw`:
+the last span of the same series. On 3,000 homes in the realistic field it is within 3 to 4 kW of the truth (one standard deviation), against a tolerance of 6 to 18.
+
+## The score
+
+PJM's Manual 12 was not available. The formula was compared with two public implementations that follow it, and one of which quotes it:
+`reg_service.py` of GMLC-1-4-2/battery_interface, and the University of Michigan's `pjmScoringPassFailv5`. Both have samples 10 s apart, shifts of up to
+5 minutes and three equal parts. They differ from each other: the first takes twelve windows an hour and the best correlation, and the second slides its window, takes the
+best sum of correlation and delay, and allows 10 s of latency. Ours has the first's windows and the second's choice of shift. Both say that the manual gives no
+threshold for a constant signal, so its rule of slopes was left out.
+
+The simulator's score moved to `market/performance.py`, with its tests unchanged. It now skips NaN, and tests all shifts in one array operation.
