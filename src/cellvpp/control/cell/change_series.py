@@ -178,11 +178,10 @@ class ChangeReporter:
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
         arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
         times = context.settings.read_wall_clock(), context.convert_to_dispatcher_time(now_s)
-        context.send_to_head(
-            ChangeSeries(
-                DISPATCHER_GROUP, self._model.shard.id, *times, *arrays, scope.feeder_members
-            )
-        )
+        recent = (each for each in resource.estimates if each.time_s > start_s)
+        ends = scope.feeder_members, any(each.home_count for each in recent)
+        header = DISPATCHER_GROUP, self._model.shard.id
+        context.send_to_head(ChangeSeries(*header, *times, *arrays, *ends))
 
     def _sum_sources(self, sources: list[_Source], times_s: Float64Array) -> Float64Array:
         """Return each span's metered power, its homes, and the homes that no series covers."""

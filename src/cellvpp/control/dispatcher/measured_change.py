@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.numerics.arrays import Float64Array
@@ -40,6 +41,7 @@ class MeasuredChange:
         self._context = context
         self._home_counts = dict(enumerate(home_counts))
         self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
+        self._has_estimates: dict[int, bool] = {}  # by shard
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
 
@@ -48,6 +50,7 @@ class MeasuredChange:
         if (sent_s := self._date_message(message)) is None:
             return
         spans = self._spans[message.shard]
+        self._has_estimates[message.shard] = message.has_estimates
         times_s = (sent_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
         new = np.vstack([times_s[:-1], times_s[1:], message.unknown_home_count, message.power_w])
         spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
@@ -63,7 +66,11 @@ class MeasuredChange:
             _measure_spans(self._spans[shard_id], start_s, end_s, home_count)
             for shard_id, home_count in self._home_counts.items()
         ]
-        return Measurement(*np.reshape(parts, (-1, len(Measurement._fields))).sum(axis=0).tolist())
+        total = Measurement(*np.reshape(parts, (-1, len(Measurement._fields))).sum(0).tolist())
+        # An estimate's span holds a sum of many homes, but not the unseen step of a single one.
+        step_w = HOME_BOUND_W * any(self._has_estimates.values())
+        low_w, high_w = total.mean_w - step_w, total.mean_w + step_w
+        return total._replace(low_w=min(total.low_w, low_w), high_w=max(total.high_w, high_w))
 
     def _date_message(self, message: ChangeSeries) -> float | None:
         """Return when `message` was sent, which is between its token and its arrival.

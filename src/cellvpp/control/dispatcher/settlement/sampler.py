@@ -115,7 +115,7 @@ class SettlementSampler:
     def _create_samples(self, start_s: int, end_s: int, offset_s: float) -> Float32Array:
         """`offset_s` converts Unix time to the head's clock."""
         timing = self._context.timing
-        edges_s = np.arange(start_s, end_s + 1, SAMPLE_INTERVAL_S, np.float64)
+        edges_s = np.arange(start_s, end_s + 1, SAMPLE_INTERVAL_S, dtype=np.float64)
         reports = self._list_reports(start_s - timing.target_validity_s, end_s)
         issued_s = np.array([each.issued_at.timestamp() for each in reports])
         replaced_s = np.minimum.accumulate(np.append(issued_s, math.inf)[::-1])[::-1][1:]
