@@ -17,6 +17,7 @@ from cellvpp.protocol.gateway_frames import MeterReading, Setpoints, Telemetry
 from cellvpp.simulator import field_events
 from cellvpp.simulator.field_events import CloudEdge, CutCells, EvSurge, FieldLink, select_cells
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.node_events import PauseNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.network import GATEWAY
@@ -24,6 +25,7 @@ from tests.acceptance.comparison import CALM_INTERVAL_COUNT, play_history
 
 GRID = GridSpec(homes=1800, cells=9, feeders=9)
 FAULT_S = 4.0 * CALM_INTERVAL_COUNT
+PAUSE_S = FAULT_S + 1
 CUT = CutCells(at_s=FAULT_S + 0.5, cells=3)
 ADDED_LOAD_W = 500
 
@@ -151,6 +153,25 @@ def play_partitioned_shard():
             scenario, partial(partition, is_dead), lambda node: node not in far_nodes, shard_count=3
         )
         for is_dead in (False, True)
+    ]
+
+
+@cache
+def play_paused_cluster():
+    """Every node pauses within an interval of an absolute target. A cloud then arrives, or not.
+
+    A paused node reads no frame, so only the earlier ones count.
+    """
+    pause, solar_count = PauseNode(at_s=PAUSE_S, node="all"), GRID.resolve_counts().solar_systems
+    cloud = CloudEdge(at_s=FAULT_S + 4.5, solar_systems=solar_count, ramp_s=0, irradiance=0)
+    desk = DeskTable(targets=(Target(0, net_export_mw=3.5),))
+    played = [
+        play_history(Scenario(grid=GRID, duration_s=28, desk=desk, events=(pause, *events)))
+        for events in ((), (cloud,))
+    ]
+    return [
+        history._replace(frames=[frame for frame in history.frames if frame[0] < PAUSE_S])
+        for history in played
     ]
 
 

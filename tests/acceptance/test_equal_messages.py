@@ -95,3 +95,20 @@ def test_plant_does_not_pass_its_target_whether_a_shard_is_dead_or_partitioned()
 def test_range_of_an_absolute_power_holds_every_truth_and_little_more(family, range_name, name):
     assert list_uncovered_intervals(FAMILIES[family](), range_name, name) == []
     assert list_too_wide_intervals(FAMILIES[family](), range_name, name) == []
+
+
+def test_paused_cluster_reports_nothing_and_its_setpoints_end_whatever_the_baseline_does():
+    """The cloud takes more than the devices have, so no command could hold the net export."""
+    clear, cloudy = played = histories.play_paused_cluster()
+    count = CALM_INTERVAL_COUNT + 1
+    reported = [history._replace(reports=history.reports[:count]) for history in played]
+    check_equal_messages(reported)
+    last = clear.reports[count - 1]
+    assert clear.series["true_net_export_mw"][count] == pytest.approx(3.5, abs=0.05)
+    assert cloudy.series["true_baseline_mw"][count] < -abs(last.target_mw)
+    for history in played:
+        change_mw, low_mw, high_mw = history.series["true_mw"], *last.net_export_range_mw
+        assert low_mw <= history.series["true_net_export_mw"][count - 1] <= high_mw
+        assert history.reports[count:] == [None] * 3
+        assert ((last.expected_range_mw[0] < change_mw[count:]) & (change_mw[count:] <= 0)).all()
+        assert change_mw[-1] == 0
