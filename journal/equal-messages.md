@@ -49,3 +49,12 @@ by 0.23 MW. Subtracting a home's load from its largest lapse gained under 0.01 M
 
 **What no pair excuses.** After a reboot of unreachable homes the plant passes its target until their leases would have ended, with `overshoot_mw` 0:
 by up to 0.58 MW for 20 s here. A plan that always allowed for a reboot would fall as far short in every ordinary cut. The range holds it.
+
+**Two later cases.**
+
+- *An upward target beside cut cells.* The other homes offset the cut cells' lapse, which a cloud there ends. The plant then passes its target, in a live run by 90 MW for a
+  target of 35, with a front that reached the cut shard 10 s before its neighbours. The family is that of the cut cells, with a target of 0.3 MW. A plan that offset no unobserved
+  lapse would miss every upward target by the whole lapse under a clear sky.
+- *An absolute target while every node is paused.* A paused node reads nothing, so any two baselines give equal messages. In one history a cloud takes more than all devices have,
+  so no command, nor any feedback inside a home, could hold the net export. No range applies, because no report is made. The test asserts that, that the last report's range holds, and
+  that the change stays within that report's range or zero, and ends with the target.
