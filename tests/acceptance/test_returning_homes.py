@@ -6,7 +6,7 @@ import pytest
 from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, Telemetry
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldLink, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
@@ -34,6 +34,25 @@ def test_plant_offsets_no_lapse_of_homes_that_await_their_leases_after_a_pause(d
     series = compute_series(records)
     assert series["covered"][series["has_report"]].all()
     assert series["on_target"][-1]
+
+
+def test_plant_offsets_no_lapse_of_a_shard_that_resumes_after_the_others():
+    pause = PauseNode(at_s=4.3, duration_s=23, node="all")
+    scenario = create_scenario(
+        {0: 0.1}, 36, pause, timing=SHORT_LEASES, cluster=ClusterTable(nodes=3)
+    )
+    cluster = VirtualCluster(scenario, physics_step_s=0.5)
+    run = VirtualRun(cluster)
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            isinstance(packet.message, Telemetry)
+            and packet.message.shard == 0
+            and 5 < get_time_s(cluster) < 29.5
+        )
+    )
+    reports = [post.report for post in run.play_to_end().desk if post.report]
+    assert any(report.fallback_mw < -0.3 and report.confirmed_mw > 0.05 for report in reports)
+    assert max(report.confirmed_mw for report in reports) < 0.101
 
 
 @pytest.mark.parametrize("return_s", [28.1, 29.5, 31])
@@ -79,5 +98,12 @@ def test_range_holds_the_setpoints_in_force_before_a_correction_that_is_due_late
     """The plan counts a cut-off cell's possible setpoints, which expire within the interval."""
     scenario = create_scenario({0: 0.1, 8: -9, 12: -0.5}, 28, CutCells(at_s=8, cells=3))
     for post in play_scenario(scenario).desk[3:]:
+        low_mw, high_mw = post.report.expected_range_mw
+        assert low_mw <= post.report.confirmed_mw + post.report.fallback_mw <= high_mw
+
+
+def test_range_holds_a_lapse_without_the_correction_that_offsets_it():
+    scenario = create_scenario({0: -2.5}, 52, CutCells(at_s=0, cells=3))
+    for post in play_scenario(scenario).desk[4:]:
         low_mw, high_mw = post.report.expected_range_mw
         assert low_mw <= post.report.confirmed_mw + post.report.fallback_mw <= high_mw

@@ -72,6 +72,7 @@ class OfferTable:
         self.predicted_expiry_s = np.full(child_count, np.inf)
         # How much earlier and later than `offered_s` the offers may be, by the log clock.
         self._offered_error_s = np.zeros((2, child_count))
+        self.resuming_until_s = -np.inf  # until then, any child may end its lapses unannounced
         # See `OfflineHomes`.
         self._returned_fractions = np.zeros(child_count)
         self._cohort_fractions = np.zeros((child_count, MAX_COHORT_COUNT))
@@ -256,6 +257,9 @@ class OfferTable:
             estimate = forecast_holders(holders, count, self._timing, np.append(times_s, now_s))
             estimate.expired_w[:] -= estimate.expired_w[:, -1:]
             copy_rows(forecast, is_unreachable, map_fields(lambda rows: rows[:, :-1], estimate))
+        if now_s < self.resuming_until_s:
+            forecast.low_w.clip(max=0, out=forecast.low_w)
+            forecast.high_w.clip(min=0, out=forecast.high_w)
         return forecast
 
     def describe_columns(self, now_s: float) -> Float32Array:

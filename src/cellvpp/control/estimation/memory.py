@@ -32,6 +32,7 @@ class TableMemory:
         if entry:
             children = self._ids.find_positions(entry.ids)
             is_kept, logged = children != ABSENT, self._context.convert_log_time(entry.logged_at)
+            self._detect_outage(logged.expected_s)
             columns[:, children[is_kept]] = unpack_columns(entry.columns, len(columns))[:, is_kept]
         elif baselines_w is not None:
             columns[TIME_COLUMN_COUNT:][: baselines_w.shape[1]] = baselines_w.T
@@ -40,10 +41,17 @@ class TableMemory:
         self._table.restore_columns(columns, logged, now_s)
 
     def commit_table(self) -> None:
+        self._detect_outage(self._committed_s)
         context, self._committed_s = self._context, self._context.now_s
         columns = pack_columns(self._table.describe_columns(context.now_s))
         entry = ChildEvidence(context.create_log_time(), np.asarray(self._ids), columns)
         context.commit(entry, lambda: None)
+
+    def _detect_outage(self, committed_s: float) -> None:
+        """Children whose leases ended while their parent was down are probably resuming with it."""
+        now_s, timing = self._context.now_s, self._context.timing
+        if now_s > committed_s + timing.envelope_lease_s:
+            self._table.resuming_until_s = now_s + timing.renewal_s
 
     def _commit_periodically(self) -> None:
         """The entries of a desk that posts in each renewal period are enough."""
