@@ -9,7 +9,7 @@ from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import is_material_change
 from cellvpp.market.endurance import compute_exhaustion_s
-from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, sum_rows
+from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, split_by_side, sum_rows
 from cellvpp.market.setpoints import split_shares
 from cellvpp.market.shortfall import (
     attribute_shortfall,
@@ -64,8 +64,8 @@ def build_report(
     if timed_w:  # a newer target may end the interval before they are due
         present = sum_rows(market.offers.compute_forecast(context.now_s, np.array([context.now_s])))
         excess_w = estimate.delivered_w + polled_w - expected_w
-        present_w = np.append(excess_w + present.high_w, -excess_w - present.low_w)
-        np.maximum(doubts.change_w, present_w, out=doubts.change_w)
+        ends_w = excess_w + np.r_[present.low_w, present.high_w, fallback_w]
+        np.maximum(doubts.change_w, split_by_side(ends_w).max(axis=0), out=doubts.change_w)
     doubts_w = doubts.target_w, doubts.direct_w, doubts.direct_w + estimate.polled_error_w
     discounts_w, direct_discounts_w, reachable_discounts_w = compute_discounts_w(
         expected_w, np.array(doubts_w), market.home_count
