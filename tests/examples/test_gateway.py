@@ -37,6 +37,7 @@ class ScriptedHead:
         self.send_frame(
             "HomeRegister",
             home_ids=home_ids,
+            cell_ids=[0],
             home_counts=[count],
             names=b"a" * count,
             name_lengths=[1] * count,
