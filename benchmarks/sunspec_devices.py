@@ -18,6 +18,7 @@ import numpy as np
 import uvloop
 
 from cellvpp.gateways.sunspec.timing import DeviceTiming
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.runtime.process.tuning import tune_interpreter
 from checks.harness.sunspec import FaultyHome, Gateway, create_register
 
@@ -45,7 +46,7 @@ async def measure_rounds(gateway, round_count):
     random_source, latencies_s, confirmed_count = random.Random(0), [], 0
     async with asyncio.TaskGroup() as tasks:
         gateway.start(tasks)
-        while not gateway.get_telemetry().settled_sequence.all():
+        while UNKNOWN in gateway.get_telemetry().load_w:
             gateway.send_envelopes(export_w=5000)
             await asyncio.sleep(INTERVAL_S)
         start_s, start_cpu_s = time.monotonic(), time.process_time()

@@ -25,3 +25,15 @@ The rejected options were argued, not built.
 
 **Found by the benchmark.** It never ended. pymodbus waits with `asyncio.wait_for`, which in Python 3.11 drops a cancellation that coincides with
 a response. A replaced home's task could thus have gone on writing. Each request now checks `Task.cancelling`.
+
+**A faulty meter made the loop run away.** The first version believed `inverters - meter` as the load. With a reversed or frozen meter, an independent test
+saw 8,500 W of export under a limit of 1,500 W, with no alarm: each watt of output raised the apparent load, and so the limit. `meter_trust.py` now credits a
+load only as far as the meter has moved with the inverters.
+
+| attempt | result, in the loop of `test_meter_trust.py` |
+| --- | --- |
+| a probe that only raises the battery's power | a battery at its export limit never moves, so a working meter was never trusted. The probe now also lowers the ceiling |
+| a stuck meter is one that repeats power and voltage | a meter without its current sensor passed, and hid 98 s of excess export. A power that is constant to 15 W now needs a new confirmation |
+
+On 40 other seeds of 50 minutes, a working meter is trusted for 100% of the time, or at least 96.7% if it lags by 1 s and the battery is slow. After a fault, the last
+second above the limit plus 300 W came within 6 s for a reversed meter, and within 68 s for a stuck one.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import struct
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from cellvpp.gateways.sunspec.timing import DeviceTiming
 from cellvpp.gateways.sunspec.trial import list_device_rows
 from cellvpp.gateways.sunspec.uplink import Uplink
 from cellvpp.leases.terms import LeaseId
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     Envelopes,
@@ -29,17 +31,21 @@ SETTLE_S = 8.0
 
 
 class FaultyHome(SimulatedHome):
-    """Can delay or lose writes, and silence a unit."""
+    """Can delay or lose writes, silence a unit, and freeze its meter."""
 
     def __init__(self, name="home", solar_w=5000, battery_w=5000, battery_wh=10_000):
         super().__init__(name, solar_w, battery_w, battery_wh)
         self.by_kind = {inverter.kind: inverter for inverter in self.inverters.values()}
         self.write_delay_s, self.loses_writes, self.silent_kinds = 0.0, False, set()
+        self.is_meter_frozen = False
 
     async def answer_request(self, unit_id, request):
         kind = self.inverters[unit_id].kind if unit_id in self.inverters else "meter"
         if kind in self.silent_kinds:
             return await super().answer_request(0, request)
+        if kind == "meter" and self.is_meter_frozen:
+            data = self.meter.read_data(*struct.unpack_from(">HH", request, 1))
+            return bytes([request[0], len(data)]) + data
         if request[0] == 16:
             if self.loses_writes:
                 return None
@@ -152,11 +158,12 @@ class Gateway:
                 await asyncio.sleep(0.05)
         return telemetry
 
-    async def settle_lease(self, export_w, **terms):
+    async def settle_lease(self, export_w, has_load=True, **terms):
         """Lease every home once it is online, and wait until they settle. Return the end."""
         await self.wait_for_telemetry(lambda telemetry: telemetry.status.all())
         end_s = self.send_envelopes(export_w, **terms)
         await self.wait_for_telemetry(lambda each: (each.settled_sequence == self.sequence).all())
+        await self.wait_for_telemetry(lambda each: not has_load or UNKNOWN not in each.load_w)
         return end_s
 
     def _get_header(self):

@@ -15,11 +15,13 @@ from cellvpp.gateways.sunspec.modbus import Endpoint
 from cellvpp.gateways.sunspec.points import Span
 from cellvpp.gateways.sunspec.simulated_home import RegisterMap
 from cellvpp.gateways.sunspec.store import HomeStore
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol import home_faults
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE, VOLT_VAR_DISABLED
+from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from checks.harness.processes import run_async, wait_until
-from checks.harness.sunspec import FaultyHome, run_gateway
+from checks.harness.sunspec import SETTLE_S, FaultyHome, run_gateway
 
 
 def list_warnings(caplog):
@@ -153,6 +155,33 @@ async def test_meter_with_the_wrong_sign_shows_an_impossible_load(tmp_path):
         gateway.change_row("meter", positive_direction="export")
         telemetry = await gateway.wait_for_telemetry(lambda each: each.status[0])
     assert telemetry.faults[0] == home_faults.IMPOSSIBLE_READING
+
+
+@pytest.mark.parametrize("fault", ["reversed", "frozen"])
+@run_async
+async def test_faulty_meter_cannot_raise_the_export_limit(tmp_path, fault):
+    async with run_gateway(tmp_path, home := FaultyHome()) as gateway:
+        if fault == "reversed":
+            gateway.change_row("meter", positive_direction="export")
+        await gateway.settle_lease(export_w=1500, has_load=fault == "frozen", duration_s=600)
+        if fault == "frozen":
+            await gateway.wait_for_telemetry(lambda telemetry: telemetry.load_w[0] == 500)
+            await wait_until(lambda: abs(home.measure_net_export_w()) < 30)
+            home.load_w = 1500
+            await gateway.wait_for_telemetry(lambda telemetry: telemetry.net_export_w[0] < -500)
+            home.is_meter_frozen = True
+        start_s, excess_times_s = read_monotonic_s(), []
+        while read_monotonic_s() < start_s + 15:
+            if home.measure_net_export_w() > 1500:
+                excess_times_s.append(read_monotonic_s())
+            await asyncio.sleep(0.02)
+        telemetry = gateway.get_telemetry()
+
+    assert (telemetry.load_w[0], telemetry.net_export_w[0]) == (UNKNOWN, UNKNOWN)
+    if fault == "reversed":
+        assert not excess_times_s and telemetry.faults[0] & home_faults.UNKNOWN_SIGN
+    else:
+        assert excess_times_s[-1] - excess_times_s[0] < SETTLE_S
 
 
 @run_async

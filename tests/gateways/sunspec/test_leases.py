@@ -111,6 +111,7 @@ async def test_steady_home_gets_only_renewals_and_never_reverts(tmp_path):
         await gateway.settle_lease(export_w=6000, duration_s=40)
         await gateway.settle_lease(export_w=6000, duration_s=9)
         solar, battery = (home.by_kind[home.name] for home in homes)
+        await wait_for_powers(homes[1], battery=500)
         solar.write_count = battery.write_count = 0
         for index in range(100):
             if index % 20 == 0:
@@ -267,7 +268,7 @@ async def test_battery_serves_the_home_while_its_solar_inverter_sleeps(tmp_path)
         silent_s = read_monotonic_s()
         await gateway.wait_for_telemetry(lambda telemetry: telemetry.load_w[0] == UNKNOWN)
 
-        await gateway.settle_lease(export_w=2000)
+        await gateway.settle_lease(export_w=2000, has_load=False)
 
         assert read_monotonic_s() > silent_s + SETTLE_S - 1  # its timer may have been running
         assert await gateway.send_setpoints(1000) == [1000]

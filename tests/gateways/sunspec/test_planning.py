@@ -11,7 +11,7 @@ POWERS_W = st.integers(0, 10_000)
 
 @settings(derandomize=True, max_examples=500)
 @given(
-    st.builds(Sample, POWERS_W, POWERS_W, POWERS_W, POWERS_W, POWERS_W.map(int.__neg__), POWERS_W),
+    st.builds(Sample, *[POWERS_W] * 4, POWERS_W.map(int.__neg__), POWERS_W, st.integers(-400, 400)),
     st.builds(Limits, st.integers(-3000, 10_000), POWERS_W),
     st.integers(-20_000, 20_000),
     st.booleans(),

@@ -9,6 +9,7 @@ from typing import Final
 from cellvpp.gateways.sunspec.device_table import INVERTER_KINDS, DeviceRow
 from cellvpp.gateways.sunspec.devices import Device, Meter, UnsupportedDeviceError
 from cellvpp.gateways.sunspec.inverter import Inverter
+from cellvpp.gateways.sunspec.meter_trust import MeterTrust
 from cellvpp.gateways.sunspec.modbus import DeviceError, Endpoint
 from cellvpp.gateways.sunspec.planning import Limits, Sample
 from cellvpp.gateways.sunspec.store import HomeRecord, InverterRecord
@@ -41,6 +42,11 @@ class Equipment:
         }
         self.meter = Meter(row, get_endpoint(row)) if (row := rows.get("meter")) else None
         self.devices: list[Device] = [*self.inverters.values(), *filter(None, [self.meter])]
+        self._meter_key = (
+            f"{row.host}:{row.port:g}/{row.unit_id:g} {row.positive_direction}" if row else ""
+        )
+        was_trusted = record.trusted_meter == self._meter_key or not self.inverters
+        self.meter_trust = MeterTrust(was_trusted, timing.read_interval_s, read_monotonic_s())
         self._starting_devices = set(self.devices)  # whose first session is not yet ready or over
         self._contact_s = dict.fromkeys(record.listing.ratings_w, read_monotonic_s())
         self.ready_inverters: dict[str, Inverter] = {}  # as of the last `read_sample`
@@ -112,7 +118,7 @@ class Equipment:
             failure_count = min(failure_count + 1, len(RETRY_DELAYS_S) - 1)
             await asyncio.sleep(delay_s)
 
-    async def read_sample(self, default: Limits) -> Sample | None:
+    async def read_sample(self, limits: Limits, default: Limits) -> Sample | None:
         """Read every ready device. Return None if no inverter, or else no meter, has answered."""
         answered: list[Device] = []
         for device in self.devices:
@@ -123,20 +129,23 @@ class Equipment:
                 except DeviceError as error:
                     device.mark_failed(error)
         now_s = read_monotonic_s()
+        previous_kinds = set(self.ready_inverters)
         self.ready_inverters = {
             kind: inverter for kind, inverter in self.inverters.items() if inverter in answered
         }
+        if previous_kinds != set(self.ready_inverters):
+            self.meter_trust.clear_history()
         self._contact_s |= dict.fromkeys(self.ready_inverters, now_s)
         if not (self.ready_inverters if self.inverters else answered):
             return None
         voltages_v = (device.voltage_v for device in reversed(answered))
         self.voltage_v = next((each for each in voltages_v if each > 0), math.nan)
         self.net_export_w = self.meter.power_w if self.meter in answered else math.nan
-        sample = self._build_sample(now_s)
+        sample = self._build_sample(now_s, limits)
         self._check_power_on(sample, default)
         return sample
 
-    def _build_sample(self, now_s: float) -> Sample:
+    def _build_sample(self, now_s: float, limits: Limits) -> Sample:
         ratings_w = self._record.listing.ratings_w
         solar_w = max_solar_w = battery_w = min_battery_w = max_battery_w = 0.0
         if solar := self.ready_inverters.get("solar"):
@@ -149,13 +158,27 @@ class Equipment:
         missing_kinds = self.inverters.keys() - self.ready_inverters.keys()
         tolerance_w = READING_TOLERANCE_W + 0.1 * sum(ratings_w.values())
         self.has_impossible_reading = not missing_kinds and load_w < -tolerance_w
+        probe_w = 0.0
+        if self.meter and self.inverters and not math.isnan(load_w):
+            load_w = self._credit_load_w(self.meter, now_s, solar_w + battery_w, limits)
+            probe_w = self.meter_trust.get_probe_w(now_s)
         is_measured = not (missing_kinds or self.has_impossible_reading or math.isnan(load_w))
         self.load_w = max(load_w, 0) if is_measured else math.nan
         if math.isnan(load_w):
             load_w = -sum(self._bound_missing_power_w(kind, now_s) for kind in missing_kinds)
         elif not missing_kinds:
             load_w = max(load_w, 0)
-        return Sample(load_w, max(solar_w, 0), max_solar_w, battery_w, min_battery_w, max_battery_w)
+        return Sample(
+            load_w, max(solar_w, 0), max_solar_w, battery_w, min_battery_w, max_battery_w, probe_w
+        )
+
+    def _credit_load_w(self, meter: Meter, now_s: float, power_w: float, limits: Limits) -> float:
+        trust = self.meter_trust
+        load_w = trust.credit_load_w(now_s, power_w, meter.power_w, limits.export_w)
+        self._record.trusted_meter = self._meter_key * trust.is_trusted
+        if not trust.is_trusted:
+            self.net_export_w = math.nan
+        return load_w
 
     def _update_battery_range(self, battery: Inverter) -> tuple[float, float]:
         listing, fraction = self._record.listing, battery.charge_fraction

@@ -114,10 +114,12 @@ class Home:
         power_on_w = get_power_on_w("solar") + get_power_on_w("battery")
         is_unknown = bool(equipment.find_refusal()) or not equipment.is_tested()
         is_above_default = power_on_w > max(self.record.default_export_w, 0)
+        has_meter_fault = bool(equipment.meter) and equipment.meter_trust.has_fault(self.read_s)
         return (
             home_faults.UNKNOWN_LIMITS * is_unknown
             | home_faults.DISABLED_LIMIT * (is_above_default and not is_unknown)
             | home_faults.REFUSED_CONTROL * self._has_recent_violation()
+            | home_faults.UNKNOWN_SIGN * has_meter_fault
             | home_faults.IMPOSSIBLE_READING * equipment.has_impossible_reading
             | home_faults.SILENT_METER * bool(equipment.meter and not equipment.meter.is_ready)
         )
@@ -158,7 +160,9 @@ class Home:
         self._wakeup.clear()
 
     async def _read_devices(self, now_s: float) -> None:
-        self.sample = sample = await self.equipment.read_sample(self.get_default())
+        self.sample = sample = await self.equipment.read_sample(
+            self._get_limits(), self.get_default()
+        )
         self.read_s = now_s
         if sample is None:
             self._compliant_s = math.inf

@@ -24,10 +24,15 @@ class Sample(NamedTuple):
     battery_w: float
     min_battery_w: float
     max_battery_w: float
+    probe_w: float = 0  # positive: raises the preferred power; negative: lowers the ceiling
 
     @property
     def preferred_battery_w(self) -> float:
-        return clamp_value(self.load_w - self.solar_w, self.min_battery_w, self.max_battery_w)
+        return clamp_value(
+            self.load_w + max(self.probe_w, 0) - self.solar_w,
+            self.min_battery_w,
+            self.max_battery_w,
+        )
 
     def compute_ceiling_w(self, limits: Limits) -> float:
         """Return the highest sum of the devices' powers."""
@@ -47,7 +52,7 @@ def clamp_value(value: float, minimum: float, maximum: float) -> float:
 
 def plan_powers(sample: Sample, limits: Limits, change_w: float) -> Plan:
     """Return the settings for a `change_w` from the baseline, which is self-consumption."""
-    ceiling_w = sample.compute_ceiling_w(limits)
+    ceiling_w = sample.compute_ceiling_w(limits) + min(sample.probe_w, 0)
     headroom_w = clamp_value(sample.max_solar_w - sample.solar_w, 0, SOLAR_HEADROOM_W)
     lowest_w = max(sample.min_battery_w, -limits.import_w - sample.solar_w)
     highest_w = min(sample.max_battery_w, ceiling_w - sample.solar_w - headroom_w)

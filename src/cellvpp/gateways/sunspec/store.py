@@ -34,6 +34,7 @@ class HomeRecord(msgspec.Struct):
     default_export_w: int
     default_import_w: int = 0
     max_reversion_w: float = 0  # the highest reversion value that its solar inverter may hold
+    trusted_meter: str = ""  # its row, while the meter moves with the inverters
     inverters: dict[str, InverterRecord] = {}  # by kind
 
 
