@@ -27,6 +27,24 @@ def write_scenario(directory, **table):
     return path
 
 
+def write_street(directory, ratings):
+    """Write a network of one cell. Each of `ratings` is `solar_kw,battery_kw,battery_kwh`."""
+    rows = [f"home-{index},street,{text}" for index, text in enumerate(ratings)]
+    tables = {
+        "buses": ["name,voltage_kv,source_voltage_pu", "source,11,1.0", "pole,11,", "street,0.4,"],
+        "branches": [
+            "name,from_bus,to_bus,resistance_ohm,reactance_ohm,rating_kva",
+            "line,source,pole,1,1,3000",
+            "transformer,pole,street,0.01,0.03,200",
+        ],
+        "homes": ["name,bus,solar_kw,battery_kw,battery_kwh", *rows],
+    }
+    directory.mkdir()
+    for name, lines in tables.items():
+        (directory / f"{name}.csv").write_text("\n".join(lines))
+    return directory
+
+
 def create_command(*arguments):
     return [sys.executable, "-m", "cellvpp", *map(str, arguments)]
 

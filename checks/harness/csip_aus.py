@@ -13,6 +13,7 @@ from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Registry
 from cellvpp.gateways.csip_aus.resources import Request, Resources
 from cellvpp.gateways.csip_aus.uplink import Uplink
+from cellvpp.gateways.csip_aus.versions import DEFAULT_VERSION
 from cellvpp.leases.terms import LeaseClass, LeaseId
 from cellvpp.protocol.gateway_frames import Envelopes, HomeRegister, Poll
 
@@ -118,7 +119,7 @@ class Gateway:
     ):
         self.now_s, self._home_count, self._confirmations = now_s, home_count, {}
         access = {lfdi: ClientAccess(False, {f"{home:06}"}) for home, lfdi in enumerate(clients)}
-        self.homes = HomeTable()
+        self.homes, self.version = HomeTable(), DEFAULT_VERSION
         path = directory / "registrations.sqlite"
         self.registry = Registry(path, access, now_s)
         self.states = ClientStateStore(path, self.homes, UNIX_OFFSET_S)
@@ -172,7 +173,7 @@ class Gateway:
         """Each client keeps one connection open, until `close_connections`."""
         if confirm_receipt := self._confirmations.pop(client, None):
             confirm_receipt(self.now_s)
-        request = Request(client, self.now_s, body, limit=255)
+        request = Request(client, self.now_s, body, limit=255, version=self.version)
         reply = self.resources.handle_request(method, path, request)
         self._confirmations[client] = reply.confirm_receipt
         return reply.body

@@ -38,7 +38,7 @@ def serve_csip_aus(
         int, typer.Option(min=0, max=99_999_999, help="Your IANA number, which ends each mRID.")
     ] = 0,
 ) -> None:
-    """Serve IEEE 2030.5 clients with the CSIP-AUS 1.2 profile until SIGINT or SIGTERM.
+    """Serve IEEE 2030.5 clients with the CSIP-AUS 1.2 or 1.3 profile until SIGINT or SIGTERM.
 
     It reads server.pem, ca.pem and clients.csv from DATA_DIR/csip-aus.
     """

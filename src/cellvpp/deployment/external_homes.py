@@ -19,12 +19,13 @@ class ExternalHome(NamedTuple):
     solar_w: int
     battery_w: int
     battery_wh: int
+    is_polled: bool
 
 
 class ExternalHomesGrid:
     """A grid in which `gateway_id` serves the first `home_count` eligible homes.
 
-    With `has_batteries`, they are direct homes with a battery. Else they are polled, with solar.
+    With `has_batteries`, they are direct homes with a battery. Else they are polled.
     """
 
     def __init__(
@@ -36,13 +37,14 @@ class ExternalHomesGrid:
         self.fingerprint = source.fingerprint
         grid = source.build(range(1))
         homes = grid.homes
-        is_eligible = (homes.solar_w > 0) & (homes.battery_w == 0)
-        option, devices = "--external-homes", "solar and no other device"
+        is_eligible = (homes.solar_w > 0) != (homes.battery_w > 0)
+        option, devices = "--external-homes", "only solar or only a battery"
         if has_batteries:
             is_eligible = homes.battery_w > 0
             option, devices = "--sunspec-homes", "a battery and no charger"
         is_eligible &= homes.ev_charger_w == 0
-        self._home_ids = np.asarray(grid.ids.homes)[is_eligible][:home_count]
+        order = np.argsort(homes.battery_w[is_eligible] > 0, kind="stable")  # solar homes first
+        self._home_ids = np.asarray(grid.ids.homes)[is_eligible][order][:home_count]
         if len(self._home_ids) < home_count:
             raise InputError(
                 f"{option} {home_count} exceeds the {len(self._home_ids)} homes "
@@ -72,6 +74,7 @@ def list_external_homes(directory: ClusterDirectory, gateway_ids: Set[int]) -> l
                     int(grid.homes.solar_w[home]),
                     int(grid.homes.battery_w[home]),
                     int(grid.homes.battery_wh[home]),
+                    bool(grid.get_contracts().lease_class[home] == POLLED_CLASS),
                 )
                 for home in np.flatnonzero(is_external).tolist()
             ]

@@ -74,12 +74,14 @@ def test_certificate_of_another_authority_cannot_connect(tmp_path):
 @pytest.mark.parametrize(
     ("name", "parameters", "expected_status"),
     [
-        ("Accept", [";csipaus=v1.3"], 406),
+        ("Accept", [";csipaus=v1.4"], 406),
+        ("Accept", [";csipaus=v1.3-beta/storage"], 406),
+        ("Accept", [";csipaus=v1.3"], 200),
         ("Accept", ['; CSIPAUS="v99-beta";q=1'], 406),
-        ("Accept", [";csipaus=v1.3", ";csipaus=v1.2;q=0.0"], 406),
+        ("Accept", [";csipaus=v1.4", ";csipaus=v1.2;q=0.0"], 406),
         ("Accept", [";csipaus=v1.3;q=1", ";csipaus=v1.2;q=0.5"], 200),
         ("Accept", [""], 200),
-        ("Content-Type", [";csipaus=v1.3"], 415),
+        ("Content-Type", [";csipaus=v1.4"], 415),
         ("Content-Type", [";csipaus=v1.2"], 200),
     ],
 )

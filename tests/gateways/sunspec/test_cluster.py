@@ -15,7 +15,7 @@ from cellvpp.runtime.clock import read_monotonic_s
 from checks.harness.live_cluster import LiveCluster
 from checks.harness.processes import START_TIMEOUT_S, block_until
 from checks.harness.sunspec import FaultyHome
-from tests.live_cluster import create_command, run_command
+from tests.live_cluster import create_command, run_command, write_street
 
 HOME_COUNT = 4
 TARGET_MW = 0.008
@@ -44,23 +44,6 @@ def serve_homes(homes):
         loop.close()
 
 
-def write_network(directory):
-    rows = [f"home-{index},street,5,5,10" for index in range(HOME_COUNT)]
-    tables = {
-        "buses": ["name,voltage_kv,source_voltage_pu", "source,11,1.0", "pole,11,", "street,0.4,"],
-        "branches": [
-            "name,from_bus,to_bus,resistance_ohm,reactance_ohm,rating_kva",
-            "line,source,pole,1,1,3000",
-            "transformer,pole,street,0.01,0.03,200",
-        ],
-        "homes": ["name,bus,solar_kw,battery_kw,battery_kwh", *rows],
-    }
-    directory.mkdir()
-    for name, lines in tables.items():
-        (directory / f"{name}.csv").write_text("\n".join(lines))
-    return directory
-
-
 def test_batteries_follow_targets_through_a_failover_a_model_change_and_a_killed_gateway(tmp_path):
     homes = [FaultyHome(f"home-{index}") for index in range(HOME_COUNT)]
 
@@ -79,7 +62,7 @@ def test_batteries_follow_targets_through_a_failover_a_model_change_and_a_killed
 
     with LiveCluster(tmp_path) as cluster, serve_homes(homes) as measure_powers_w:
         write_device_table(table := tmp_path / "devices.csv", homes)
-        network = write_network(tmp_path / "network")
+        network = write_street(tmp_path / "network", ["5,5,10"] * HOME_COUNT)
         hosts = [cluster.create_host(name) for name in "abc"]
         hosts.append(
             cluster.create_host("field", nodes=0, gateways=[{"first_cell": 0, "cell_count": 1}])
@@ -125,7 +108,7 @@ def test_batteries_follow_targets_through_a_failover_a_model_change_and_a_killed
 
 def test_one_command_starts_a_trial_whose_battery_follows_a_dispatch(tmp_path):
     data, log = tmp_path / "data", tmp_path / "up.log"
-    network = write_network(tmp_path / "network")
+    network = write_street(tmp_path / "network", ["5,5,10"] * HOME_COUNT)
     command = create_command("up", "--data-dir", data, "--network", network, "--sunspec-homes", 1)
 
     def dispatch_discharge():

@@ -219,9 +219,12 @@ class ControlIssuer(ControlPlanner):
         controls = self.plan_controls(home, declarations, now_s)
         if not controls or _list_terms(controls) == _list_terms(live):
             return
-        for event in (control.event for control in live):
-            # A client might resume a superseded control that outlasts its replacement.
+        for control in live:
+            # A client might resume a superseded control that outlasts its replacement, or keep a
+            # mode that its replacement lacks.
+            event = control.event
             is_covered = event.start_time <= now and event.end_time <= controls[-1].event.end_time
+            is_covered &= control.battery_w is None or controls[0].battery_w is not None
             event.status = EventStatusType.Superseded if is_covered else EventStatusType.Cancelled
             event.status_time = now
         # A control from before a restart cannot be cancelled, and may resume after a shorter one.
@@ -264,6 +267,8 @@ class ControlIssuer(ControlPlanner):
                 limits_w, has_term = control.limits[:2], row["block_limits_w"][slot] != UNKNOWN
                 row["served_block_spans_s"][slot] = span_s
                 row["served_block_limits_w"][slot] = np.where(has_term, limits_w, UNKNOWN)
+                battery_w = control.battery_w
+                row["served_block_battery_w"][slot] = math.nan if battery_w is None else battery_w
                 if period_s[1] == -math.inf:
                     period_s[0], row["lowest_block_w"] = span_s[0], limits_w
                 period_s[1] = span_s[1] + ramp_s

@@ -16,6 +16,7 @@ from pydantic import ValidationError
 from pydantic_xml.errors import ParsingError
 
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.versions import DEFAULT_VERSION, NAMESPACES
 
 _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
 
@@ -28,7 +29,7 @@ _ZERO_VAR: Final = "<opModFixedVar><refType>1</refType><value>0</value></opModFi
 
 
 class ControlBase(NamedTuple):
-    """A `DERControlBase`. Its powers are magnitudes, and an element that is None is left out."""
+    """A `DERControlBase`. Its limits are magnitudes, and an element that is None is left out."""
 
     export_w: int | None
     import_w: int | None
@@ -37,6 +38,9 @@ class ControlBase(NamedTuple):
     is_energised: bool | None = None
     is_zero_var: bool = False  # a setpoint of 0 var replaces the inverter's volt-var response
     ramp_s: float | None = None  # replaces the default control's ramp rate
+    # A battery's power, with discharge positive:
+    storage_target_w: int | None = None
+    fixed_fraction: float | None = None  # of `setMaxW`
 
 
 @dataclass(slots=True)
@@ -52,14 +56,17 @@ class Event:
     status: EventStatusType
 
 
-def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:
+def parse_document(body: bytes, version: str, *document_types: type[_Document]) -> _Document:
     """Return `body` as the one of `document_types` that has its root element."""
     try:
         root = etree.fromstring(body, _PARSER)
         if root.getroottree().docinfo.doctype:
             raise RequestError("a document type declaration is not allowed")
         for name in set(root.xpath("//namespace::*")):
-            _check_namespace(root, name[1])
+            _check_namespace(root, name[1], NAMESPACES[version])
+        if version != DEFAULT_VERSION:
+            for element in list(root.iter(f"{{{NAMESPACES[version]}}}*")):
+                element.tag = etree.QName(nsmap["csipaus"], etree.QName(element).localname)
         by_tag = {option.__xml_tag__ or option.__name__: option for option in document_types}
         return by_tag.get(etree.QName(root).localname, document_types[0]).from_xml_tree(root)
     except ValidationError as error:
@@ -69,11 +76,11 @@ def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:
         raise RequestError(f"invalid XML: {error}") from error
 
 
-def _check_namespace(root: etree._Element, namespace: str) -> None:
+def _check_namespace(root: etree._Element, namespace: str, expected_namespace: str) -> None:
     """The parser would skip the elements of another version, and with them the client's modes."""
-    is_foreign = "csipaus.org" in namespace and namespace != nsmap["csipaus"]
+    is_foreign = "csipaus.org" in namespace and namespace != expected_namespace
     if is_foreign and any(etree.QName(each).namespace == namespace for each in root.iter()):
-        raise RequestError(f"the namespace must be {nsmap['csipaus']}, not {namespace!r}")
+        raise RequestError(f"the namespace must be {expected_namespace}, not {namespace!r}")
 
 
 def render_document(document: BaseXmlModelWithNS) -> str:
@@ -139,27 +146,30 @@ def render_list(
 
 
 def _render_base(base: ControlBase) -> str:
-    energise = ramp = ""
+    energise = fixed = ramp = ""
+    if base.fixed_fraction is not None:
+        fixed = f"<opModFixedW>{int(10_000 * base.fixed_fraction)}</opModFixedW>"
     if base.is_energised is not None:
         energise = f"<opModEnergize>{str(base.is_energised).lower()}</opModEnergize>"
     if base.ramp_s is not None:
         ramp = f"<rampTms>{min(round(100 * base.ramp_s), _MAX_RAMP_TIME)}</rampTms>"
     return (
-        f"<DERControlBase>{energise}{_ZERO_VAR * base.is_zero_var}{ramp}"
+        f"<DERControlBase>{energise}{_ZERO_VAR * base.is_zero_var}{fixed}{ramp}"
         f"{_render_power('opModImpLimW', base.import_w)}"
         f"{_render_power('opModExpLimW', base.export_w)}"
         f"{_render_power('opModGenLimW', base.generation_w)}"
-        f"{_render_power('opModLoadLimW', base.load_w)}</DERControlBase>"
+        f"{_render_power('opModLoadLimW', base.load_w)}"
+        f"{_render_power('opModStorageTargetW', base.storage_target_w)}</DERControlBase>"
     )
 
 
 def _render_power(tag: str, power_w: int | None) -> str:
-    """Round `power_w` down to an Int16 times a power of ten."""
+    """Round `power_w` towards 0, to an Int16 times a power of ten."""
     if power_w is None:
         return ""
     value, multiplier = power_w, 0
-    while value > _MAX_POWER_VALUE:
-        value, multiplier = value // 10, multiplier + 1
+    while abs(value) > _MAX_POWER_VALUE:
+        value, multiplier = int(value / 10), multiplier + 1
     return (
         f"<csipaus:{tag}><multiplier>{multiplier}</multiplier>"
         f"<value>{value}</value></csipaus:{tag}>"

@@ -10,6 +10,7 @@ reported as a measurement. Where a client cannot show a property, the register o
     other modes     `modesEnabled`                          the home lacks that capability
     ramp            `setGradW` in its settings              limits stay within a ramp of the default
     a meter's sign  the register, or a negative value       the power is unknown
+    a battery's use a mode, its charge and its own meter    the home serves no block
     a control       the client's response                   the home is lapsed
     a reading's age `timePeriod` or `lastUpdateTime`        the reading releases nothing
 """
@@ -17,7 +18,6 @@ reported as a measurement. Where a client cannot show a property, the register o
 import math
 import re
 from enum import Enum, auto
-from http import HTTPStatus
 from typing import Final
 
 import msgspec
@@ -25,24 +25,27 @@ import numpy as np
 from envoy_schema.server.schema.sep2.der import (
     ConnectStatusType,
     DERControlType,
-    DERSettings,
     DOESupportedMode,
 )
+from envoy_schema.server.schema.sep2.der_control_types import ActivePower, WattHour
 from envoy_schema.server.schema.sep2.response import ResponseType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cellvpp.gateways.csip_aus import batteries
 from cellvpp.gateways.csip_aus.access import HomeSettings
 from cellvpp.gateways.csip_aus.errors import RequestError
 from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W
 from cellvpp.gateways.csip_aus.measurements import Measurement
-from cellvpp.gateways.csip_aus.schema import DERCapability, DERStatus
+from cellvpp.gateways.csip_aus.schema import DERCapability, DERSettings, DERStatus
+from cellvpp.gateways.csip_aus.versions import DEFAULT_VERSION, STORAGE_VERSION
 from cellvpp.numerics.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, Int32Array, UInt8Array
 from cellvpp.protocol import home_faults
 
-SERVED_VERSION: Final = "v1.2"
 FIXED_VAR_MODE: Final = int(DERControlType.OP_MOD_FIXED_VAR)
 ENERGISE_MODE: Final = int(DERControlType.OP_MOD_ENERGIZE)
+_FIXED_POWER_MODE: Final = int(DERControlType.OP_MOD_FIXED_W)
+_STORAGE_TARGET: Final = 1  # the bit of `VPPControlType`
 _EXPORT_LIMIT: Final = int(DOESupportedMode.OP_MOD_EXPORT_LIMIT_W)
 _IMPORT_LIMIT: Final = int(DOESupportedMode.OP_MOD_IMPORT_LIMIT_W)
 _GENERATION_LIMIT: Final = int(DOESupportedMode.OP_MOD_GENERATION_LIMIT_W)
@@ -50,23 +53,7 @@ _MAX_OVERSIZING: Final = 2  # of registered panels against an inverter that has 
 # A reading is impossible if it exceeds a physical bound by this power plus this part of the rating.
 _METER_ERROR_W: Final = 200
 _METER_ERROR_FRACTION: Final = 0.1
-_MEDIA_PARAMETER: Final = re.compile(r';\s*(csipaus|q)\s*=\s*"?([^;"\s]*)')
 _NOT_SUPPORTED: Final = 251  # a response status of IEEE 2030.5-2023, which py20305 sends
-
-
-def check_version(accept: str, content_type: str) -> None:
-    """Raise `RequestError` unless both headers allow `SERVED_VERSION`, or name no version."""
-    if "csipaus" not in (accept + content_type).lower():
-        return
-    ranges = [dict(_MEDIA_PARAMETER.findall(each)) for each in accept.lower().split(",")]
-    weights = [each.get("q", "1") for each in ranges if each.get("csipaus") == SERVED_VERSION]
-    if any("csipaus" in each for each in ranges) and not any(q.strip("0.") for q in weights):
-        message = f"Accept must allow csipaus={SERVED_VERSION}, not {accept!r}"
-        raise RequestError(message, HTTPStatus.NOT_ACCEPTABLE)
-    version = dict(_MEDIA_PARAMETER.findall(content_type.lower())).get("csipaus", SERVED_VERSION)
-    if version != SERVED_VERSION:
-        message = f"Content-Type must have csipaus={SERVED_VERSION}, not {version!r}"
-        raise RequestError(message, HTTPStatus.UNSUPPORTED_MEDIA_TYPE)
 
 
 class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -80,14 +67,23 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
     rating_w: int | None = None  # `setMaxW`
     ramp_rate: int = 0  # `setGradW`, in 0.01% of `rating_w` per second; 0 for no ramp
     is_disconnected: bool = False
+    version: str = DEFAULT_VERSION  # of its settings
+    supported_storage: int | None = None  # `vppModesSupported`
+    enabled_storage: int | None = None  # `vppModesEnabled`
+    # Its battery's highest discharge and charge, from its capability and from its settings:
+    rated_rates_w: tuple[int | None, int | None] = (None, None)
+    set_rates_w: tuple[int | None, int | None] = (None, None)
+    reserve_wh: int | None = None  # `setMinWh`
 
-    def apply_document(self, document: object) -> "Declarations":
+    def apply_document(self, document: object, version: str) -> "Declarations":
         """Return the declarations after `document`. Raises `RequestError` if it is invalid."""
         if isinstance(document, DERCapability):
             return replace(
                 self,
                 supported_modes=_parse_bitmap(document.modesSupported or "0", "modesSupported"),
                 supported_limits=_parse_bitmap(document.doeModesSupported, "doeModesSupported"),
+                supported_storage=_parse_bitmap(document.vppModesSupported, "vppModesSupported"),
+                rated_rates_w=_convert_rates_w(document, "rtg"),
             )
         if isinstance(document, DERSettings):
             if not 0 <= document.setGradW < 2**16:
@@ -97,7 +93,12 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
                 has_settings=True,
                 enabled_modes=_parse_bitmap(document.modesEnabled, "modesEnabled"),
                 enabled_limits=_parse_bitmap(document.doeModesEnabled, "doeModesEnabled"),
-                rating_w=_convert_rating_w(document),
+                # A client sends 0 while it cannot reach its inverter.
+                rating_w=_convert_magnitude(document.setMaxW, "setMaxW") or None,
+                version=version,
+                enabled_storage=_parse_bitmap(document.vppModesEnabled, "vppModesEnabled"),
+                set_rates_w=_convert_rates_w(document, "set"),
+                reserve_wh=_convert_magnitude(document.setMinWh, "setMinWh"),
                 ramp_rate=document.setGradW,
             )
         if isinstance(document, DERStatus) and (
@@ -120,6 +121,24 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
             return self._intersect_bitmaps(self.supported_limits, settings.enabled_limits)
         return limits
 
+    def get_battery_rates_w(self, default_w: int) -> list[int]:
+        """Return the highest discharge and charge."""
+        return [
+            next(rate_w for rate_w in (*rates_w, default_w) if rate_w is not None)
+            for rates_w in zip(self.set_rates_w, self.rated_rates_w, strict=True)
+        ]
+
+    def select_battery_mode(self, battery_w: int) -> int:
+        """Clients disagree on the base of `opModFixedW`, so every base must be the battery's."""
+        storage = self._intersect_bitmaps(self.supported_storage, self.enabled_storage) or 0
+        if self.version == STORAGE_VERSION and storage & _STORAGE_TARGET:
+            return batteries.STORAGE_TARGET_MODE
+        rating_w = self.rating_w or 0
+        has_one_base = set(self.get_battery_rates_w(rating_w)) == {rating_w}
+        has_one_base &= math.isclose(rating_w, battery_w, rel_tol=_METER_ERROR_FRACTION)
+        is_usable = rating_w and has_one_base and self.get_enabled_modes() & _FIXED_POWER_MODE
+        return batteries.FIXED_POWER_MODE if is_usable else batteries.NO_MODE
+
     def compute_least_rating_w(self, installed_w: list[int]) -> float:
         """Return the lowest power to which the client's ramp rate may refer."""
         return self.rating_w or (installed_w[EXPORT] or max(*installed_w, 1)) / _MAX_OVERSIZING
@@ -137,12 +156,19 @@ def _parse_bitmap(text: str | None, name: str) -> int | None:
     return None if text is None else int(text, 16)
 
 
-def _convert_rating_w(settings: DERSettings) -> int | None:
-    """Return None for 0, which a client sends while it cannot reach its inverter."""
-    value, multiplier = settings.setMaxW.value, settings.setMaxW.multiplier
+def _convert_magnitude(quantity: ActivePower | WattHour | None, name: str) -> int | None:
+    if quantity is None:
+        return None
+    value, multiplier = quantity.value, quantity.multiplier
     if abs(multiplier) > 9 or not 0 <= value <= MAX_HOME_POWER_W / 10**multiplier:
-        raise RequestError(f"setMaxW must be from 0 to {MAX_HOME_POWER_W} W")
-    return round(value * 10.0**multiplier) or None
+        raise RequestError(f"{name} must be from 0 to {MAX_HOME_POWER_W}")
+    return round(value * 10.0**multiplier)
+
+
+def _convert_rates_w(document: object, prefix: str) -> tuple[int | None, int | None]:
+    names = f"{prefix}MaxDischargeRateW", f"{prefix}MaxChargeRateW"
+    discharge_w, charge_w = (_convert_magnitude(getattr(document, name), name) for name in names)
+    return discharge_w, charge_w
 
 
 def record_declarations(
@@ -155,11 +181,28 @@ def record_declarations(
     row["is_leasable"] = limits is not None and not required & ~limits
     row["enabled_modes"] = declarations.get_enabled_modes()
     row["is_disconnected"] = declarations.is_disconnected
+    if battery_w := int(row["battery_rating_w"]):
+        row["battery_mode"] = declarations.select_battery_mode(battery_w)
+        row["battery_rates_w"] = [
+            min(rate_w, battery_w) for rate_w in declarations.get_battery_rates_w(battery_w)
+        ]
+        default_wh = batteries.DEFAULT_RESERVE_FRACTION * row["battery_capacity_wh"]
+        reserve_wh = declarations.reserve_wh
+        row["reserve_wh"] = default_wh if reserve_wh is None else reserve_wh
     rate_w_per_s = declarations.compute_least_rating_w(installed_w) * declarations.ramp_rate / 1e4
     row["ramp_span_w"] = rate_w_per_s * max(settle_s, 1) or math.inf
     set_fault(row, home_faults.UNKNOWN_LIMITS, limits is None)
     set_fault(row, home_faults.DISABLED_LIMIT, limits is not None and bool(required & ~limits))
     set_fault(row, home_faults.SLOW_RAMP, row["ramp_span_w"] + 1 < max(installed_w))
+
+
+def find_charge_fraction(document: object) -> float | None:
+    """Return the state of charge in a `DERStatus`. Raises `RequestError` if it is invalid."""
+    if not (isinstance(document, DERStatus) and (status := document.stateOfChargeStatus)):
+        return None
+    if not 0 <= status.value <= 10_000:
+        raise RequestError(f"stateOfChargeStatus must be from 0 to 10000, not {status.value}")
+    return status.value / 10_000
 
 
 def set_fault(row: np.void, fault: int, is_present: bool) -> None:
@@ -229,7 +272,7 @@ def interpret_measurement(
     """
     installed_w, values = row["installed_w"].tolist(), dict(measurement.values)
     error_w = compute_meter_error_w(installed_w)
-    powers_w = _orient_device_powers(measurement.device_powers_w, installed_w, settings)
+    powers_w = _orient_device_powers([*measurement.device_powers_w.values()], installed_w, settings)
     has_unknown_sign = len(powers_w) < len(measurement.device_powers_w)
     generation_w = sum(power_w for power_w in powers_w if power_w > 0)
     is_impossible = generation_w > installed_w[EXPORT] + error_w
@@ -251,6 +294,10 @@ def interpret_measurement(
         values["device_export_w"] = sum(powers_w)
         if len(powers_w) > 1:
             values["generation_w"] = generation_w
+        by_meter_w = dict(zip(measurement.device_powers_w, powers_w, strict=True))
+        battery_w = batteries.select_battery_power_w(row, by_meter_w)
+        if abs(battery_w) <= row["battery_rating_w"] + error_w:
+            values["battery_w"] = battery_w
     set_fault(row, home_faults.UNKNOWN_SIGN, has_unknown_sign)
     set_fault(row, home_faults.IMPOSSIBLE_READING, is_impossible)
     set_fault(row, home_faults.SILENT_METER, measurement.has_silent_meter)

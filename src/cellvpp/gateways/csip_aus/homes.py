@@ -9,7 +9,13 @@ from cellvpp.gateways.registers import list_home_names
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int64Array
-from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, NO_LEASE, Envelopes, HomeRegister
+from cellvpp.protocol.gateway_frames import (
+    BLOCK_FIELDS,
+    BLOCK_TERMS,
+    NO_LEASE,
+    Envelopes,
+    HomeRegister,
+)
 
 POWER_TOLERANCE_W: Final = 50  # a reading this close to a limit counts as being at that limit
 _ROUND_TIMEOUT_S: Final = 12.0
@@ -18,12 +24,15 @@ READING_COLUMNS: Final = (
     "site_export_var",
     "device_export_w",
     "generation_w",  # of the device meters that export; unknown unless it has several
+    "battery_w",  # unknown unless the device meters show it
     "voltage_v",  # the highest of its phases
     "lowest_voltage_v",
 )
 # Times are on the monotonic clock. Limits are export and import.
 _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "installed_w": np.zeros(2, np.int32),  # what its registered devices can export and import
+    "battery_rating_w": np.int32(0),
+    "battery_capacity_wh": np.int32(0),
     "register_version": np.int64(-1),  # of the newest register that has it as a polled home
     # The newest lease:
     "shard": np.int32(-1),
@@ -34,6 +43,7 @@ _CLUSTER_COLUMNS: Final[dict[str, Any]] = {
     "is_energised": True,
     "block_spans_s": np.full((2, 2), -np.inf),  # the start and the end of each of two blocks
     "block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
+    "block_battery_w": np.full(2, UNKNOWN, np.int32),  # the change from its baseline
     "control_ramp_s": 0.0,  # the direct homes' `settle_s`, which heads expect of a block
     "default_w": np.zeros(2, np.int32),
     "default_is_energised": True,
@@ -56,12 +66,16 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "enabled_modes": np.uint32(0),  # bits of `DERControlType`
     "ramp_span_w": np.inf,  # by which it can lower a limit in `settle_s`
     "is_disconnected": False,
+    "battery_mode": np.uint8(0),  # of `batteries`
+    "battery_rates_w": np.zeros(2, np.int32),
+    "reserve_wh": 0.0,
     "faults": np.uint8(0),  # bits of `home_faults`
     "served_default_w": np.zeros(2, np.int32),  # the largest default that it may hold
     "served_is_energised": True,  # whether one of those defaults is
     "served_expiry_s": -np.inf,  # the latest end of any control
     "served_block_spans_s": np.full((2, 2), -np.inf),  # in its newest controls
     "served_block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
+    "served_block_battery_w": np.full(2, np.nan),  # its power, not its change
     # The period that holds its blocks since its reading began, and their lowest limits:
     "block_period_s": np.full(2, -np.inf),
     "lowest_block_w": np.zeros(2, np.int32),
@@ -83,6 +97,11 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "is_reading_complete": False,
     **dict.fromkeys(READING_COLUMNS, np.nan),
     "last_load_w": np.nan,  # as its site and device meters last showed it together
+    "battery_meter_id": np.int64(-1),  # a checksum of its mRID
+    "baseline_battery_w": np.nan,
+    "is_self_consuming": False,  # in its battery's last reading outside a block
+    "charge_fraction": np.nan,
+    "charge_fraction_s": -np.inf,
     "counter_ws": 0.0,  # net export
     "counter_s": -np.inf,
     "counter_epoch": np.int32(0),
@@ -123,6 +142,8 @@ class HomeTable:
         self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
         device_w = np.column_stack([register.solar_w, register.ev_charger_w])
         self.rows["installed_w"][indices] = device_w + register.battery_w[:, None]
+        self.rows["battery_rating_w"][indices] = register.battery_w
+        self.rows["battery_capacity_wh"][indices] = register.battery_wh
         self._reset_returned_homes(register, np.array(indices, np.int64), now_s)
         initial_w = 0 if register.initial_export_w is None else register.initial_export_w
         default_w = self.rows["default_w"][:, 0]
@@ -211,16 +232,17 @@ class HomeTable:
     def _accept_blocks(
         self, frame: Envelopes, accepted: Int64Array, is_accepted: BoolArray
     ) -> None:
-        """Store the times and the two limits of each block. Batteries serve none."""
-        terms = np.full((len(accepted), len(BLOCK_FIELDS), 4), UNKNOWN, np.int32)
+        """Store the times, the two limits and the battery's change of each block."""
+        terms = np.full((len(accepted), len(BLOCK_FIELDS), len(BLOCK_TERMS)), UNKNOWN, np.int32)
         for slot, names in enumerate(BLOCK_FIELDS):
-            for column, name in enumerate(names[:4]):
+            for column, name in enumerate(names):
                 if (values := getattr(frame, name)) is not None:
                     terms[:, slot, column] = values[is_accepted]
         spans_ms = terms[..., :2]
         spans_s = np.where(spans_ms == UNKNOWN, -np.inf, frame.token.time_s + spans_ms / 1000)
         self.rows["block_spans_s"][accepted] = spans_s
-        self.rows["block_limits_w"][accepted] = terms[..., 2:]
+        self.rows["block_limits_w"][accepted] = terms[..., 2:4]
+        self.rows["block_battery_w"][accepted] = terms[..., 4]
 
     def _accept_defaults(
         self, frame: Envelopes, indices: Int64Array, takes_default: BoolArray

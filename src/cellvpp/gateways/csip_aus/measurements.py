@@ -28,7 +28,7 @@ class SiteEnergy(NamedTuple):
 
 class Measurement(NamedTuple):
     values: dict[str, float]  # by column of `HomeTable`; an unknown one is absent
-    device_powers_w: list[float]  # of each device meter, with reverse flow positive; or none
+    device_powers_w: dict[str, float]  # by device meter, with reverse flow positive; or none
     time: float  # Unix time of the end of its oldest sample
     newest_time: float  # and of its newest sample of active power
     duration_s: float
@@ -69,17 +69,20 @@ class Meters:
         now += min_validity_s
         ids = [mrid for mrid in self._points if mrid not in replaced_ids]
         site_ids = [mrid for mrid in ids if self._points[mrid].is_site]
-        meters = [
-            [] if mrid in doubtful_ids else self._select_terms([mrid], "device_export_w", now)
+        meters = {
+            mrid: [] if mrid in doubtful_ids else self._select_terms([mrid], "device_export_w", now)
             for mrid in ids
             if _list_flows(self._points[mrid], "device_export_w")
-        ]
+        }
         terms = {
             name: self._select_terms(site_ids, name, now)
             for name in ("site_export_w", "site_export_var")
         }
-        site, devices = terms["site_export_w"], [term for meter in meters for term in meter]
-        has_devices = all(meters) and self._is_simultaneous(devices)
+        site, devices = (
+            terms["site_export_w"],
+            [term for meter in meters.values() for term in meter],
+        )
+        has_devices = all(meters.values()) and self._is_simultaneous(devices)
         values = {name: sum(term.value for term in each) for name, each in terms.items() if each}
         terms["device_export_w"] = devices if has_devices else []
         powers = site + terms["device_export_w"]
@@ -90,7 +93,7 @@ class Meters:
         has_site_meter = any(_list_flows(self._points[mrid], "site_export_w") for mrid in site_ids)
         return Measurement(
             values,
-            [sum(term.value for term in meter) for meter in meters] if has_devices else [],
+            {mrid: sum(term.value for term in meters[mrid]) for mrid in meters if has_devices},
             min((sample.time for sample in used), default=-math.inf),
             max((sample.time for sample in powers), default=-math.inf),
             max((sample.duration_s for sample in powers), default=0),

@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
+from cellvpp.gateways.csip_aus import batteries
 from cellvpp.gateways.csip_aus.documents import ControlBase, Event
 from cellvpp.gateways.csip_aus.evidence import (
     ENERGISE_MODE,
@@ -43,6 +44,13 @@ class Limits(NamedTuple):
 NO_POWER: Final = Limits(0, 0)
 
 
+class _Period(NamedTuple):
+    end_s: float
+    limits: Limits
+    block_slot: int | None = None
+    battery_w: int | None = None
+
+
 @dataclass(slots=True)
 class Control:
     event: Event
@@ -50,6 +58,7 @@ class Control:
     envelope: Limits = NO_POWER  # differs from `limits` in a block
     block_slot: int | None = None
     served_s: float = -math.inf
+    battery_w: int | None = None  # in a block
     shard: int = -1
     lease_id: int = 0  # packed; 0 if the control must release nothing
     default_version: int = 0
@@ -115,24 +124,31 @@ class ControlPlanner:
         # The ledger charges the lease for `settle_s` after its end, so the client's ramp must fit.
         limits_w = np.minimum(row["limits_w"], row["default_w"].clip(0) + row["ramp_span_w"])
         envelope = Limits(int(limits_w[0]), int(limits_w[1]), bool(row["is_energised"]))
-        periods: list[tuple[float, Limits, int | None]] = []  # the end, limits and block of each
+        periods: list[_Period] = []
         for slot, ((start_s, end_s), block_w) in enumerate(
             zip(row["block_spans_s"], row["block_limits_w"], strict=True)
         ):
-            if (block_w != UNKNOWN).any() and max(start_s, now_s) < end_s:
+            if max(start_s, now_s) < end_s:
                 export_w, import_w = np.where(
                     block_w == UNKNOWN, limits_w, block_w.clip(max=limits_w)
                 )
                 block = Limits(int(export_w), int(import_w), envelope.is_energised)
-                periods += (start_s, envelope, None), (end_s, block, slot)
+                change_w = UNKNOWN if envelope.forbids_generation else row["block_battery_w"][slot]
+                battery_w = batteries.plan_target_w(row, int(change_w), *block[:2])
+                if (block_w != UNKNOWN).any() or battery_w is not None:
+                    periods += _Period(start_s, envelope), _Period(end_s, block, slot, battery_w)
         controls: list[Control] = []
         start, ramp_s = now, float(min(row["control_ramp_s"], self._homes.terms.settle_s))
-        for end_s, limits, block_slot in [*periods, (math.inf, envelope, None)]:
+        for end_s, limits, block_slot, battery_w in [*periods, _Period(math.inf, envelope)]:
             end = self.compute_unix_time(min(max(end_s, now_s), row["expiry_s"]))
             if start < end:
                 base = self.create_base(home, declarations, limits)._replace(ramp_s=ramp_s)
+                if row["battery_mode"] == batteries.STORAGE_TARGET_MODE:
+                    base = base._replace(storage_target_w=battery_w)
+                elif battery_w is not None and declarations.rating_w:
+                    base = base._replace(fixed_fraction=battery_w / declarations.rating_w)
                 status = EventStatusType.Active if start == now else EventStatusType.Scheduled
                 event = Event(secrets.token_hex(12).upper(), base, now, start, end, now, status)
-                controls.append(Control(event, limits, envelope, block_slot, now_s))
+                controls.append(Control(event, limits, envelope, block_slot, now_s, battery_w))
                 start = end
         return controls

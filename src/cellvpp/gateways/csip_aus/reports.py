@@ -4,6 +4,7 @@ from typing import Any, Final
 
 import numpy as np
 
+from cellvpp.gateways.csip_aus import batteries
 from cellvpp.gateways.csip_aus.evidence import (
     ENERGISE_MODE,
     compute_faults,
@@ -21,6 +22,7 @@ from cellvpp.gateways.registers import RegisterOrder, encode_values
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.numerics.arrays import (
+    BATTERY,
     EV_CHARGER,
     EXPORT,
     KIND_COUNT,
@@ -79,9 +81,10 @@ class ShardReport:
         frame, generation_w = register.frame, rows["generation_w"]
         has_one_kind = (frame.solar_w == 0) | (frame.ev_charger_w == 0)
         self._has_gross_powers = ~np.isnan(np.where(has_one_kind, device_w, generation_w))
-        self._has_gross_powers &= frame.battery_w == 0
+        self._has_gross_powers &= (frame.battery_w == 0) | ~np.isnan(rows["battery_w"])
         is_split = self._has_gross_powers & ~has_one_kind
-        self._solar_w = np.where(is_split, generation_w, self._device_w).clip(0, frame.solar_w)
+        solar_w = self._device_w - np.nan_to_num(rows["battery_w"])
+        self._solar_w = np.where(is_split, generation_w, solar_w).clip(0, frame.solar_w)
         charging_w = np.where(is_split, device_w - generation_w, self._device_w)
         self._charging_w = charging_w.clip(-frame.ev_charger_w, 0)
         is_charging = self._charging_w < -POWER_TOLERANCE_W
@@ -103,15 +106,24 @@ class ShardReport:
         preferred_w[EV_CHARGER] = np.where(
             is_charger_limited, -register.frame.ev_charger_w, self._charging_w
         )
+        rating_w, battery_w = register.frame.battery_w, rows["battery_w"]
+        measured_w[BATTERY] = battery_w.clip(-rating_w, rating_w)
+        baseline_w = np.where(np.isnan(battery_w), np.nan, rows["baseline_battery_w"])
+        preferred_w[BATTERY] = baseline_w.clip(-rating_w, rating_w)
         capabilities = self._compute_capabilities()
         is_offered = self._has_gross_powers & (capabilities & BLOCK_CONTROL != 0)
         offered_w = np.where(is_offered, preferred_w, np.nan)
         offered_w[EV_CHARGER, is_charger_limited & ~(self._charging_w < -POWER_TOLERANCE_W)] = (
             np.nan
         )
-        preferred_w, offered_w = preferred_w[register.devices], offered_w[register.devices]
+        minimum_w, maximum_w = np.minimum(offered_w, 0), np.maximum(offered_w, 0)
+        fastest_charge_w, fastest_discharge_w = batteries.compute_range_w(rows)
+        minimum_w[BATTERY] = np.minimum(offered_w[BATTERY], fastest_charge_w)
+        maximum_w[BATTERY] = np.maximum(offered_w[BATTERY], fastest_discharge_w)
+        has_battery = ~np.isnan(offered_w[BATTERY])
+        stored_wh, storable_wh = np.where(has_battery, batteries.compute_energies_wh(rows), np.nan)
+        kinds, device_homes = register.devices
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
-        no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
         fetched_s = np.where(
             rows["fetched_s"] > token.time_s - _MAX_AGE_S, rows["fetched_s"], np.nan
         )
@@ -141,11 +153,12 @@ class ShardReport:
             default_import_w=default_import_w,
             load_w=encode_values(np.where(self._has_load, self._load_w, np.nan)),
             voltage_mpu=voltage_mpu,
-            preferred_w=encode_values(preferred_w),
-            minimum_w=encode_values(np.minimum(offered_w, 0)),
-            maximum_w=encode_values(np.maximum(offered_w, 0)),
-            stored_wh=no_energy_wh,
-            storable_wh=no_energy_wh,
+            preferred_w=encode_values(preferred_w[register.devices]),
+            minimum_w=encode_values(minimum_w[register.devices]),
+            maximum_w=encode_values(maximum_w[register.devices]),
+            stored_wh=register.sum_by_cell(stored_wh),
+            storable_wh=register.sum_by_cell(storable_wh),
+            battery_energy_wh=encode_values(np.where(kinds == BATTERY, stored_wh[device_homes], 0)),
             reading_age_ms=encode_values(self._age_ms),
             measured_w=encode_values(measured_w[register.devices]),
             net_export_w=encode_values(rows["site_export_w"]),
@@ -172,7 +185,10 @@ class ShardReport:
         )
 
     def _encode_blocks(self, token_s: float) -> dict[str, Any]:
-        """Return the block terms that each home was last served, even without a response."""
+        """Return the block terms that each home was last served, even without a response.
+
+        A battery holds a power, so its change moves with its baseline.
+        """
         fields: dict[str, Any] = {}
         for slot, names in enumerate(BLOCK_FIELDS):
             span_ms = 1000 * (self._rows["served_block_spans_s"][:, slot] - token_s)
@@ -180,8 +196,11 @@ class ShardReport:
             if not np.isnan(span_ms).all():
                 limits_w = self._rows["served_block_limits_w"][:, slot]
                 limits_w = np.where(np.isnan(span_ms), UNKNOWN, limits_w)
-                arrays = *encode_values(span_ms).T.copy(), *limits_w.T.copy()
-                fields |= dict(zip(names[:4], arrays, strict=True))
+                battery_w = self._rows["served_block_battery_w"][:, slot]
+                change_w = battery_w - self._rows["baseline_battery_w"]
+                change_w = encode_values(np.where(np.isnan(span_ms[:, 1]), np.nan, change_w))
+                arrays = *encode_values(span_ms).T.copy(), *limits_w.T.copy(), change_w
+                fields |= dict(zip(names, arrays, strict=True))
         return fields
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
@@ -234,7 +253,10 @@ class ShardReport:
         rows = self._rows
         follows_blocks = rows["is_leasable"] & ~rows["is_disconnected"]
         follows_blocks &= rows["faults"] & home_faults.REFUSED_CONTROL == 0
-        follows_blocks &= self._is_online & (self._register.frame.battery_w == 0)
+        has_usable_battery = rows["battery_mode"] != batteries.NO_MODE
+        has_usable_battery &= ~np.isnan(rows["baseline_battery_w"] + rows["charge_fraction"])
+        follows_blocks &= (self._register.frame.battery_w == 0) | has_usable_battery
+        follows_blocks &= self._is_online
         return np.asarray(
             rows["is_volt_var_disabled"] * VOLT_VAR_DISABLED
             | (rows["enabled_modes"] & ENERGISE_MODE != 0) * ENERGISATION_CONTROL

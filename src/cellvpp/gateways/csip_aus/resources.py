@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from cellvpp.gateways.csip_aus import discovery, evidence, schema
 from cellvpp.gateways.csip_aus.access import compute_sfdi
+from cellvpp.gateways.csip_aus.batteries import record_baseline
 from cellvpp.gateways.csip_aus.client_states import ClientStateStore
 from cellvpp.gateways.csip_aus.contacts import ContactTracker
 from cellvpp.gateways.csip_aus.controls import ControlIssuer
@@ -37,6 +38,7 @@ from cellvpp.gateways.csip_aus.readings import (
     find_newest_sample,
 )
 from cellvpp.gateways.csip_aus.registry import MAX_USAGE_POINT_COUNT, Device, Registration, Registry
+from cellvpp.gateways.csip_aus.versions import DEFAULT_VERSION
 
 _Item = TypeVar("_Item")
 _logger = logging.getLogger(__name__)
@@ -52,7 +54,7 @@ _POLLED_RESOURCES: Final = (
 _DER_DOCUMENTS: Final[dict[str, type[BaseXmlModelWithNS]]] = {
     "availability": der.DERAvailability,
     "capability": schema.DERCapability,
-    "settings": der.DERSettings,
+    "settings": schema.DERSettings,
     "status": schema.DERStatus,
 }
 
@@ -63,6 +65,7 @@ class Request(NamedTuple):
     body: bytes = b""
     start: int = 0  # of the page of a list
     limit: int = 1
+    version: str = DEFAULT_VERSION
 
 
 class Reply(NamedTuple):
@@ -117,6 +120,7 @@ class Resources:
                 "DELETE": self._remove_usage_point,
             },
         }
+        self._control_handlers = self._get_default, self._list_controls, self._get_control
 
     def handle_request(self, method: str, path: str, request: Request) -> Reply:
         """Raises `RequestError`. `request.client` must be in the client table."""
@@ -134,6 +138,10 @@ class Resources:
         self._assign_implied_home(device, request.now_s)
         if handler not in (self._remove_device, self._set_connection_point):
             self.registry.check_access(device)
+        version = device.registration.declarations.version
+        if handler in self._control_handlers and version not in (DEFAULT_VERSION, request.version):
+            message = f"Accept must prefer csipaus={version}, the version of the DER's settings"
+            raise RequestError(message, HTTPStatus.NOT_ACCEPTABLE)
         self._update_evidence(device, request.now_s)
         reply = handler(request, device, *identifiers[1:])
         self._save_state(device, request.now_s)
@@ -178,7 +186,7 @@ class Resources:
         if old_name in self._homes.index_by_name:  # or both homes would report the device's reading
             row = self._homes.rows[self._homes.index_by_name[old_name]]
             row["contact_expiry_s"] = min(row["contact_expiry_s"], now_s)
-            row["reading_expiry_s"] = -math.inf
+            row["reading_expiry_s"], row["charge_fraction"] = -math.inf, math.nan
             self._states.save_state(old_name, now_s)
         self._issuer.cancel_controls(device.schedule, now_s)
 
@@ -243,7 +251,7 @@ class Resources:
         return discovery.render_device(device, self.registry.is_aggregator_device(device))
 
     def _add_device(self, request: Request) -> Reply:
-        document = parse_document(request.body, end_device.EndDeviceRequest)
+        document = parse_document(request.body, request.version, end_device.EndDeviceRequest)
         lfdi, now = (document.lFDI or "").upper(), self._issuer.compute_unix_time(request.now_s)
         if not lfdi and document.sFDI == compute_sfdi(request.client):
             lfdi = request.client
@@ -269,7 +277,9 @@ class Resources:
         return Reply(render_document(point))
 
     def _set_connection_point(self, request: Request, device: Device) -> Reply:
-        point = parse_document(request.body, connection_point.ConnectionPointRequest)
+        point = parse_document(
+            request.body, request.version, connection_point.ConnectionPointRequest
+        )
         if (name := point.id or point.id_v11 or "") != device.registration.home_name:
             device.is_home_refused |= name not in self._homes.index_by_name
             self._check_home(request.client, name)
@@ -330,7 +340,9 @@ class Resources:
         return Reply(self._renderer.render_control(device.registration.lfdi, control.event))
 
     def _add_response(self, request: Request, device: Device) -> Reply:
-        document = parse_document(request.body, schema.DERControlResponse, schema.Response)
+        document = parse_document(
+            request.body, request.version, schema.DERControlResponse, schema.Response
+        )
         if document.endDeviceLFDI.upper() != device.registration.lfdi:
             raise RequestError(f"endDeviceLFDI must be {device.registration.lfdi}")
         control_id = document.subject.upper().removesuffix(self._renderer.mrid_suffix)
@@ -357,10 +369,14 @@ class Resources:
     def _set_der_document(self, request: Request, device: Device, name: str) -> Reply:
         if name not in _DER_DOCUMENTS:
             raise RequestError(f"the DER has no {name!r}", HTTPStatus.NOT_FOUND)
-        document = parse_document(request.body, _DER_DOCUMENTS[name])
-        declarations = device.registration.declarations.apply_document(document)
+        document = parse_document(request.body, request.version, _DER_DOCUMENTS[name])
+        declarations = device.registration.declarations.apply_document(document, request.version)
+        charge_fraction = evidence.find_charge_fraction(document)
         self.registry.set_declarations(device, declarations)
         self._update_evidence(device, request.now_s)
+        if charge_fraction is not None and (home := self._find_home(device)) is not None:
+            row = self._homes.rows[home]
+            row["charge_fraction"], row["charge_fraction_s"] = charge_fraction, request.now_s
         href = f"{device.href}/der/{name}"
         device.documents[name] = render_document(document.model_copy(update={"href": href}))
         return _NO_CONTENT
@@ -377,7 +393,7 @@ class Resources:
         )
 
     def _add_usage_point(self, request: Request) -> Reply:
-        document = parse_document(request.body, schema.MirrorUsagePoint)
+        document = parse_document(request.body, request.version, schema.MirrorUsagePoint)
         device = self.registry.get_device(request.client, document.deviceLFDI)
         self._assign_implied_home(device, request.now_s)
         self.registry.check_access(device)
@@ -409,7 +425,7 @@ class Resources:
     def _add_readings(self, request: Request, device: Device, mrid: str) -> Reply:
         point = device.get_usage_point(mrid)
         document = parse_document(
-            request.body, schema.MirrorMeterReadingList, schema.MirrorMeterReading
+            request.body, request.version, schema.MirrorMeterReadingList, schema.MirrorMeterReading
         )
         readings = getattr(document, "mirrorMeterReadings", [document]) or []
         self._record_readings(device, mrid, point, readings, request.now_s)
@@ -469,6 +485,7 @@ class Resources:
         row["reading_expiry_s"] = measurement.expiry_time - offset_s
         row["is_reading_complete"] = measurement.is_complete
         record_load(row, self._homes.terms)
+        record_baseline(row, self._homes.terms)
         if measurement.is_trusted:
             advance_counter(row, measurement.energy, offset_s)
             self._issuer.release_leases(device.schedule, home)

@@ -4,6 +4,7 @@
 # ruff: noqa: N815
 
 from envoy_schema.server.schema.sep2 import der, metering, metering_mirror, response
+from envoy_schema.server.schema.sep2.der_control_types import WattHour
 from envoy_schema.server.schema.sep2.primitive_types import HexBinary8
 from pydantic_xml import element
 
@@ -12,6 +13,14 @@ class DERCapability(der.DERCapability):
     """Accepts a document without the CSIP-AUS extension, as py20305 0.16 sends it."""
 
     doeModesSupported: HexBinary8 | None = element(ns="csipaus", default=None)
+    vppModesSupported: HexBinary8 | None = element(ns="csipaus", default=None)
+
+
+class DERSettings(der.DERSettings):
+    """Adds the storage elements of CSIP-AUS 1.3."""
+
+    vppModesEnabled: HexBinary8 | None = element(ns="csipaus", default=None)
+    setMinWh: WattHour | None = element(ns="csipaus", default=None)
 
 
 class DERStatus(der.DERStatus):

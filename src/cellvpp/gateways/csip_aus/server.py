@@ -17,8 +17,8 @@ from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_lfdi
 from cellvpp.gateways.csip_aus.documents import render_document
 from cellvpp.gateways.csip_aus.errors import RequestError
-from cellvpp.gateways.csip_aus.evidence import check_version
 from cellvpp.gateways.csip_aus.resources import Reply, Request, Resources
+from cellvpp.gateways.csip_aus.versions import select_version, translate_document
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.transport.rate_limiter import RateLimiter
 
@@ -71,12 +71,15 @@ class HttpServer:
             message = f"the limit is {rate_per_s} requests a second"
             raise RequestError(message, HTTPStatus.TOO_MANY_REQUESTS)
 
-    def handle_request(self, client: str, method: str, target: str, body: bytes) -> Reply:
+    def handle_request(
+        self, client: str, method: str, target: str, body: bytes, version: str
+    ) -> Reply:
         path, _, query = target.partition("?")
         try:
             self._get_access(client)
-            request = Request(client, self._clock(), body, *_parse_page(query))
-            return self._resources.handle_request(method, path, request)
+            request = Request(client, self._clock(), body, *_parse_page(query), version)
+            reply = self._resources.handle_request(method, path, request)
+            return reply._replace(body=translate_document(reply.body, version))
         except RequestError as error:
             return _create_error(str(error), error.status)
 
@@ -163,7 +166,7 @@ class _Connection(asyncio.Protocol):
         self._received_bytes, self._is_active = 0, True
         try:
             self._server.admit_request(self._client)
-            check_version(*media_types.values())
+            version = select_version(*media_types.values())
         except RequestError as error:
             if error.status not in _CLOSING_STATUSES:
                 _logger.warning(
@@ -171,14 +174,16 @@ class _Connection(asyncio.Protocol):
                 )
             self._finish_request(_create_error(str(error), error.status), keeps_alive)
         else:
-            self._serve_request(method, target, body, keeps_alive)
+            self._serve_request(method, target, body, version, keeps_alive)
 
-    def _serve_request(self, method: str, target: str, body: bytes, keeps_alive: bool) -> None:
-        reply = self._server.handle_request(self._client, method, target, body)
+    def _serve_request(
+        self, method: str, target: str, body: bytes, version: str, keeps_alive: bool
+    ) -> None:
+        reply = self._server.handle_request(self._client, method, target, body, version)
         if reply.is_provisional:
             self._send_provisional_reply = partial(self._finish_request, reply, keeps_alive)
             self._repeat_timer = asyncio.get_running_loop().call_later(
-                REPEAT_INTERVAL_S, self._serve_request, method, target, body, keeps_alive
+                REPEAT_INTERVAL_S, self._serve_request, method, target, body, version, keeps_alive
             )
         else:
             self._finish_request(reply, keeps_alive)

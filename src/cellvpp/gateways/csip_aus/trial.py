@@ -35,11 +35,17 @@ def create_test_client(directory: GatewayDirectory, port: int) -> tuple[External
     lfdi, pem = issue_client_certificate(authority)
     key_file = directory.path / f"client-{len(clients) + 1}.pem"
     write_file_atomically(key_file, pem)
+    class_name, ratings = "TrialInverter", {"solar_w": home.solar_w}
+    if is_battery := home.battery_w > 0 and not home.solar_w:
+        class_name, ratings = (
+            "TrialBattery",
+            {"battery_w": home.battery_w, "battery_wh": home.battery_wh},
+        )
     inverter = {
         "type": "custom",
         "lfdi": lfdi,
-        "class_path": "cellvpp.gateways.csip_aus.trial_inverter.TrialInverter",
-        "init_kwargs": {"solar_w": home.solar_w},
+        "class_path": f"cellvpp.gateways.csip_aus.trial_inverter.{class_name}",
+        "init_kwargs": ratings,
     }
     config = {
         "server": {"url": f"https://{LOOPBACK_ADDRESS}:{port}"},
@@ -49,14 +55,14 @@ def create_test_client(directory: GatewayDirectory, port: int) -> tuple[External
             "ca_cert": directory.authority_file.name,
         },
         "devices": [inverter],
-        "telemetry": {"post_rate_seconds": 10},
+        "telemetry": {"post_rate_seconds": 10} | ({"power_direction": "net"} if is_battery else {}),
         "discovery": {"enabled": False},
         "history": {"enabled": False},
     }
     config_file = key_file.with_suffix(".json")
     write_file_atomically(config_file, msgspec.json.format(msgspec.json.encode(config)))
     # py20305 0.16 sends no `doeModesEnabled`, so the table states the trial inverter's limits.
-    row = ClientRow(lfdi, "device", home.name, " ".join(LIMIT_BITS))
+    row = ClientRow(lfdi, "device", home.name, " ".join(LIMIT_BITS), "generator" * is_battery)
     _write_table(directory, [*read_table(directory.client_table, ClientRow).rows, row])
     return home, config_file
 
