@@ -11,16 +11,14 @@ only as far as it offsets that export's own effect on a row, as commanded absorp
 """
 
 from collections.abc import Generator
-from functools import cached_property
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.curves.lapses import LapseRows
 from cellvpp.envelopes.curves.settling import CurveSolver, add_responses, list_corner_shares
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.sweeps import Reach
-from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.sweeps import VOLTAGE, Reach, compute_usage
+from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, SIDE_SIGNS
 from cellvpp.numerics.arrays import (
     DE_ENERGISED_W,
@@ -58,13 +56,8 @@ class CurveCorrection:
     """Keeps each corner's responses, from which its next solution starts."""
 
     def __init__(self, tiers: Tiers) -> None:
-        self._tiers, self._shares = tiers, list_corner_shares(tiers)
-        self._edges_pu = np.float32([tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu])
+        self._shares = list_corner_shares(tiers)
         self._harm_fractions, self._relief_fractions = np.zeros((2, *self._shares.shape), "f4")
-
-    @cached_property
-    def _lapses(self) -> LapseRows:
-        return LapseRows(self._tiers)
 
     def correct_state(
         self, solver: CurveSolver, state: State, capacity_w: Float32Array, responses: Responses
@@ -126,19 +119,32 @@ class CurveCorrection:
         for device_va, corner_fractions in zip(corners_va, fractions, strict=True):
             unity = solver.solve_flow(device_va)
             settled = yield from solver.settle_curves(device_va, rating_va, corner_fractions)
-            corner_pu = [flow.voltage_pu[..., None] * SIDE_SIGNS for flow in (unity, settled)]
+            unity_pu = np.maximum(unity_pu, unity.voltage_pu[..., None] * SIDE_SIGNS)
+            signed_pu = settled.voltage_pu[..., None] * SIDE_SIGNS
             if (stopping_va := rating_va * may_stop).any():
-                firm_pu, firm_va = 0.0, rating_va - stopping_va
+                firm, firm_va = unity, rating_va - stopping_va
                 if firm_va.any():
                     firm = solver.solve_flow(add_responses(device_va, firm_va, corner_fractions))
-                    firm_pu = (firm.voltage_pu - unity.voltage_pu)[..., None] * SIDE_SIGNS
-                powers_va = device_va, add_responses(device_va, stopping_va, corner_fractions)
-                corner_pu = [
-                    self._lapses.compute_usage_pu(each.astype(np.complex64)) / self._edges_pu
-                    for each in powers_va
-                ]
-                corner_pu[1] += firm_pu
-            unity_pu, settled_pu = map(np.maximum, (unity_pu, settled_pu), corner_pu)
+                signed_pu = firm.voltage_pu[..., None] * SIDE_SIGNS
+                absorbing_w = -corner_fractions * stopping_va / np.float32(ABSORBED_VAR_PER_W)
+                absorbing_w = np.minimum(absorbing_w, device_va.real).clip(0)
+                signed_pu -= _compute_absorption_relief_pu(solver.tiers, absorbing_w)
+            settled_pu = np.maximum(settled_pu, signed_pu)
             curve_va = settled.flow_va - unity.flow_va + solver.idle.flow_va
             flow_var = np.maximum(flow_var, abs(curve_va.imag))
         return settled_pu - unity_pu, flow_var
+
+
+def _compute_absorption_relief_pu(tiers: Tiers, export_w: Float32Array) -> Float32Array:
+    """Return how much less of each voltage row `export_w` uses if it absorbs, (buses, P, 2)."""
+    power_w = np.stack([export_w, np.zeros_like(export_w)], dtype=np.float32)
+    cell_pu, feeder_pu = (
+        compute_usage(trees, each_w)[VOLTAGE]
+        - compute_usage(add_absorption(trees, each_w[IMPORT]), each_w)[VOLTAGE]
+        for trees, each_w in (
+            (tiers.cells.trees, power_w),
+            (tiers.feeders.trees, tiers.sum_ports(power_w)),
+        )
+    )
+    cell_pu += tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
+    return np.asarray(np.vstack([cell_pu, feeder_pu]) / np.float32(tiers.planning.voltage_max_pu))

@@ -110,38 +110,11 @@ class Trees(NamedTuple):
         return values.repeat(np.diff(self.connection_start), axis=-1)
 
 
-class SlotPaths(NamedTuple):
-    """The path from each slot to its source. Effects have shape (slots, P, 2), by side."""
-
-    impedance_pu: ComplexArray  # (slots, P)
-    parents: Int64Array  # -1 for the slots of a root
-    buses: Int64Array
-    sets: Int64Array  # the rows of `PHASE_SHARE`
-    coupling: Coupling | None
-
-    def compute_path_effects(self, injected_va: complex) -> Float64Array:
-        """Return the harmful part of what `injected_va` at each slot adds to its own bus."""
-        effect = (self.impedance_pu * np.conj(injected_va)).real[..., None] * SIDE_SIGNS
-        if self.coupling and effect.shape[1] > 1:
-            rotation = PHASE_SHARE[self.sets] @ _ROTATION.T
-            effect += self.coupling.bound_effect(self.buses, rotation, injected_va)
-        noise_pu = _MIN_COUPLING * abs(self.impedance_pu).max(axis=1)[:, None, None]
-        return np.asarray(effect * (effect > noise_pu))
-
-    def compute_slot_effects(self, injected_va: complex) -> Float64Array:
-        """Return the part of that from each slot's own branch."""
-        return self.subtract_parents(self.compute_path_effects(injected_va))
-
-    def subtract_parents(self, effect: Float64Array) -> Float64Array:
-        return np.asarray(effect - (effect[self.parents].T * (self.parents >= 0)).T)
-
-
 class Tier(NamedTuple):
     """`Trees`, with the bounds on their unmetered power. Arrays have shape (buses, P, 2)."""
 
     forest: Forest
     trees: Trees
-    paths: SlotPaths
     unmetered_pu: Float32Array  # the effect on each side of the bus's own branch
     unmetered_w: Float32Array  # the flow in each direction
     unmetered_var: Float32Array
@@ -363,14 +336,22 @@ def _build_tier(
 
     shares = PHASE_SHARE[sets, :phase_count]
     path_pu = np.einsum("spq,sq->sp", accumulate_paths(forest, impedance_pu)[buses], shares)
-    parent_slots = np.where(forest.parent[buses] >= 0, slots["parent"].astype(np.int64), -1)
-    paths = SlotPaths(path_pu.astype(np.complex64), parent_slots, buses, sets, coupling)
-    powers_va = 1.0, -import_va_per_w, 1 - 1j * ABSORBED_VAR_PER_W
-    columns = list(map(paths.compute_path_effects, powers_va))
+    noise_pu = _MIN_COUPLING * abs(path_pu).max(axis=1)[:, None, None]
+
+    def split_signs(injected_va: complex) -> Float64Array:
+        effect = (path_pu * np.conj(injected_va)).real[..., None] * SIDE_SIGNS
+        if coupling and phase_count > 1:
+            effect += coupling.bound_effect(buses, shares @ _ROTATION.T, injected_va)
+        return np.asarray(effect * (effect > noise_pu))
+
+    def subtract_parents(effect: Float64Array) -> Float64Array:
+        return np.asarray(effect - (effect[slots["parent"]].T * (forest.parent[buses] >= 0)).T)
+
+    columns = list(map(split_signs, (1.0, -import_va_per_w, 1 - 1j * ABSORBED_VAR_PER_W)))
     effect = np.stack([*columns, np.maximum(columns[EXPORT], columns[ABSORBING])], axis=1)
-    slots["effect"], slots["is_harmful"] = paths.subtract_parents(effect), effect > 0
+    slots["effect"], slots["is_harmful"] = subtract_parents(effect), effect > 0
     slots["share"] = shares
-    slots["load_effect"] = paths.compute_slot_effects(-1 - 1j * planning.reactive_ratio)
+    slots["load_effect"] = subtract_parents(split_signs(-1 - 1j * planning.reactive_ratio))
     trees = Trees(
         forest.bus_start,
         buses.searchsorted(forest.bus_start).astype(np.int32),
@@ -383,7 +364,7 @@ def _build_tier(
         np.full(len(connection_set), EXPORT, np.uint8),
         np.full(len(connection_set), np.inf, np.float32),
     )
-    return Tier(forest, trees, paths, *_bound_unmetered_power(forest, impedance_pu))
+    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu))
 
 
 def bound_unbalanced_effect(tier: Tier, mv: Forest, mv_buses: Int64Array) -> Float32Array:
