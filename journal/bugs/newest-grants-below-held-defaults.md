@@ -13,6 +13,7 @@ If the charges do not fit, `compute_fitting_totals` falls back to `Ledger.limits
 an independent reader showed that a wrong default charge of 100 MW would then raise it from 12 kW to 100 MW. That makes the audit looser, so it was undone.
 
 **Fix.** The computed headroom counts those defaults, and the record says how much of it they are. The audit accepts that part only up to its own
-record of the homes' defaults, so a wrong charge of 100 MW adds at most their sum. No grant or limit changes.
+record of what homes without a lease hold, so a wrong charge of 100 MW adds at most that. No grant or limit changes.
 
-**Tests.** `test_headroom_covers_the_old_default_of_an_absent_cell_but_not_its_excess_grant`, `test_claim_of_old_defaults_counts_only_up_to_the_recorded_defaults`.
+**Tests.** `test_headroom_covers_the_old_default_of_an_absent_cell_but_not_its_excess_grant`, `test_claim_of_old_defaults_counts_only_for_homes_without_a_lease`,
+`test_newest_grants_alone_are_below_the_defaults_of_homes_that_no_message_reaches`.

@@ -196,13 +196,16 @@ def test_held_envelopes_must_fit_the_computed_headroom_of_a_live_round(run, dela
     assert set(count_violations(run)) == expected
 
 
+@pytest.mark.parametrize("unleased_w", [0, 700])
 @pytest.mark.parametrize(("excess_w", "expected"), [(0, set()), (1, {"headroom"})])
-def test_claim_of_old_defaults_counts_only_up_to_the_recorded_defaults(run, excess_w, expected):
-    default_w = create_ratings(0.0, 1)[1].default_w
+def test_claim_of_old_defaults_counts_only_for_homes_without_a_lease(
+    run, unleased_w, excess_w, expected
+):
     time_s, record = create_headroom(5.0, 2, 4_000_000)
     claimed_w = record.headroom_w - create_sums(1_000_000)
     run.headroom.append((time_s, replace(record, old_default_w=claimed_w)))
-    run.field.append(create_held(6.0, 1_000_000 + default_w[0, 0] + excess_w))
+    time_s, held = create_held(6.0, 1_000_000 + unleased_w + excess_w)
+    run.field.append((time_s, replace(held, unleased_w=create_sums(unleased_w))))
     assert set(count_violations(run)) == expected
 
 

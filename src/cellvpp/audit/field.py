@@ -74,7 +74,7 @@ class FieldAudit:
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._model_default_w = _sum_by_feeder(model_default_w, self._feeder_home_start)
-        self._held_sums_w = np.full((2, grid.feeder_count), -1)
+        self._held_sums_w = np.full((2, 2, grid.feeder_count), -1)
 
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
@@ -118,11 +118,11 @@ class FieldAudit:
     def observe_held_envelopes(self, homes: Selection = slice(None)) -> None:
         """Record the sums after a change at `homes`, and keep the largest limits for a check."""
         self._worst_case.observe_limits(homes)
-        sums_w = _sum_by_feeder(self._state.held_w, self._feeder_home_start)
+        sums_w = _sum_held_w(self._state.held_w, self._state.is_leased, self._feeder_home_start)
         if (sums_w != self._held_sums_w).any():
             self._held_sums_w = sums_w
             header = self._recorder.create_header()
-            self._recorder.append(records.HeldEnvelopes(*header, self._grid.first_feeder, sums_w))
+            self._recorder.append(records.HeldEnvelopes(*header, self._grid.first_feeder, *sums_w))
 
     def repeat_records(self) -> None:
         """Record and check the held envelopes anew, and likewise the next ratings."""
@@ -280,14 +280,23 @@ def _label_cells(grid: Grid) -> records.CellLabels:
     )
 
 
-@kernel
 def _sum_by_feeder(limits_w: Int32Array, home_start: Int32Array) -> Int64Array:
-    """A negative export limit counts as zero: it still admits zero net export, at zero load."""
-    sums_w = np.empty((2, len(home_start) - 1), np.int64)
+    return np.asarray(_sum_held_w(limits_w, np.zeros(limits_w.shape[1], np.bool_), home_start)[0])
+
+
+@kernel
+def _sum_held_w(limits_w: Int32Array, is_leased: BoolArray, home_start: Int32Array) -> Int64Array:
+    """Return the sums of all homes and of those without a lease, of shape (2, 2, feeders).
+
+    A negative export limit counts as zero: it still admits zero net export, at zero load.
+    """
+    sums_w = np.empty((2, 2, len(home_start) - 1), np.int64)
     for direction in range(2):
         for feeder in range(len(home_start) - 1):
-            total_w = 0
+            total_w = unleased_w = 0
             for home in get_span(home_start, feeder):
-                total_w += max(limits_w[direction, home], narrow_int32(0))
-            sums_w[direction, feeder] = total_w
+                limit_w = max(limits_w[direction, home], narrow_int32(0))
+                total_w += limit_w
+                unleased_w += limit_w * (not is_leased[home])
+            sums_w[0, direction, feeder], sums_w[1, direction, feeder] = total_w, unleased_w
     return sums_w

@@ -2,6 +2,7 @@
 
 The published headroom covers every live grant, so it cannot fall faster than they do. Held
 envelopes must therefore also fit the headroom that was computed for a round that is still live.
+That figure's claim of old defaults counts only as far as homes without a lease hold them.
 """
 
 from collections.abc import Iterator, Sequence
@@ -92,15 +93,11 @@ def _trace_version_headroom(
     )
 
 
-def _bound_computed_w(
-    versions: ShardVersions, record: HeadroomRecord, default_w: Int64Array
-) -> NDArray[Any]:
-    """Count a head's claim of old defaults only up to `default_w`, which the homes have stored."""
-    computed_w = versions.expand_values(record.model_version, record.get_computed_w())
-    if record.old_default_w is None:
-        return computed_w
-    claimed_w = versions.expand_values(record.model_version, record.old_default_w)
-    return np.asarray(computed_w - (claimed_w - default_w).clip(0))
+def _expand_part(versions: ShardVersions, version: int, part_w: Int64Array | None) -> NDArray[Any]:
+    """Return zeros for a record that has no such part."""
+    if part_w is None:
+        return np.zeros((2, len(versions.all_feeder_ids)))
+    return versions.expand_values(version, part_w)
 
 
 def _check_shard(
@@ -120,11 +117,22 @@ def _check_shard(
     )
     held = StepFunction([defaults, *held_steps])
     published = StepFunction([defaults, *publications])
-    default_w = np.max([expand(each, record.default_w) for _, each, record in versions.ratings], 0)
     computed_steps = (
-        (time_s, _bound_computed_w(versions, record, default_w)) for time_s, record in history
+        (time_s, expand(record.model_version, record.get_computed_w()))
+        for time_s, record in history
     )
     computed = StepFunction([defaults, *computed_steps])
+    zeros: Step = (-np.inf, _expand_part(versions, first_version, None))
+    claimed_steps = (
+        (time_s, _expand_part(versions, record.model_version, record.old_default_w))
+        for time_s, record in history
+    )
+    claimed = StepFunction([zeros, *claimed_steps])
+    unleased_steps = (
+        (time_s, _expand_part(versions, version, record.unleased_w))
+        for time_s, version, record in versions.held
+    )
+    unleased = StepFunction([defaults, *unleased_steps])
     rating = StepFunction(
         [
             (
@@ -184,7 +192,9 @@ def _check_shard(
         held_w = held.get_values(time_s, time_s)[0]
         headroom_w = published.get_values(time_s - error_s, time_s + error_s).max(axis=0)
         if has_one_version(time_s, pending_s):
-            live_w = computed.get_values(time_s - pending_s - error_s, time_s + error_s)
+            window = time_s - pending_s - error_s, time_s + error_s
+            unheld_w = claimed.get_values(*window) - unleased.get_values(time_s, time_s)[0]
+            live_w = computed.get_values(*window) - unheld_w.clip(0)
             headroom_w = np.minimum(headroom_w, live_w.max(axis=0))
         elif not has_one_version(time_s):
             for version in held_version.get_values(time_s - error_s, time_s + error_s):

@@ -82,6 +82,7 @@ class HeldEnvelopes(ShardRecord, frozen=True):
 
     first_feeder: int
     held_w: Int64Array  # (2, feeders)
+    unleased_w: Int64Array | None = None  # the part of that from homes without a lease
 
 
 class Confirmation(ShardRecord, frozen=True):
