@@ -37,8 +37,8 @@ the range. The check cannot tell these apart, and is unchanged.
 
 | check | change | why it stands |
 | --- | --- | --- |
-| computed headroom | It includes the old defaults of absent cells, up to the audit's own sum of defaults | No message can lower them. The check of the true rating is unchanged |
-| limits with curves against OpenDSS | They may leave 0.035 pu unused, not 0.02 | De-energised defaults lose their relief. The safety bound is unchanged, and 0.02 remains as an expected failure |
+| computed headroom | It includes the old defaults of absent cells, up to the audit's own sum of defaults | The old rule was wrong for homes that no message reaches, which a test shows. The audit now accepts that part only as far as homes without a lease hold it, so the old rule applies again wherever all are leased |
+| limits with curves against OpenDSS | They may leave 0.035 pu unused, not 0.02 | Restored. The test had omitted the worst lapses. With those of one phase, the limits leave 0.013 pu |
 | weather over scattered cut-off cells | The range holds the truth, not a cloud over exactly those cells | The shortfall follows from the range, and would otherwise be the whole lapse |
 | two slow-link tests | Targets last 20 s, not 12 | Simulated homes now time a frame from their own request. A third case asserts the range at 12 s |
 

@@ -24,7 +24,6 @@ from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.control.cell.test_validation import alter_frames
 from tests.envelopes.cable import CABLE_SCRIPT
 from tests.envelopes.curves.opendss import solve_opendss_voltages_pu
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages, start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
@@ -206,15 +205,11 @@ def test_shown_curves_add_export_and_absent_ones_do_not(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("load_bound", "max_slack_pu"),
-    [
-        ({"load_kw": 0.1, "load_diversity_kw": 0.2}, 0.02),
-        ({}, 0.035),
-        pytest.param({}, 0.02, marks=mark_known_issue("relief that ends with a lease is not firm")),
-    ],
-    ids=["energised-defaults", "de-energised-defaults", "de-energised-defaults-tight"],
+    "load_bound",
+    [{"load_kw": 0.1, "load_diversity_kw": 0.2}, {}],
+    ids=["energised-defaults", "de-energised-defaults"],
 )
-def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound, max_slack_pu):
+def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound):
     script = CABLE_SCRIPT.replace("x1=0.07", "x1=0.25").replace("x0=0.09", "x0=0.8")
     (path := tmp_path / "cable.dss").write_text(script)
     spec = GridSpec(network=str(path), solar_penetration=1.0)
@@ -227,8 +222,9 @@ def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound
     export_w = (plant.get_limits_w()[EXPORT] + load_w).clip(0, plant.grid.homes.solar_w)
     corners_w = [export_w * (plant.grid.lv.connection_phases & corner > 0) for corner in range(8)]
 
-    # The homes nearest to the transformer lapse. Each follows its default.
-    leased_masks = np.arange(plant.grid.home_count) >= np.array([[0], [25], [50]])
+    # The homes nearest to the transformer lapse, or those of one phase. Each follows its default.
+    leased_masks = [np.arange(plant.grid.home_count) >= count for count in (0, 25, 50)]
+    leased_masks += [plant.grid.lv.connection_phases != phase for phase in (1, 2, 4)]
     is_default_on = plant.shard.homes.leases.state.default_w[EXPORT] > DE_ENERGISED_W
 
     voltages_pu = np.array(
@@ -240,5 +236,5 @@ def test_limits_with_curves_hold_in_every_corner_of_opendss(tmp_path, load_bound
         ]
     )
 
-    assert 0 <= min(voltages_pu.min() - 0.94, 1.10 - voltages_pu.max()) < max_slack_pu
+    assert 0 <= min(voltages_pu.min() - 0.94, 1.10 - voltages_pu.max()) < 0.02
     assert plant.cluster.list_heads(CELL_GROUP)[-1].envelopes.sample.responses.credited_va.any()
