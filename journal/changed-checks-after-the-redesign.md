@@ -48,6 +48,6 @@ Each keeps its bounds, and is in the [known issues](../docs/known-issues.md).
 
 | test | cause, by bisection or ablation | why the cause stays |
 | --- | --- | --- |
-| a weak bus's decrease, seed 50002023 | It passes with a charger's weight at 1, and fails from 4 to 64: -17 kW for -18 | That weight is most of the gain in EV power, from 61 to 71% |
+| a weak bus's decrease, seed 50002023 | It passes with a charger's weight at 1, and fails from 4 to 64: -17 kW for -18 | Restored, with that weight. One fraction cut every home's offer, although homes on other MV phases move the weak bus a quarter as far. They now keep their range, if that fits |
 | `saturated-cloud` | 697faf89 makes the pulse's search converge. Inaccurate reports in a row go from 3 to 5, and 36e4aebf had 4. True power after the ramp goes from -51 to -45 MW. Probably the plan counts curtailment that the cloud has ended, and so unloads the batteries | The early stop let slow devices pass the target |
 | reports after an overload | It passed from 0ca1c817 to 562cd756, and fails at c521300a. The commits between change the plan's yields and weights, so it had passed by timing | It is the expected failure that it was before |

@@ -129,6 +129,7 @@ the linear program went from 38 to 66% on CSIRO J, from 76 to 99% on O, and from
   room and takes it from another, so limits run away to 51, 136 and 38 kW. The rows were then 0.002 pu below AC, and most findings
   follow the swing back. Margins of 10 and 20% of the absorption's effect did not remove them, nor did gains that include it.
   They did not recur. In 18 runs of 900 or 1,890 s around noon with fixed responses, on eight seeds with those two, the worst corner was 1.094 pu.
+  With the curves in the corners, 900 s on seeds 4711, 7 and 11 have no finding, and a worst corner of 1.089 pu.
 - **The margins of growth across cells** are the largest removable loss. Capping them at 0.0008 pu in rule 6, and at 0.004 pu in
   plans, took 70% polled from 49.5 to 41.1% over four runs, and `cre21` with curves from 59 to 48%. We ran no seeds with that.
 - **Polled homes:** the plan serves 67% of the need and leases 58%, because some row of the feeder is usually inside its margin.

@@ -11,5 +11,9 @@ In 9650604 each device had at most 2 W. 9771005 passes with the response disable
 100.9%, and 1.0804 pu for a limit of 1.08. Seed 27000189 has 108.1% against 60.6%, and then a feeder's power flow does not converge.
 Both pass with the response disabled.
 
+**Later, 9650604 reached 116% for 3 s.** A replay of 528da06a shows why: a dispatch ended 66 kW of export within one step, and the curves' 20 kvar decayed with a time constant of 4 s. The export had
+relieved the conductor, which load alone overloads, so it went from 109 to 112%, and was back within 1% after 4 s. With the curves settled, it added nothing. That is the lag that the promise excludes for 10 s.
+Without the screen's term for delta windings, the same seed has a lasting overload, which the audit reports. Today's code has neither in that seed.
+
 **Tests.** `test_response_does_not_overload_a_transformer`, whose `fixed` case is an expected failure, and
 `test_seed_is_safe_with_a_disabled_volt_var_response`.

@@ -46,15 +46,24 @@ def create_flexibility(table: DeviceTable) -> Flexibility:
 
 @kernel
 def scale_flexibility(
-    table: DeviceTable, fractions: Float32Array, result: Flexibility, offers: Offers
+    table: DeviceTable,
+    fractions: Float32Array,
+    is_exempt: BoolArray,
+    result: Flexibility,
+    offers: Offers,
 ) -> None:
-    """Multiply each device's range by its cell's `fractions`, of shape (cells, 2), and sum anew."""
+    """Multiply each device's range by its cell's `fractions`, of shape (cells, 2), and sum anew.
+
+    The homes that `is_exempt` marks, in shape (2, homes), keep their ranges.
+    """
     for band in range(len(table.band_start) - 1):
         cell, kind = divmod(band, KIND_COUNT)
         for direction in range(2):
             total_w = 0
             for device in get_span(table.band_start, band):
-                device_w = int(result.device_w[direction, device] * fractions[cell, direction])
+                device_w = result.device_w[direction, device]
+                if not is_exempt[direction, table.home[device]]:
+                    device_w = np.int32(device_w * fractions[cell, direction])
                 result.device_w[direction, device] = device_w
                 total_w += device_w
             offers.available_w[cell, direction, kind] = total_w

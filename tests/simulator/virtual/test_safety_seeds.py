@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.simulator.virtual.seeds import runner
-from tests.known_issues import mark_known_issue
 
 SEEDS = {
     "residual-of-a-cut-cell-under-a-derate": 7201349,
@@ -104,12 +103,6 @@ def test_model_changes_while_a_polled_home_is_de_energised():
     assert [failure for failure in failures if failure.startswith("at ")] == []
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        44000025,
-        pytest.param(50002023, marks=mark_known_issue("chargers take import that offers need")),
-    ],
-)
+@pytest.mark.parametrize("seed", [44000025, 50002023])
 def test_reserve_of_a_weak_bus_leaves_its_feeder_a_decrease_to_offer(seed):
     assert runner.run_seed(seed).failures == []

@@ -65,6 +65,7 @@ class CellOffering:
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
         # (cells, 2) by direction: the part of each device's range that the voltages let it offer.
         self.offer_fractions: Float32Array = np.ones((cell_count, 2), np.float32)
+        self.is_exempt: BoolArray = np.zeros((2, len(telemetry.status)), np.bool_)  # from those
         self.offered_s = -np.inf
         self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
         self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
@@ -95,7 +96,9 @@ class CellOffering:
         )
         if (is_reduced := self.offer_fractions < 1).any():
             offers.withheld_w[:] += offers.available_w.sum(axis=2)
-            scale_flexibility(telemetry.table, self.offer_fractions, flexibility, offers)
+            scale_flexibility(
+                telemetry.table, self.offer_fractions, self.is_exempt, flexibility, offers
+            )
             offers.withheld_w[:] -= offers.available_w.sum(axis=2)
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.limits, self.offered_s = offers, limits, now_s

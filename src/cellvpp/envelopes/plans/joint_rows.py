@@ -154,6 +154,11 @@ class JointRows:
         least = np.minimum.reduceat(values[bus_count:], tiers.feeders.trees.bus_start[:-1])
         return np.asarray(np.minimum(least, np.minimum.reduceat(values[:bus_count], first_buses)))
 
+    def expand_to_homes(self, is_marked: BoolArray) -> BoolArray:
+        """Mark the homes of the marked trees."""
+        cell_start = self.cells.tiers.grid.mv.connection_start
+        return is_marked.repeat(np.diff(self.cells.trees.connection_start[cell_start]))
+
     def expand_trees(self, is_marked: BoolArray) -> BoolArray:
         """Mark the buses of the marked trees, with shape (buses, 1, 1)."""
         tiers = self.cells.tiers
