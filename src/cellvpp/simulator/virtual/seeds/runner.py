@@ -16,6 +16,7 @@ from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.allowances import AllowanceChecker
 from cellvpp.simulator.virtual.checkers.blocks import BlockChecker
+from cellvpp.simulator.virtual.checkers.final_values import find_false_final_values
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import (
     PendingLeaseMonitor,
@@ -83,6 +84,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     coverage = CoverageCounter(cluster)
     block_checker = BlockChecker(cluster)
     run = VirtualRun(cluster)
+    origin_unix_s = cluster.read_wall_clock().timestamp()
     run.desk.schedule_observers.append(block_checker.check_answer)
     injector = FaultInjector(run, repair_at_s)
     GatewayFaultInjector(cluster).schedule_faults(repair_at_s)
@@ -102,6 +104,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
         *allowances.failures,
+        *find_false_final_values(records, origin_unix_s),
         *find_recovery_failures(
             records,
             result.scores,
