@@ -37,11 +37,10 @@ HOLD_S = 12.0  # longer than a poll interval
 TIMEOUT_S = 180.0
 
 
-async def list_reports(client):
-    return [report async for report in client.iterate_reports()]
-
-
 class ScheduleCheck:
+    scenario = SCENARIO
+    resources = ("default",)
+
     def __init__(self, cluster):
         self._cluster, self._reports, self.failures = cluster, {}, []
 
@@ -49,10 +48,10 @@ class ScheduleCheck:
         cluster = self._cluster
         hosts = [*map(cluster.create_host, NODE_HOSTS)]
         cluster.initialise_cluster(
-            SCENARIO, [*hosts, cluster.create_host("field", nodes=0, fleets=1)]
+            self.scenario, [*hosts, cluster.create_host("field", nodes=0, fleets=1)]
         )
         self._start_hosts()
-        self._run_command("schedule", "add", "--duration", 1800, "--export-change-mw", BLOCK_MW)
+        self._add_blocks()
         self._check_power("start", BLOCK_MW)
         head = NODE_HOSTS[cluster.get_status().dispatcher_head]
         cluster.kill_hosts(head)
@@ -70,11 +69,18 @@ class ScheduleCheck:
         self._check_power("restart of every node", BLOCK_MW)
         self._check_restore()
 
+    def _add_blocks(self):
+        self._change_schedules("add", "--duration", 1800, "--export-change-mw", BLOCK_MW)
+
+    def _change_schedules(self, *arguments):
+        for name in self.resources:
+            self._run_command("schedule", *arguments, "--resource", name)
+
     def _check_restore(self):
         cluster, backup_path = self._cluster, self._cluster.path / "backup"
         self._run_command("backup", "--output", backup_path)
         saved_reports = self._reports.copy()
-        self._run_command("schedule", "cancel")
+        self._change_schedules("cancel")
         self._check_power("cancellation", 0)
         newest_sequence, self._reports = max(self._reports), saved_reports
         cluster.kill_hosts(*NODE_HOSTS, "field")
@@ -87,7 +93,7 @@ class ScheduleCheck:
         self._start_hosts()
         self._check_power("restore, unconfirmed", 0)
         self._record_result("is_confirmed", not cluster.call_api(Client.get_schedule).is_confirmed)
-        self._run_command("schedule", "confirm")
+        self._change_schedules("confirm")
         started_at = datetime.now(UTC)
         self._check_power("restore, confirmed", BLOCK_MW)
         sequences = [key for key, each in self._reports.items() if each.issued_at > started_at]
@@ -109,27 +115,41 @@ class ScheduleCheck:
         directory = get_host_directory(self._cluster.operator, "field").path / "records"
         reader, changes_w = RecordReader(directory, "gateway-0", dict), {}
         started_s = missed_s = time.time()
-        true_mw, shard_count = None, len(self._cluster.operator.load_index().shards)
+        shard_count = len(self._cluster.operator.load_index().shards)
         while time.time() - started_s < TIMEOUT_S and time.time() - missed_s < HOLD_S:
             time.sleep(0.5)
             for time_s, fields in reader.read_new():
                 if fields["type"] == "StepSample" and time_s > started_s:
                     changes_w[fields["shard"]] = fields["change_w"]
-            true_mw = sum(changes_w.values()) / 1e6
-            if len(changes_w) < shard_count or abs(true_mw - expected_mw) > TOLERANCE_MW:
+            if len(changes_w) < shard_count or not self._is_on_target(changes_w, expected_mw):
                 missed_s = time.time()
-        detail = f"{step}: {true_mw:.3f} MW, after {missed_s - started_s:.0f} s"
+        detail = f"{step}: {changes_w} W by shard, after {missed_s - started_s:.0f} s"
         self._record_result(detail, time.time() - missed_s >= HOLD_S)
         self._check_reports(step)
 
+    def _is_on_target(self, changes_w, block_mw):
+        return abs(sum(changes_w.values()) / 1e6 - block_mw) <= TOLERANCE_MW
+
+    async def _list_reports(self, client):
+        """Return the reports of each resource in turn."""
+        return [
+            report
+            for name in self.resources
+            async for report in client.iterate_reports(resource=name)
+        ]
+
     def _check_reports(self, step):
-        reports = self._cluster.call_api(list_reports)
+        reports = self._cluster.call_api(self._list_reports)
         by_sequence = {report.sequence: report for report in reports}
         is_unchanged = all(
             (new := by_sequence.get(key)) and new.expected_range_mw == old.expected_range_mw
             for key, old in self._reports.items()
         )
-        is_ordered = all(first.sequence < second.sequence for first, second in pairwise(reports))
+        is_ordered = len(by_sequence) == len(reports) and all(
+            first.sequence < second.sequence
+            for first, second in pairwise(reports)
+            if first.resource == second.resource
+        )
         self._record_result(f"{step}: {len(reports)} reports", is_unchanged and is_ordered)
         self._reports = by_sequence
 
@@ -142,8 +162,12 @@ class ScheduleCheck:
         self.failures += [detail] * (not has_passed)
 
 
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as live_cluster:
-        check = ScheduleCheck(live_cluster)
+def run_check(check_type):
+    with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as cluster:
+        check = check_type(cluster)
         check.run_steps()
     sys.exit(bool(check.failures))
+
+
+if __name__ == "__main__":
+    run_check(ScheduleCheck)

@@ -1,0 +1,137 @@
+"""Runs the faults of `checks.recovery.schedule` with three resources, judged by true power.
+
+`north` is the whole first shard, so that its true power is known. `south` shares the second shard
+with `default`. Each has a block, and a desk adds a change to those of `north` and `south`.
+
+python -m checks.recovery.resources
+"""
+
+import asyncio
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import pairwise
+
+import numpy as np
+
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.audit.lost_dispatch import remove_metering
+from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.credentials import read_client_config
+from cellvpp.runtime.records import RecordReader
+from cellvpp.simulator.virtual.checkers.final_values import bound_mean_change_w
+from checks.recovery.schedule import SCENARIO, TOLERANCE_MW, ScheduleCheck, run_check
+
+BLOCKS_MW = {"north": -0.2, "south": 0.06, "default": -0.25}
+POSTS_MW = {"north": 0.05, "south": -0.02}
+INTERVAL_S = 4.0
+MAX_STEP_S = 2.0  # a longer gap between two samples is a restart of the fleet
+
+
+class ResourceCheck(ScheduleCheck):
+    scenario = SCENARIO | {"grid": {"homes": 2400, "cells": 12, "feeders": 6}}
+    resources = tuple(BLOCKS_MW)
+
+    def run_steps(self):
+        self._answers, self._final_values = [], {}
+        self._is_trading, self._is_finished = threading.Event(), threading.Event()
+        with ThreadPoolExecutor() as executor:
+            desks = [executor.submit(self._run_desk, name) for name in POSTS_MW]
+            try:
+                super().run_steps()
+            finally:
+                self._is_finished.set()
+            for desk in desks:
+                desk.result()
+
+    def _run_desk(self, name):
+        """Each post reads the credentials again, because the restore moves them."""
+
+        async def post_target():
+            async with Client(read_client_config(self._cluster.operator.path)) as client:
+                return await client.post_target(POSTS_MW[name], resource=name)
+
+        due_s = time.monotonic()
+        while not self._is_finished.wait(due_s - time.monotonic()):
+            due_s = time.monotonic() + INTERVAL_S
+            if self._is_trading.is_set():
+                with suppress(ApiError, OSError, ValueError):
+                    self._answers.append((name, asyncio.run(post_target())))
+
+    def _add_blocks(self):
+        first_shard, second_shard, *_ = self._cluster.operator.load_index().shards
+        self._run_command("resource", "set", "north", *first_shard.feeders)
+        self._run_command("resource", "set", "south", second_shard.feeders[0])
+        for name, change_mw in BLOCKS_MW.items():
+            options = "--duration", 1800, "--export-change-mw", change_mw, "--resource", name
+            self._run_command("schedule", "add", *options)
+        self._is_trading.set()
+
+    def _is_on_target(self, changes_w, block_mw):
+        """The blocks run unless `block_mw` is 0."""
+        targets_mw = {
+            name: POSTS_MW.get(name, 0) + bool(block_mw) * change_mw
+            for name, change_mw in BLOCKS_MW.items()
+        }
+        north_error_mw = changes_w[0] / 1e6 - targets_mw["north"]
+        total_error_mw = sum(changes_w.values()) / 1e6 - sum(targets_mw.values())
+        return max(abs(north_error_mw), abs(total_error_mw)) <= TOLERANCE_MW
+
+    def _check_reports(self, step):
+        answers, self._answers = self._answers, []
+        if step == "restore, unconfirmed":  # the backup lacks the later answers and final values
+            answers, self._final_values = answers[-1:], {}
+        super()._check_reports(step)
+        stored = {key: remove_metering(report) for key, report in self._reports.items()}
+        lost = [
+            report.sequence
+            for name, report in answers
+            if report.resource != name or stored.get(report.sequence) != remove_metering(report)
+        ]
+        self._record_result(f"{step}: {len(answers)} answers, {lost} lost", answers and not lost)
+        self._check_final_values(step)
+
+    def _check_final_values(self, step):
+        """A final value never changes, and each new one of `north` holds its true mean."""
+        old_values, self._final_values = (
+            self._final_values,
+            {
+                key: each.final_range_mw
+                for key, each in self._reports.items()
+                if each.final_range_mw
+            },
+        )
+        errors = [key for key, old in old_values.items() if self._final_values.get(key) != old]
+        series, checked_count = self._read_first_shard(), 0
+        reports = [report for report in self._reports.values() if report.resource == "north"]
+        for report, next_report in pairwise(reports):
+            start_s = report.issued_at.timestamp()
+            end_s = min(start_s + INTERVAL_S, next_report.issued_at.timestamp())
+            first, last = series[0].searchsorted([start_s, end_s])
+            is_sampled = 0 < first < last < len(series[0])
+            is_sampled = is_sampled and np.diff(series[0, first - 1 : last + 1]).max() < MAX_STEP_S
+            if is_sampled and report.final_range_mw and report.sequence not in old_values:
+                low_mw, high_mw = bound_mean_change_w([series], start_s, end_s) / 1e6
+                checked_count += 1
+                if report.final_range_mw[0] > high_mw or report.final_range_mw[1] < low_mw:
+                    errors.append(f"{report.final_range_mw} for {low_mw:.4f} to {high_mw:.4f}")
+        self._record_result(
+            f"{step}: {checked_count} final values, errors {errors}", checked_count and not errors
+        )
+
+    def _read_first_shard(self):
+        """Return the times and the true changes, of shape (2, steps)."""
+        directory = get_host_directory(self._cluster.operator, "field").path / "records"
+        return np.transpose(
+            [
+                (time_s, fields["change_w"])
+                for time_s, fields in RecordReader(directory, "gateway-0", dict).read_new()
+                if fields["type"] == "StepSample" and fields["shard"] == 0
+            ]
+        )
+
+
+if __name__ == "__main__":
+    run_check(ResourceCheck)
