@@ -6,6 +6,7 @@ from statistics import median
 
 import numpy as np
 
+from cellvpp.simulator.virtual.checkers.final_values import bound_mean_change_w
 from checks.promises.live_envelopes import iterate_shards
 from checks.promises.promise import INTERVAL_S, ROUNDING_MW, Results, compute_tolerance_mw
 from checks.promises.record import Record
@@ -70,8 +71,7 @@ def check_final_accuracy(record: Record) -> Results:
 def iterate_true_means(record: Record) -> Iterator[tuple[dict, float, float]]:
     """Yield each report with a final value, and the bounds of its interval's true mean change.
 
-    Between two physics steps, a shard's change is anywhere between their samples. A restarted
-    fleet's counters omit the lapses that it has forgotten, so the bounds hold both cases.
+    A restarted fleet's counters omit the lapses that it has forgotten. The bounds hold both cases.
     """
     shards = list(iterate_shards(record))
     series = [steps[:2] for steps in record.group_true_steps().values()]
@@ -80,20 +80,13 @@ def iterate_true_means(record: Record) -> Iterator[tuple[dict, float, float]]:
         end_s = min(start_s + INTERVAL_S, replaced_s)
         is_sampled = all(times_s[0] <= start_s < end_s <= times_s[-1] for times_s, _ in series)
         if is_sampled and report["final_mw"] is not None:
-            bounds_w = sum(_bound_mean_w(*each, start_s, end_s) for each in series)
+            bounds_w = bound_mean_change_w(series, start_s, end_s)
             forgotten_w = [
                 sum(shard.compute_forgotten_change_w(time_s) for shard in shards)
                 for time_s in (start_s, end_s)
             ]
             bounds_w += min(0, *forgotten_w), max(0, *forgotten_w)
             yield report, *(bounds_w / 1e6)
-
-
-def _bound_mean_w(
-    times_s: np.ndarray, change_w: np.ndarray, start_s: float, end_s: float
-) -> np.ndarray:
-    weights = np.diff(times_s.clip(start_s, end_s)) / (end_s - start_s)
-    return np.sort([change_w[:-1], change_w[1:]], axis=0) @ weights
 
 
 def _compute_deadline_s(record: Record, issued_s: float) -> float:

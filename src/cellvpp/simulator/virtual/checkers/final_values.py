@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.audit.records import StepSample
 from cellvpp.audit.run_records import RunRecords
-from cellvpp.audit.true_power import compute_tolerance_w
+from cellvpp.audit.true_power import compute_tolerance_w, select_step_w
 from cellvpp.numerics.arrays import Float64Array
 
 _MIN_INTERVAL_S: Final = 0.5  # a racing post can start and end between two physics steps
@@ -17,11 +17,17 @@ _MIN_INTERVAL_S: Final = 0.5  # a racing post can start and end between two phys
 
 def find_false_final_values(records: RunRecords, origin_unix_s: float) -> Iterator[str]:
     """`origin_unix_s` is the nodes' wall clock at the start of the scenario."""
+    for resource in records.list_resources():
+        yield from _check_resource(records.select_resource(resource), origin_unix_s)
+
+
+def _check_resource(records: RunRecords, origin_unix_s: float) -> Iterator[str]:
     steps_by_shard: dict[int, list[tuple[float, int]]] = defaultdict(list)
     for step in records.list_field_records(StepSample):
-        steps_by_shard[step.shard].append((step.time_s, step.change_w))
+        steps_by_shard[step.shard].append((step.time_s, select_step_w(step, records.resource)[0]))
     series = [np.array(steps).T for steps in steps_by_shard.values()]
-    for report, next_report in pairwise(records.stored_reports or ()):
+    reports = [each for each in records.stored_reports or () if each.resource == records.resource]
+    for report, next_report in pairwise(reports):
         if report.final_mw is None or report.final_range_mw is None:
             continue
         low_mw, high_mw = report.final_range_mw
@@ -37,11 +43,11 @@ def find_false_final_values(records: RunRecords, origin_unix_s: float) -> Iterat
             continue
         true_low_w, true_high_w = bound_mean_change_w(series, start_s, end_s)
         error_w = max(1e6 * low_mw - true_high_w, true_low_w - 1e6 * high_mw)
-        if error_w > compute_tolerance_w(1e6 * report.final_mw, records.home_count):
+        if error_w > compute_tolerance_w(1e6 * report.final_mw, records.resource_home_count):
             yield (
-                f"final_value: report {report.sequence}, at {start_s:.1f} s, has final_range_mw = "
-                f"[{low_mw}, {high_mw}], but the true mean change was {true_low_w / 1e6:.6f} to "
-                f"{true_high_w / 1e6:.6f} MW"
+                f"final_value: the report of {report.resource} at {start_s:.1f} s has "
+                f"final_range_mw = [{low_mw}, {high_mw}], but the true mean change was "
+                f"{true_low_w / 1e6:.6f} to {true_high_w / 1e6:.6f} MW"
             )
 
 
