@@ -64,7 +64,7 @@ and a change waits for an offline home whose capabilities are unknown.
 `noon-curves` rose from 27% to 32%. With the screen of the fifth row, which leaves over half energised, and no relief for the others, it was 32% too.
 A sample of that town solves both tiers 119 times instead of 105. Compiling a balanced home takes 12 µs instead of 1, and a three-phase home with a safe default 200 µs instead of 20.
 
-**An exact bound gains nothing.** The offset is capped at 0.5 var a watt, and curtailed homes absorb twice that. So a later commit, LAPSEHASH, bounded each home's lapse at any angle.
+**An exact bound gains nothing.** The offset is capped at 0.5 var a watt, and curtailed homes absorb twice that. So a later commit, fbe170df, bounded each home's lapse at any angle.
 It then also counts a phase whose curves stay while another's stop, which cancels the gain: `noon-curves` 33.7% for 33.1, and polled ENWL 2-1 66.0% for 66.0. It was reverted.
 A search over single homes' lapses on the test cable, confirmed in OpenDSS, takes the chosen limits to 1.086 and 0.953 pu, where no lapse gives 1.067 and 0.971. So that room is in use.
 
