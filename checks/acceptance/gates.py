@@ -19,7 +19,7 @@ HIGHER_IS_BETTER = (
     "net_export_covered_percent",
     "all_ranges_covered_percent",
 )
-ONSET_S = 2  # the longest link delay, for which no reading shows that an event has started
+ONSET_S = 3  # the longest link delay and one meter period, in which no reading shows an event
 # A regression exceeds both this many standard errors of the paired differences, and the margin.
 STANDARD_ERROR_COUNT = 3
 REGRESSION_MARGIN = 0.5  # in the figure's unit

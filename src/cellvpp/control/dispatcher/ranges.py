@@ -35,7 +35,7 @@ from cellvpp.protocol.forecast import Estimate
 
 _DEVICE_W: Final = 5000  # one inverter, whose offer can start or end without any trend
 _STEP_PROBABILITY: Final = 0.02  # of a step of one load, from its offer to the interval's end
-_HOME_NOISE_W: Final = 1000.0  # 99.9% of the sum of those steps, per root of the number of homes
+_HOME_NOISE_W: Final = 2000.0  # 99.9% of the sum of those steps, per root of the number of homes
 _UNKNOWN_HOME_W: Final = 2000.0  # by which the mean home without a baseline differs from the others
 _TREND_MARGIN: Final = 1.5  # by which a movement can exceed the bound from its recent slopes
 _UNCORRECTED_FRACTION: Final = 0.5  # of the baseline's error, which arises too late for corrections
@@ -103,8 +103,7 @@ def compute_doubts(
     course_w = _TREND_MARGIN * np.hypot(estimate.trend_w + steps_w[BASELINE], ramp_w)
     movement_w = np.hypot(course_w, swings_w[BASELINE]) + released_w
     weather_w = compute_baseline_range_w(offers)
-    # Without meter readings, steps of load go unseen for two rounds instead of one.
-    load_w = _HOME_NOISE_W * market.home_count**0.5 * (1 + unmetered)
+    load_w = _HOME_NOISE_W * market.home_count**0.5
     onset_w = np.hypot(np.minimum(swings_w[SUN], weather_w.sum(axis=0)), load_w)
     drift_w = np.hypot(movement_w, onset_w)
 

@@ -91,8 +91,10 @@ class Weather:
         """
         moved = np.nan_to_num(self.values[IRRADIANCE] - list(self._irradiances or self.values[:1]))
         solar_w = self._polled_rating_w * _STALE_SOLAR_ERROR * np.abs(moved.mean(axis=0))
-        load_w = abs(self._loads_w[-1] - np.mean(self._loads_w)) if self._loads_w else 0.0
-        load_w = _STALE_LOAD_ERROR * max(load_w - self._load_noise_w, 0)
+        moved_w = abs(np.array(self._loads_w or [0.0]) - (self._loads_w or [0.0])[-1])
+        # The loads' last step may repeat in each of the two rounds that a report looks ahead.
+        changes_w = np.array([moved_w.mean(), moved_w[-2:][0]]) - self._load_noise_w
+        load_w = _STALE_LOAD_ERROR * changes_w.clip(0) @ (1, 2)
         return np.asarray(solar_w + self._polled_counts * load_w)
 
     def _reduce_deviations(self, irradiance: Float64Array, is_observed: BoolArray) -> None:

@@ -86,7 +86,7 @@ class PolledEstimator:
         )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
-        self._fetched_limits = FetchedLimits(self.devices, context.timing)
+        self._fetched_limits = FetchedLimits(self.devices, context.timing, lease_class.renewal_s)
         # (cells,) by which the baseline moves with each watt of the direct homes' available solar.
         self.sun_gains = np.zeros(len(telemetry.home_counts))
         self.sun_read_s = context.now_s  # when direct homes measured the sun of `powers`
@@ -158,6 +158,10 @@ class PolledEstimator:
         self._fetched_limits.add_movement(
             forecast.expired_w, self.powers, self._sent_limits_w, fetches_s
         )
+        early_w = self._fetched_limits.estimate_early_polls_w(
+            self.powers, self._sent_limits_w, self._is_leased
+        )
+        offers.unread_range_w[:] += split_by_side(early_w).astype(np.int64)
         # A plan counts expected reboots as possible lapses, so it errs towards too little.
         reboot_w = self.devices.sum_by_cell(self._lapse_change_w * self._expected_reboots)[:, None]
         forecast.low_w[:] += reboot_w.clip(max=0)
@@ -287,7 +291,8 @@ class PolledEstimator:
         status, fetched_s = self._record.evidence.readings.status[homes], telemetry.fetched_s[homes]
         self._is_online = status != OFFLINE
         has_fetched = fetched_s > self._fetched_s + _MIN_FETCH_GAP_S
-        self._fetched_limits.record_limits(self.powers.limits_w, has_fetched)
+        gaps_s = fetched_s - np.where(np.isfinite(self._fetched_s), self._fetched_s, np.nan)
+        self._fetched_limits.record_limits(self.powers.limits_w, has_fetched, gaps_s)
         # Earlier terms are forgotten, so those that took over from them count as settled.
         replaced = self._held_terms.clip_period(-np.inf, fetched_s)
         is_settled = replaced.start_s <= self._replaced_s
