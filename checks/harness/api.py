@@ -16,6 +16,7 @@ from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.protocol import requests, views
 from cellvpp.protocol.model_change import ModelView
+from cellvpp.protocol.resources import ResourceList
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.process.operation_copier import OperationCopier
 from cellvpp.runtime.tokens import Tokens
@@ -87,6 +88,10 @@ class FakeNode:
                 )
             case requests.ListReports():
                 return archive.list_page(request)
+            case requests.ListNewestReports():
+                return archive.list_page(requests.ListReports(1, descending=True))
+            case requests.ListResources():
+                return ResourceList(version=0, resources=[])
             case requests.GetReport(sequence):
                 return archive.get(sequence)
             case requests.GetCapacity():

@@ -29,13 +29,28 @@ async def test_limited_token_is_served_only_for_its_resource():
         for path in ("capacity", "dispatches", "dispatches.csv", "dispatches/stream"):
             assert await get_status_code("GET", f"/v1/{path}") == 403
             assert await get_status_code("GET", f"/v1/{path}?resource=south") == 403
-        for path in ("feeders", "homes/1", "operations", "resources/south"):
+        for path in (
+            "feeders",
+            "homes/1",
+            "operations",
+            "resources/south",
+            "overview?resource=north",
+        ):
             assert await get_status_code("GET", f"/v1/{path}") == 403
+        assert await get_status_code("GET", "/v1/capacity?resource=*") == 403
         assert cluster.nodes[0].requests == []
         assert await get_status_code("GET", "/v1/dispatches/2") == 403
         assert await get_status_code("POST", "/v1/dispatches", **target, resource="north") == 200
         for path in ("dispatches/1", "capacity?resource=north", "status"):
             assert await get_status_code("GET", f"/v1/{path}") == 200
+
+
+@run_async
+async def test_metrics_have_the_shortfall_of_a_resource():
+    async with start_fake_cluster() as cluster:
+        cluster.add_report(resource="north", shortfall_mw=2.5)
+        _, text = await cluster.send_request("GET", "/metrics")
+    assert 'cellvpp_resource_shortfall_mw{resource="north"} 2.5' in text
 
 
 def test_operate_token_cannot_be_limited():

@@ -27,6 +27,7 @@ def test_resource_is_defined_dispatched_exported_and_deleted(running_cluster, ca
         assert (report["resource"], report["target_mw"]) == ("north", -0.05)
         schedule = read_json("schedule", "reserve", 1.5, "--resource", "north")
         assert (schedule["resource"], schedule["minimum_stored_mwh"]) == ("north", 1.5)
+        assert read_json("schedule", "clear", "--resource", "north")["minimum_stored_mwh"] == 1.5
         assert read_json("schedule", "show")["minimum_stored_mwh"] == 0
     finally:
         assert run_command("resource", "delete", "north") == 0

@@ -293,16 +293,18 @@ class Client:
         blocks: Iterable[Block],
         resource: str = DEFAULT_RESOURCE,
         *,
-        minimum_stored_mwh: float = 0.0,
+        minimum_stored_mwh: float | None = None,
         read_version: int | None = None,
     ) -> views.ScheduleView:
-        """Replace all blocks and the reserve. A delayed request cannot undo a later one.
+        """Replace all blocks, and the reserve if it is given. No delay lets it undo a later change.
 
         It is a conflict unless the schedule has `read_version`, by default the present one.
         """
         terms = [_validate_input(schemas.BlockTerms, **asdict(block)) for block in blocks]
         body = _validate_input(
-            schemas.ScheduleTerms, blocks=terms, minimum_stored_mwh=float(minimum_stored_mwh)
+            schemas.ScheduleTerms,
+            blocks=terms,
+            minimum_stored_mwh=minimum_stored_mwh and float(minimum_stored_mwh),
         )
         return await self._change_schedule("PUT", resource, "", body, read_version)
 
@@ -313,9 +315,9 @@ class Client:
     async def get_capacity(
         self, horizon_s: float = 0.0, resource: str = DEFAULT_RESOURCE
     ) -> views.Capacity:
-        query = _format_query(
-            schemas.CapacityParameters(validate_resource_name(resource), horizon_s)
-        )
+        """`resource` may be `ALL_RESOURCES`."""
+        _check_text(resource)
+        query = _format_query(schemas.CapacityParameters(resource, horizon_s))
         return await self._get(f"/v1/capacity{query}", views.Capacity)
 
     async def list_feeders(self) -> views.FeederTable:

@@ -6,7 +6,7 @@ from typing import Final
 from starlette.responses import Response
 
 from cellvpp.api.endpoint import Call, Endpoint
-from cellvpp.api.schemas import Input
+from cellvpp.api.schemas import ResourceFilter
 
 CONSOLE_DIRECTORY: Final = Path(__file__).with_name("console")
 
@@ -27,7 +27,7 @@ _HEADERS: Final = {
 
 
 def create_static_endpoint(url_path: str, content: bytes, media_type: str) -> Endpoint:
-    async def get_static_file(call: Call[Input, None]) -> Response:
+    async def get_static_file(call: Call[ResourceFilter, None]) -> Response:
         return Response(content, headers=_HEADERS, media_type=media_type)
 
     return Endpoint("GET", url_path, get_static_file, media_type, permission=None)

@@ -32,7 +32,7 @@ class Services:
 
     backend: NodeBackend
     reads: Backend
-    overview_cache: Backend  # not throttled: it holds four requests, each sent once a second
+    overview_cache: Backend  # not throttled: it sends each of a few requests once a second
     console_cache: Backend
     stream_cache: Backend
     history: HistoryService

@@ -1,9 +1,10 @@
 """Prometheus metrics of the API, the cluster, the grid and the newest dispatch."""
 
 from collections import Counter as Tally
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import chain, compress
+from operator import attrgetter
 from typing import Final
 
 import msgspec
@@ -12,11 +13,17 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cellvpp.protocol.rankings import Ranking
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.protocol.views import Capacity, FeederTable, Report, Status
 from cellvpp.runtime.process.metrics import create_gauge
 
 _LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)
 _REPORT_QUANTITIES: Final = ("target", "accepted", "delivered", "unconfirmed", "overshoot")
+_RESOURCE_GAUGES: Final[list[tuple[str, str, Callable[[Report], float]]]] = [
+    ("target_mw", "The newest target.", attrgetter("target_mw")),
+    ("shortfall_mw", "The newest shortfall.", attrgetter("shortfall_mw")),
+    ("dispatch_timestamp_seconds", "When it was issued.", lambda each: each.issued_at.timestamp()),
+]
 
 
 @dataclass(frozen=True)
@@ -25,7 +32,7 @@ class ViewCollector(Collector):
 
     status: Status
     capacity: Capacity | None
-    report: Report | None
+    reports: dict[str, Report]  # by resource, the newest
 
     def collect(self) -> Iterator[Metric]:
         node_counts = Tally(node.state for node in self.status.nodes)
@@ -47,7 +54,10 @@ class ViewCollector(Collector):
             yield GaugeMetricFamily(
                 "cellvpp_unavailable_cells", "Cells out of reach.", capacity.unavailable_cell_count
             )
-        if report := self.report:
+        for name, description, get_value in _RESOURCE_GAUGES if self.reports else ():
+            values = {resource: get_value(report) for resource, report in self.reports.items()}
+            yield create_gauge(f"resource_{name}", description, "resource", values)
+        if report := self.reports.get(DEFAULT_RESOURCE):
             powers_mw = {name: getattr(report, f"{name}_mw") for name in _REPORT_QUANTITIES}
             causes_mw = msgspec.structs.asdict(report.shortfall_by_cause_mw)
             yield create_gauge("dispatch_mw", "The newest report.", "quantity", powers_mw)

@@ -25,6 +25,11 @@ def check_access(endpoint: Endpoint, call: Call[Any, Any]) -> None:
     if resource := find_resource(call):
         check_resource(call.caller, resource)
     elif not endpoint.admits_limited_tokens:
+        check_unlimited(call.caller)
+
+
+def check_unlimited(caller: Caller) -> None:
+    if caller.resources is not None:
         raise ApiError("forbidden", "this route requires a token that is not limited to resources")
 
 

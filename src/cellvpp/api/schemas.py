@@ -83,8 +83,8 @@ class ScheduleTerms(Input, frozen=True):
 
     blocks: Annotated[tuple[BlockTerms, ...], Meta(max_length=MAX_BLOCK_COUNT)]
     minimum_stored_mwh: Annotated[
-        StoredMwh, Meta(description="What no dispatch takes from batteries. A block can replace it")
-    ] = 0.0
+        StoredMwh | None, Meta(description="What no dispatch takes from batteries. Null keeps it")
+    ] = None
 
 
 class ResourceTerms(Input, frozen=True):
@@ -117,7 +117,10 @@ class ScheduleParameters(ResourceParameters, frozen=True):
     ] = None
 
 
-class CapacityParameters(ResourceFilter, frozen=True):
+class CapacityParameters(Input, frozen=True):
+    resource: Annotated[
+        str, Meta(min_length=1, max_length=64, description="A name, or * for the whole plant")
+    ] = DEFAULT_RESOURCE
     horizon_s: Annotated[float, Meta(ge=0, le=HORIZONS_S[-1])] = 0.0
 
 

@@ -71,7 +71,7 @@ def set_schedule(
     resource: Resource = DEFAULT_RESOURCE,
     as_json: AsJson = False,
 ) -> None:
-    """Replace all blocks and the reserve by those of a file."""
+    """Replace all blocks by those of a file."""
     try:
         terms = msgspec.json.decode(path.read_bytes(), type=ScheduleTerms)
     except (OSError, ValueError) as error:
@@ -114,7 +114,7 @@ def cancel_block(
 def clear_schedule(
     data_directory: DataDirectory, resource: Resource = DEFAULT_RESOURCE, as_json: AsJson = False
 ) -> None:
-    """Remove all blocks and the reserve."""
+    """Remove all blocks. The reserve remains."""
     _run_operation(data_directory, lambda client: client.set_schedule([], resource), as_json)
 
 

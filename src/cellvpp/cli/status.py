@@ -12,6 +12,7 @@ from cellvpp.api.client import Client
 from cellvpp.cli.api_client import DataDirectory, run_with_client
 from cellvpp.cli.output import print_next_command
 from cellvpp.protocol.grid_health import MAX_LISTED_ALARM_COUNT
+from cellvpp.protocol.schedule import ALL_RESOURCES
 from cellvpp.protocol.views import Capacity, FeederTable, Status
 
 
@@ -30,7 +31,7 @@ def run_command(
         typer.echo(format_groups(status))
         typer.echo(format_load_shedding(status))
         if status.dispatcher_head is not None:
-            capacity = await client.get_capacity()
+            capacity = await client.get_capacity(resource=ALL_RESOURCES)
             typer.echo(format_capacity(capacity))
             if capacity.alarm_cell_count:
                 typer.echo(format_alarms(await client.list_feeders()))

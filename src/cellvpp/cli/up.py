@@ -22,6 +22,7 @@ from cellvpp.deployment.settings import REAL_SETTLE_S
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.protocol.schedule import ALL_RESOURCES
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_plan import read_field_plan
 from cellvpp.simulator.live.cluster import launch_cluster
@@ -160,7 +161,7 @@ async def _serve_cluster(plan: LaunchPlan, data_directory: Path) -> None:
             from cellvpp.gateways.sunspec.trial import run_trial
 
             await stack.enter_async_context(run_trial(cluster.directory, typer.echo))
-        capacity = await retry_request(cluster.client.get_capacity)
+        capacity = await retry_request(lambda: cluster.client.get_capacity(resource=ALL_RESOURCES))
         example = ("--export-change-mw", f"{-abs(capacity.down_mw) / 4:.4g}")
         client_file = data_directory / cluster.directory.client_file.name
         print_next_step(client_file, "dispatch", "--data-dir", data_directory, *example)

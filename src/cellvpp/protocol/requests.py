@@ -56,8 +56,12 @@ class ListIntervals(BaseRequest, frozen=True):
     until: datetime | None = None
 
 
+class ListNewestReports(BaseRequest, frozen=True):
+    """Answered by a `ReportPage` with the newest report of each resource that has feeders."""
+
+
 class GetCapacity(BaseRequest, frozen=True):
-    """Answered by a `Capacity`."""
+    """Answered by a `Capacity`. That of `ALL_RESOURCES` ignores their reserves."""
 
     horizon_s: float = 0.0
     resource: str = DEFAULT_RESOURCE
@@ -190,7 +194,7 @@ class SetSchedule(BaseRequest, frozen=True):
     blocks: tuple[Block, ...]
     read_version: int
     request_id: str  # of all copies of this request
-    minimum_stored_mwh: float = 0.0
+    minimum_stored_mwh: float | None = None  # None keeps the stored one
 
 
 class CancelBlock(BaseRequest, frozen=True):
@@ -267,6 +271,7 @@ HeadRequest = (
     PostTarget
     | GetReport
     | ListReports
+    | ListNewestReports
     | ListIntervals
     | GetCapacity
     | ListFeeders

@@ -8,6 +8,7 @@ import msgspec
 from cellvpp.numerics.arrays import Int64Array
 
 DEFAULT_RESOURCE: Final = "default"  # the feeders that belong to no other resource
+ALL_RESOURCES: Final = "*"  # in place of a name, for the capacity of the whole plant
 MIN_BLOCK_DURATION_S: Final = 300.0
 MAX_SCHEDULE_HORIZON_S: Final = 48 * 3600.0
 MAX_BLOCK_COUNT: Final = 577  # those of the shortest duration in the horizon, and a running one

@@ -3,6 +3,7 @@
 import { showRecovery } from "./actions.js";
 import { ClusterApi, sleep } from "./api.js";
 import { convertToWallTimeMs, getMonotonicTimeMs } from "./clock.js";
+import { RESOURCE, createResourceSelector } from "./desk/resource.js";
 import { TargetController } from "./desk/target_controller.js";
 import { updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
@@ -25,6 +26,7 @@ const api = new ClusterApi(sessionStorage.getItem("token") ?? "");
 const store = new ClusterStore(api);
 const controller = new TargetController(store, showNotice); // renews in every view
 const router = new Router(main, store, controller);
+const selector = createResourceSelector(leaveResource);
 let view;
 let hasRefreshFailed = false;
 
@@ -32,6 +34,15 @@ let hasRefreshFailed = false;
 function cancelCommands(cause) {
   controller.cancelCommands(cause);
   for (const confirmation of main.querySelectorAll(".confirmation")) confirmation.remove();
+}
+
+function leaveResource() {
+  if (controller.renewedTarget) {
+    showNotice("Stop the renewed target first, or open the other resource in another tab.");
+    return false;
+  }
+  cancelCommands("you chose another resource");
+  return true;
 }
 
 function setToken(token) {
@@ -68,6 +79,7 @@ function renderView() {
   const pendingChange = store.model && signInForm.hidden ? describePendingChange(store.model) : "";
   updateChildren(modelChange.firstElementChild, pendingChange);
   modelChange.hidden = !pendingChange;
+  selector.setNames(signInForm.hidden ? store.resourceNames : []);
   document.querySelector("#operator").textContent = describeOperator();
   renderFreshness();
 }
@@ -94,6 +106,9 @@ function renderFreshness() {
   const problem =
     disconnection ||
     describeResourceProblem() ||
+    (store.resourceNames.length && !store.resourceNames.includes(RESOURCE)
+      ? `There is no resource named "${RESOURCE}".`
+      : "") ||
     describeStaleness(store.dataReceivedAtMs, "the dispatcher");
   if (banner.textContent !== problem) banner.textContent = problem;
   banner.hidden = !problem || !signInForm.hidden;
@@ -136,7 +151,8 @@ async function refreshStore() {
     hasAnswer = await store.refresh();
     signInForm.hidden = true;
   } catch (error) {
-    if (error.status === 401) showSignInForm(); // any other failure shows as stale data
+    // A token that is limited to some resources gets 403. Any other failure shows as stale data.
+    if (error.status === 401 || error.status === 403) showSignInForm();
   }
   if (hasAnswer) controller.resumeRenewal();
   if (hasAnswer && hasRefreshFailed) showRecovery();
@@ -165,6 +181,7 @@ signOutButton.addEventListener("click", () => {
   location.reload();
 });
 notice.querySelector("button").addEventListener("click", () => showNotice(""));
+document.querySelector("nav").before(selector.element);
 connectSearchForm(document.forms.search, document.querySelector("#search-result"), store);
 addEventListener("hashchange", showRoute);
 setInterval(renderFreshness, 500);

@@ -33,6 +33,8 @@ const DESCRIBERS = {
   ],
   confirm_model_change: () => ["Confirm the model change"],
   abort_model_change: () => ["Abort the model change"],
+  set_resource: ({ name, feeders }) => [`Give the resource "${name}" feeders ${feeders.join(", ")}`],
+  delete_resource: ({ name }) => [`Delete the resource "${name}"`],
   set_schedule: ({ name }) => [`Replace the schedule of "${name}"`],
   cancel_block: ({ name }) => [`Cancel the running block of "${name}"`],
   restore: () => ["Restore the cluster from a backup"],

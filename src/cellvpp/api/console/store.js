@@ -1,6 +1,7 @@
 // The newest data that the console has, which outlives a failed refresh.
 
 import { getMonotonicTimeMs } from "./clock.js";
+import { addResource } from "./desk/resource.js";
 import { NameCache } from "./names.js";
 
 const HISTORY_LENGTH = 225; // 15 minutes at one dispatch every 4 s
@@ -9,7 +10,9 @@ export const getExpiryMs = (report) => Date.parse(report.issued_at) + 1000 * rep
 
 export class ClusterStore {
   status = null;
-  capacity = null;
+  capacity = null; // of this tab's resource, as are `reports`
+  plantCapacity = null;
+  resourceNames = [];
   feeders = null;
   model = null;
   reports = []; // in sequence order
@@ -27,7 +30,7 @@ export class ClusterStore {
 
   /** Return whether the dispatcher has answered. */
   async refresh() {
-    const overview = await this.api.get("/v1/overview");
+    const overview = await this.api.get(addResource("/v1/overview"));
     this.api.addNodes(overview.status.nodes);
     this.status = overview.status;
     this.permissions = overview.permissions;
@@ -35,13 +38,14 @@ export class ClusterStore {
     this.isSimulation = overview.is_simulation;
     this.serverTimeMs = Date.parse(overview.created_at);
     this.statusReceivedAtMs = getMonotonicTimeMs();
-    const { capacity, feeders, model, reports } = overview;
-    if (!(capacity && feeders && model && reports)) {
+    const { capacity, plant_capacity: plantCapacity, feeders, model, reports } = overview;
+    this.resourceNames = overview.resources?.resources.map(({ name }) => name) ?? this.resourceNames;
+    if (!(capacity && plantCapacity && feeders && model && reports)) {
       this.api.rotateNodes();
       return false;
     }
     await this.#mergeReports(reports);
-    Object.assign(this, { capacity, feeders, model });
+    Object.assign(this, { capacity, plantCapacity, feeders, model });
     this.dataReceivedAtMs = getMonotonicTimeMs();
     return true;
   }
@@ -58,7 +62,7 @@ export class ClusterStore {
     const overlapIndex = this.reports.findIndex((report) => report.sequence === oldestSequence);
     if (overlapIndex < 0 && next_cursor !== null) {
       const path = `/v1/dispatches?descending=true&limit=${HISTORY_LENGTH}`;
-      ({ dispatches } = await this.api.get(path));
+      ({ dispatches } = await this.api.get(addResource(path)));
     }
     const older = this.reports.slice(0, Math.max(overlapIndex, 0));
     this.reports = [...older, ...dispatches.reverse()].slice(-HISTORY_LENGTH);

@@ -13,18 +13,30 @@ from cellvpp.api.backend import Backend, fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ServiceCollector, ViewCollector
+from cellvpp.api.resource_access import check_unlimited
 from cellvpp.api.routes.rankings import fetch_ranking
-from cellvpp.api.schemas import Acknowledgement, Input
+from cellvpp.api.schemas import Acknowledgement, Input, ResourceFilter
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.rankings import Ranking
-from cellvpp.protocol.requests import GetCapacity, GetModel, ListFeeders, ListReports, Request
+from cellvpp.protocol.requests import (
+    GetCapacity,
+    GetModel,
+    ListFeeders,
+    ListNewestReports,
+    ListReports,
+    ListResources,
+    Request,
+)
+from cellvpp.protocol.resources import ResourceList
+from cellvpp.protocol.schedule import ALL_RESOURCES
 from cellvpp.protocol.views import Capacity, FeederTable, ReportPage, Status
 from cellvpp.runtime.tokens import Permission
 
 # Above the 0.21 s that a read can wait for a dispatch, and below the console's 1 s hedge delay.
 VIEW_TIMEOUT_S: Final = 0.75
 TOTALS_TIMEOUT_S: Final = 2.0  # for a background pass over every home
-_NEWEST_REPORTS: Final = ListReports(limit=8, descending=True)
+_REPORT_COUNT: Final = 8
+_PLANT_CAPACITY: Final = GetCapacity(resource=ALL_RESOURCES)
 
 
 class Overview(msgspec.Struct, frozen=True):
@@ -32,7 +44,9 @@ class Overview(msgspec.Struct, frozen=True):
 
     created_at: datetime
     status: Status
-    capacity: Capacity | None
+    capacity: Capacity | None  # of the resource, as are `reports`
+    plant_capacity: Capacity | None
+    resources: ResourceList | None
     feeders: FeederTable | None
     reports: ReportPage | None
     model: ModelView | None
@@ -51,14 +65,24 @@ async def _fetch_views_or_null(backend: Backend, *requests: Request) -> list[Any
     return list(views.values())
 
 
-async def get_overview(call: Call[Input, None]) -> Response:
+async def get_overview(call: Call[ResourceFilter, None]) -> Response:
     """Return status, capacity, feeders and the newest reports, each at most a second old."""
-    cache = call.services.overview_cache
-    capacity, reports, feeders, model = await _fetch_views_or_null(
-        cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders(), GetModel()
+    check_unlimited(call.caller)
+    cache, resource = call.services.overview_cache, call.parameters.resource
+    # An unknown resource is refused, which must leave the other views.
+    (plant_capacity, feeders, model), (resources, capacity, reports) = await asyncio.gather(
+        _fetch_views_or_null(cache, _PLANT_CAPACITY, ListFeeders(), GetModel()),
+        _fetch_views_or_null(
+            cache,
+            ListResources(),
+            GetCapacity(resource=resource),
+            ListReports(_REPORT_COUNT, descending=True, resource=resource),
+        ),
     )
     overview = Overview(
         capacity=capacity,
+        plant_capacity=plant_capacity,
+        resources=resources,
         feeders=feeders,
         reports=reports,
         model=model,
@@ -99,14 +123,14 @@ async def get_metrics(call: Call[Input, None]) -> Response:
     """Return metrics in the Prometheus text format."""
     cache = call.services.overview_cache
     (capacity_json, page_json, feeders_json), ranking = await asyncio.gather(
-        _fetch_views_or_null(cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders()),
+        _fetch_views_or_null(cache, _PLANT_CAPACITY, ListNewestReports(), ListFeeders()),
         _fetch_totals(call),
     )
     page = msgspec.json.decode(page_json, type=ReportPage | None)
     views = ViewCollector(
         status=cache.get_status(),
         capacity=msgspec.json.decode(capacity_json, type=Capacity | None),
-        report=page.dispatches[0] if page and page.dispatches else None,
+        reports={each.resource: each for each in page.dispatches} if page else {},
     )
     service = ServiceCollector(msgspec.json.decode(feeders_json, type=FeederTable | None), ranking)
     content = call.services.metrics.render_text(views, service)

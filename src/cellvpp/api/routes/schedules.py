@@ -25,7 +25,7 @@ async def get_schedule(call: Call[ResourceParameters, None]) -> Response:
 
 
 async def set_schedule(call: Call[ScheduleParameters, ScheduleTerms]) -> Response:
-    """Replace all blocks and the reserve. This also confirms a schedule after a restore.
+    """Replace all blocks, and the reserve if given. This also confirms them after a restore.
 
     Polled homes may follow a removed or changed block until `committed_until`.
     """

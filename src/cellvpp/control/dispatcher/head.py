@@ -2,12 +2,17 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Final
+from typing import Any, Final
+
+import numpy as np
+from msgspec.structs import fields, replace
 
 from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
+from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
 from cellvpp.control.dispatcher.plant_market import PlantMarket
+from cellvpp.control.dispatcher.regions import Region
 from cellvpp.control.dispatcher.resource_dispatcher import ShardMessage
 from cellvpp.control.dispatcher.resource_store import ResourceStore
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
@@ -33,6 +38,7 @@ from cellvpp.protocol.requests import (
     LimitRequest,
     ListFeeders,
     ListIntervals,
+    ListNewestReports,
     ListOperations,
     ListReports,
     LogOperation,
@@ -42,7 +48,8 @@ from cellvpp.protocol.requests import (
     ResourceRequest,
     ScheduleRequest,
 )
-from cellvpp.protocol.views import Report, View
+from cellvpp.protocol.schedule import ALL_RESOURCES
+from cellvpp.protocol.views import Capacity, Report, ReportPage, View
 
 _BEACON_PERIOD_S: Final = 0.5
 
@@ -58,6 +65,9 @@ class DispatcherHead:
         self.lease_probe = LeaseProbe(context, self.market.offers)
         self._schedules: ScheduleStore = ScheduleStore(context, state, self._handle_new_schedule)
         self.resources = ResourceStore(context, state, self.market, self._schedules)
+        feeders = np.ones(len(context.topology.index.ids.feeders), np.bool_)
+        whole = Region(ALL_RESOURCES, feeders, context.topology.index)
+        self._whole_market = Market(context, self.market, whole, lambda: 0.0)  # only for reads
         self.changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
         # Until every shard has had the time to send its offers.
@@ -92,14 +102,8 @@ class DispatcherHead:
                 self._submit_target(call, request, respond)
             case GetCapacity() | ListFeeders() as request:
                 self._read_offers(request, respond)
-            case GetReport(sequence):
-                is_found = isinstance(self._get_report(sequence), Report)
-                self._confirm_unless(is_found, respond, lambda: self._get_report(sequence))
-            case ListReports() | ListIntervals() as query:
-                own = self.state.resources.get(query.resource)
-                request_id = query.request_id if isinstance(query, ListReports) else None
-                is_found = bool(own and request_id and own.archive.find(request_id))
-                self._confirm_unless(is_found, respond, lambda: self._list_page(query))
+            case GetReport() | ListReports() | ListIntervals() | ListNewestReports() as request:
+                self._read_reports(request, respond)
             case LogOperation(operation):
                 context.commit(LoggedOperation(operation), lambda: respond(operation))
             case ListOperations() as page:
@@ -119,6 +123,21 @@ class DispatcherHead:
 
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
+
+    def _read_reports(
+        self, query: GetReport | ListReports | ListIntervals | ListNewestReports, respond: Respond
+    ) -> None:
+        match query:
+            case GetReport(sequence):
+                is_found = isinstance(self._get_report(sequence), Report)
+                self._confirm_unless(is_found, respond, lambda: self._get_report(sequence))
+            case ListReports() | ListIntervals() as page:
+                own = self.state.resources.get(page.resource)
+                request_id = page.request_id if isinstance(page, ListReports) else None
+                is_found = bool(own and request_id and own.archive.find(request_id))
+                self._confirm_unless(is_found, respond, lambda: self._list_page(page))
+            case ListNewestReports():
+                self.context.answer_confirmed_read(respond, self._list_newest_reports)
 
     def _submit_target(self, call: Call, request: PostTarget, respond: Respond) -> None:
         """A target that has been dispatched keeps its report after its resource is deleted."""
@@ -186,21 +205,32 @@ class DispatcherHead:
             has_heard = all(link.request for link in self.market.links)
             is_reachable = self.market.offers.find_reachable(now_s)
             create_view = self.market.describe_feeders
-        elif dispatcher := self.resources.dispatchers.get(request.resource):
-            market = dispatcher.market
+        elif market := self._find_market(request.resource):
             has_heard, is_reachable = (
                 market.has_heard_from_all(),
                 market.offers.find_reachable(now_s),
             )
             create_view = partial(market.describe_capacity, request.horizon_s)
         else:
-            refusal = self.resources.describe_absence(request.resource)
-            self.context.confirm_leadership(lambda: respond(refusal))
+            self.context.answer_confirmed_read(respond, lambda: self._describe_no_offers(request))
             return
         if self._is_starting and not has_heard:
             self._deferred_reads.append(partial(self._read_offers, request, respond))
         else:
             self._confirm_unless(bool(is_reachable.all()), respond, create_view)
+
+    def _find_market(self, resource: str) -> Market | None:
+        if dispatcher := self.resources.dispatchers.get(resource):
+            return dispatcher.market
+        return self._whole_market if resource == ALL_RESOURCES else None
+
+    def _describe_no_offers(self, request: GetCapacity) -> Capacity | Refusal:
+        if not self.resources.has_resource(request.resource):
+            return self.resources.describe_absence(request.resource)
+        zeros: dict[str, Any] = {
+            each.name: each.type() for each in fields(Capacity) if each.type in (int, float)
+        }
+        return replace(Capacity(bands=[], **zeros), horizon_s=request.horizon_s)
 
     def _finish_start(self) -> None:
         self._is_starting = False
@@ -232,6 +262,12 @@ class DispatcherHead:
         if isinstance(query, ListReports):
             return resource.archive.list_page(query)
         return resource.settlement.list_page(query, self._schedules.read_time().timestamp())
+
+    def _list_newest_reports(self) -> ReportPage:
+        query, resources = ListReports(1, descending=True), self.state.resources
+        pages = (resources[name].archive.list_page(query) for name in self.resources.dispatchers)
+        reports = [report for page in pages for report in page.dispatches]
+        return ReportPage(dispatches=reports, next_cursor=None)
 
     def _send_beacons(self) -> None:
         context = self.context

@@ -118,8 +118,9 @@ class ResourceStore:
     ) -> ResourceChange | Refusal | None:
         """Return None if `request` has applied already, or would change nothing."""
         name, last = request.name, self._state.resource_changes.get(request.name)
-        if name == DEFAULT_RESOURCE:
-            return Refusal("invalid_request", f"{name!r} always has the feeders that no other has")
+        if name.casefold() == DEFAULT_RESOURCE:
+            message = f"{DEFAULT_RESOURCE!r} always has the feeders that no other has"
+            return Refusal("invalid_request", message)
         if last and last.request_id == request.request_id:
             return None
         if last and last.version > request.read_version:

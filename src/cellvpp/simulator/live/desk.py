@@ -80,7 +80,7 @@ class Desk:
             await player
         if schedule.blocks or table.minimum_stored_mwh:  # neither may outlast the run
             with contextlib.suppress(ApiError):
-                await self._client.set_schedule([], resource)
+                await self._client.set_schedule([], resource, minimum_stored_mwh=0.0)
 
     async def record_stored_reports(self, timeout_s: float) -> bool:
         """Read every report back. Return False if the cluster stays unavailable."""

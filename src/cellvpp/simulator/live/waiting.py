@@ -6,6 +6,7 @@ from typing import Final, TypeVar
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
+from cellvpp.protocol.schedule import ALL_RESOURCES
 from cellvpp.protocol.views import Status
 from cellvpp.runtime.audit_clock import AuditClock
 from cellvpp.simulator.field_settings import FieldSettings
@@ -75,7 +76,7 @@ async def _describe_unready_state(
     for group in status.groups:
         if group.state == "recovering":
             return f"group {group.id} is recovering: {group.detail}"
-    capacity = await retry_request(client.get_capacity)
+    capacity = await retry_request(lambda: client.get_capacity(resource=ALL_RESOURCES))
     online_count = field.count_initially_online(capacity.home_count) - excluded_home_count
     if capacity.leased_home_count < online_count:
         return f"{capacity.leased_home_count:,} of {capacity.home_count:,} homes hold a lease"

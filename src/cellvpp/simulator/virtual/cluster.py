@@ -26,6 +26,7 @@ from cellvpp.model.sharding import choose_shard_count
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.model_change import FIRST_MODEL
 from cellvpp.protocol.requests import GetCapacity, PostTarget, Refusal, Request, Response
+from cellvpp.protocol.schedule import ALL_RESOURCES
 from cellvpp.protocol.views import Capacity, Report, Status, View
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.feeder_links import FeederLinkFilter
@@ -114,7 +115,7 @@ class VirtualCluster:
         online_count -= count_silent_homes(field, topology.index, self.settings.store)
         deadline_s = self.loop.now_s + _WAIT_TIMEOUT_S
         while self.loop.now_s < deadline_s:
-            capacity = self.send_request(GetCapacity(), Capacity)
+            capacity = self.send_request(GetCapacity(resource=ALL_RESOURCES), Capacity)
             if isinstance(capacity, Capacity) and capacity.leased_home_count >= online_count:
                 return
             self.run_for(_READY_POLL_S)

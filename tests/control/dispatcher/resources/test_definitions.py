@@ -35,8 +35,7 @@ def cluster():
 def test_other_feeders_form_the_default_resource_and_capacities_add(cluster):
     assert list_feeders(cluster) == FEEDERS
     parts = [cluster.send_request(GetCapacity(0, name), Capacity) for name in FEEDERS]
-    delete_resource(cluster, "north")
-    whole = cluster.send_request(GetCapacity(), Capacity)
+    whole = cluster.send_request(GetCapacity(0, "*"), Capacity)
     for field in ("home_count", "leased_home_count", "down_mw", "stored_mwh", "baseline_mw"):
         total = sum(getattr(each, field) for each in parts)
         assert total == pytest.approx(getattr(whole, field), abs=1e-5)
@@ -50,7 +49,7 @@ def test_invalid_change_is_refused_and_changes_nothing(cluster, monkeypatch):
         (set_resource(cluster, "north", 0, 6), "invalid_request", "no feeder 6"),
         (set_resource(cluster, "north", "absent"), "invalid_request", "no feeder 'absent'"),
         (set_resource(cluster, "north"), "invalid_request", "empty"),
-        (set_resource(cluster, "default", 1), "invalid_request", "always has"),
+        (set_resource(cluster, "Default", 1), "invalid_request", "always has"),
         (delete_resource(cluster, "default"), "invalid_request", "always has"),
         (delete_resource(cluster, "south"), "not_found", "no resource"),
         (post_targets(cluster, south=-0.1)["south"], "not_found", "no resource"),
@@ -81,6 +80,7 @@ def test_default_resource_without_a_feeder_refuses_targets(cluster):
     set_resource(cluster, "south", 1, 2, 4, 5)
     reports = post_targets(cluster, default=-0.1, south=-0.1)
     assert "has no feeder" in reports["default"].message
+    assert cluster.send_request(GetCapacity(), Capacity).home_count == 0
     assert reports["south"].shortfall_mw < 0.001
 
 

@@ -12,6 +12,7 @@ import { formatDateTime, formatIdentifier, formatMs, formatMw } from "../format.
 import { createPager, encodeParameters } from "../pager.js";
 import { createTable } from "../table.js";
 import { formatMetered } from "./reports.js";
+import { addResource } from "./resource.js";
 import { listCauses } from "./shortfall.js";
 
 const EXPORT_PERIOD_MS = 24 * 3600 * 1000;
@@ -58,13 +59,13 @@ export function createDispatchesView({ store: { api } }) {
 
   function loadPage(cursor) {
     const parameters = { descending: true, cursor, until: getUntil()?.toISOString() };
-    return api.getFresh(`/v1/dispatches?${encodeParameters(parameters)}`);
+    return api.getFresh(addResource(`/v1/dispatches?${encodeParameters(parameters)}`));
   }
 
   function getExportPath() {
     const since = new Date((getUntil() ?? Date.now()) - EXPORT_PERIOD_MS).toISOString();
     const period = { since, ...(getUntil() && { until: getUntil().toISOString() }) };
-    return `/v1/dispatches.csv?${new URLSearchParams(period)}`;
+    return addResource(`/v1/dispatches.csv?${new URLSearchParams(period)}`);
   }
 
   const download = createDownloadButton(

@@ -1,13 +1,14 @@
 // What a report says about its target and about the meters.
 
 import { formatMw, formatPercent } from "../format.js";
+import { RESOURCE } from "./resource.js";
 
 export const RELATIVE_TOLERANCE = 0.02;
 export const MIN_METERED_FRACTION = 0.95; // of the homes, as for `metered_net_export_mw`
 const TOLERANCE_PER_HOME_MW = 2e-6;
 const BASELINE_ERROR_FRACTION = 0.01; // a metered change is a difference from the baseline
 
-export const SCHEDULE_PATH = "/v1/resources/default/schedule";
+export const SCHEDULE_PATH = `/v1/resources/${encodeURIComponent(RESOURCE)}/schedule`;
 export const TARGET_KINDS = { export_change_mw: "Export change", net_export_mw: "Net export" };
 
 export const getClientName = (report) => report.client_id || "an unnamed client";

@@ -23,7 +23,8 @@ const getEndMs = (block) => Date.parse(block.starts_at) + 1000 * block.duration_
 
 function describePower(block) {
   const kind = Object.keys(TARGET_KINDS).find((key) => block[key] != null);
-  return `${TARGET_KINDS[kind]} ${formatMw(block[kind])}`;
+  const reserve = block.minimum_stored_mwh == null ? "" : `, keep ${block.minimum_stored_mwh} MWh`;
+  return `${TARGET_KINDS[kind]} ${formatMw(block[kind])}${reserve}`;
 }
 
 const summarizeBlock = (block) =>
@@ -105,6 +106,10 @@ export function createScheduleCards(store) {
     if (schedule.committed_until) {
       const text = `Polled homes may hold a removed block until ${formatTime(schedule.committed_until)}.`;
       notices.push(createElement("p", { className: "warning" }, text));
+    }
+    if (schedule.minimum_stored_mwh) {
+      const text = `Batteries keep ${schedule.minimum_stored_mwh} MWh, unless a block has its own reserve.`;
+      notices.push(createElement("p", { className: "note" }, text));
     }
     updateChildren(notice, ...notices);
     resumeButton.hidden = schedule.is_confirmed;

@@ -21,6 +21,7 @@ import {
 } from "../format.js";
 import { Query } from "../query.js";
 import { createSortableColumn, createTable } from "../table.js";
+import { RESOURCE } from "./resource.js";
 
 const REFRESH_INTERVAL_MS = 30_000;
 const HOUR_MS = 3_600_000;
@@ -133,7 +134,7 @@ function describeCoverage(total, rows) {
 
 export function createSettlementView({ store: { api }, parameters }) {
   const reload = () => query.reload();
-  const initialName = parameters.get("resource") ?? "default";
+  const initialName = parameters.get("resource") ?? RESOURCE;
   const resource = createSelect("Resource", { [initialName]: initialName }, reload);
   const period = createSelect("Period", PERIOD_LABELS, () => {
     customPeriod.hidden = period.value !== "custom";

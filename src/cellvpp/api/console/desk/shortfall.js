@@ -9,6 +9,7 @@ export const SHORTFALL_CAUSES = {
   no_quorum: { color: "purple", meaning: "a group has no head, or could not commit" },
   unconfirmed: { color: "grey", meaning: "power may have moved, but no home confirmed it" },
   overload: { color: "blue", meaning: "a node is too busy to raise its homes' limits" },
+  reserve: { color: "green", meaning: "batteries keep the schedule's energy reserve" },
 };
 
 /** Return the causes of the report's shortfall, the largest first. */

@@ -10,6 +10,7 @@ import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import { transferState } from "./reload_state.js";
 import { SCHEDULE_PATH, getClientName, isBaseline } from "./reports.js";
+import { RESOURCE, addResource } from "./resource.js";
 import { StopProgress } from "./stop.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
@@ -223,6 +224,7 @@ export class TargetController {
     this.#clientSequence += 1;
     const body = {
       ...target,
+      resource: RESOURCE,
       request_id: `${this.#loadId}-${this.#clientSequence}`,
       client_id: this.clientId,
       client_sequence: this.#clientSequence,
@@ -237,7 +239,7 @@ export class TargetController {
   /** A slow or refused read must not let the target expire, so the store is the fallback. */
   #readNewestReport() {
     const getStoredReport = () => this.store.reports.at(-1);
-    const page = this.store.api.getFresh("/v1/dispatches?descending=true&limit=1");
+    const page = this.store.api.getFresh(addResource("/v1/dispatches?descending=true&limit=1"));
     return Promise.race([
       page.then(({ dispatches }) => dispatches[0], getStoredReport),
       sleep(READ_TIMEOUT_MS).then(getStoredReport),

@@ -11,6 +11,7 @@ import {
 import { formatMw } from "../format.js";
 import { parsePowerMw } from "../parse.js";
 import { TARGET_KINDS, getClientName } from "./reports.js";
+import { RESOURCE } from "./resource.js";
 
 /** Return why `target` needs a confirmation: a text by a key that lasts as long as its risk. */
 function listRisks({ capacity }, foreignReport, target) {
@@ -87,6 +88,7 @@ export function createTargetForm(store, controller) {
   }
 
   function render() {
+    scope.hidden = store.resourceNames.length < 2;
     element.hidden = !store.permissions.includes("dispatch");
     const [text, severity] = controller.stopProgress?.describeProgress() ?? ["", ""];
     stopProgress.className = severity;
@@ -104,7 +106,9 @@ export function createTargetForm(store, controller) {
     createElement("label", {}, renewal, " Renew every 4 s while this tab is open"),
   );
   const heading = createHeading("Post a target", "export is positive");
+  const scope = createElement("p", { className: "note", hidden: true });
+  scope.textContent = `Post and Stop apply only to the resource "${RESOURCE}".`;
   const properties = { className: "subsection", hidden: true };
-  const element = createElement("div", properties, heading, form, stopProgress, outcome.element);
+  const element = createElement("div", properties, heading, scope, form, stopProgress, outcome.element);
   return { element, render };
 }

@@ -14,6 +14,7 @@ import {
   describeTracking,
 } from "./headlines.js";
 import { createReportCharts } from "./report_charts.js";
+import { addResource } from "./resource.js";
 import { createScheduleCards } from "./schedule.js";
 import { createSimulationCard } from "./simulation.js";
 import { createTargetForm } from "./target_form.js";
@@ -44,7 +45,9 @@ function createCapacityTable(heading, getLabel) {
 function createHorizonQuery(api) {
   const table = createCapacityTable("Held for", ({ horizon_s }) => formatDuration(horizon_s));
   const load = () =>
-    Promise.all(HORIZONS_S.map((horizonS) => api.get(`/v1/capacity?horizon_s=${horizonS}`)));
+    Promise.all(
+      HORIZONS_S.map((horizonS) => api.get(addResource(`/v1/capacity?horizon_s=${horizonS}`))),
+    );
   return new Query({ load, render: table.setItems, intervalMs: 5000 }, table.element);
 }
 

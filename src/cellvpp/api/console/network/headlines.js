@@ -2,7 +2,7 @@
 
 import { formatCount, formatInteger, formatPercent, formatVoltageRange } from "../format.js";
 
-export function describeGrid({ feeders, capacity }) {
+export function describeGrid({ feeders, plantCapacity: capacity }) {
   const selectFresh = (column) => column.filter((pu, id) => pu !== null && feeders.is_fresh[id]);
   const minimumPu = Math.min(...selectFresh(feeders.voltage_min_pu));
   const maximumPu = Math.max(...selectFresh(feeders.voltage_max_pu));
@@ -25,13 +25,13 @@ function describeProblemCount(count, noun, detail) {
   return count ? [formatCount(count, noun), detail, "warning"] : ["None", detail, "good"];
 }
 
-export const describeAlarms = ({ capacity }) =>
+export const describeAlarms = ({ plantCapacity: capacity }) =>
   describeProblemCount(capacity.alarm_cell_count, "cell", "Voltage, load or invalid telemetry.");
 
-export const describeUnavailableCells = ({ capacity }) =>
+export const describeUnavailableCells = ({ plantCapacity: capacity }) =>
   describeProblemCount(capacity.unavailable_cell_count, "cell", "Such cells take no dispatch.");
 
-export function describeLapses({ capacity }) {
+export function describeLapses({ plantCapacity: capacity }) {
   const [leased, total] = [capacity.leased_home_count, capacity.home_count].map(formatInteger);
   const detail = `${leased} of ${total} homes report a lease.`;
   return describeProblemCount(capacity.lapsed_home_count, "home", detail);

@@ -112,7 +112,8 @@ class ScheduleStore:
             blocks = sorted(request.blocks, key=attrgetter("starts_at"))
             if error := find_error(blocks, stored.blocks, now):
                 return Refusal("invalid_request", error)
-            minimum_stored_mwh = request.minimum_stored_mwh
+            if request.minimum_stored_mwh is not None:
+                minimum_stored_mwh = request.minimum_stored_mwh
         else:
             running = find_running_block(stored.blocks, now)
             blocks = [block for block in stored.blocks if block != running]
