@@ -73,7 +73,7 @@ def judge_family(family, runs, reference_runs=None):
         sign = -1 if name in HIGHER_IS_BETTER else 1
         values = np.array([run["figures"][name] for run in runs.values()])
         worst_index, mean = np.argmax(sign * values), values.mean()
-        line = f"{name:26}mean {mean:7.2f}  worst {values[worst_index]:7.2f}"
+        line = f"{name:28}mean {mean:7.2f}  worst {values[worst_index]:7.2f}"
         line += f" (seed {list(runs)[worst_index]})"
         if (goal := goals.get(name)) and not goal.minimum <= mean <= goal.maximum:
             failures.append(f"{name} = {mean:.2f} is outside [{goal.minimum}, {goal.maximum}]")

@@ -133,3 +133,13 @@ def test_doubt_about_an_unknown_response_does_not_reverse_the_delivered_power():
 def test_range_of_an_unmet_target_allows_for_the_offer_of_one_more_device():
     report = start_small_cluster([]).post_target(1.0)
     assert report.expected_range_mw[1] >= report.expected_mw + 0.005
+
+
+def test_new_head_remembers_how_fast_clouds_have_moved_the_baseline():
+    cluster = start_small_cluster([CloudEdge(at_s=8, duration_s=8, solar_systems=48, ramp_s=0)])
+    calm_mw = np.ptp(cluster.post_target(0).baseline_range_mw)
+    cluster.run_for(80)
+    previous_mw = np.ptp(cluster.post_target(0).baseline_range_mw)
+    restart_every_node(cluster)
+    assert previous_mw > 2 * calm_mw
+    assert np.ptp(cluster.post_target(0).baseline_range_mw) == pytest.approx(previous_mw, rel=0.1)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cellvpp.control.dispatcher.plant_market import PlantMarket
 from cellvpp.control.dispatcher.regions import Region, RegionOffers
 from cellvpp.control.estimation.children import estimate_baselines_w
-from cellvpp.control.estimation.trend import OfferTrend
+from cellvpp.control.estimation.trend import SUN, OfferTrend
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
@@ -148,6 +148,7 @@ class Market:
             polled_w=polled_w,
             offset_w=offset_w,
             resource=self.region.name,
+            sun_swing_w=round(self.trend.compute_swings_w(now_s)[SUN]),
         )
 
     def send_shares(

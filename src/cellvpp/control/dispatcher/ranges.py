@@ -16,7 +16,6 @@ together add in full. The shortfall has no doubt of its own.
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.estimation.trend import BASELINE, SUN
@@ -61,6 +60,15 @@ class Doubts(NamedTuple):
     direct_w: Float64Array  # the part of `change_w` by which `Prediction.direct_w` is often wrong
 
 
+class _Trend(NamedTuple):
+    """What `OfferTrend` says of the interval's end. The arrays are indexed by its columns."""
+
+    swings_w: Float64Array
+    steps_w: Float64Array  # (columns, 2) of the feeders without meters; `Estimate` has the others
+    rises_w: Float64Array  # of all feeders, in one round
+    unmetered_fraction: float  # of the homes
+
+
 def compute_doubts(
     market: Market,
     offers: Offers,
@@ -69,44 +77,19 @@ def compute_doubts(
     unavailable_counts: Int64Array,
 ) -> Doubts:
     """`estimate` has the totals. `unavailable_counts` has each feeder's number of such cells."""
-    totals, leads = sum_rows(offers), market.trend.compute_leads(prediction.end_s)
-    swings_w = market.trend.compute_swings_w(prediction.end_s)
-    is_unmetered = ~market.find_metered_feeders()
-    steps_w = market.trend.bound_movement_w(leads * is_unmetered)  # `estimate` has the others'
-    unmetered = market.offers.home_counts @ is_unmetered / market.home_count
-
-    # An offer can lose an inverter at any time, but only the sun makes a fall continue.
-    saturation_w = combine_spans_w(estimate.saturation_w2)
-    fall_w = np.minimum(swings_w[:BASELINE] + _DEVICE_W, saturation_w)
-    fall_w += np.minimum(steps_w[:BASELINE, DOWN], steps_w[SUN].max())
-    clipping_w = _estimate_clipping_w(totals, prediction.direct_w, fall_w)
-    # Spare offers replace what steps of load clip, so they only delay that power.
-    noise_w = _STEP_PROBABILITY**0.5 * saturation_w + HOME_TOLERANCE_W * market.home_count
-    response_w = _add_independent(
-        estimate.bias_w,
-        clipping_w.clip(min(noise_w, saturation_w)),
-        combine_spans_w(estimate.squared_spans_w2, estimate.independent_w),
-    )
-    response_w += split_by_side(-prediction.pending_w)[0]
+    totals, trend = sum_rows(offers), _read_trend(market, prediction.end_s)
+    clipping_w = _estimate_clipping_w(totals, estimate, trend, prediction.direct_w)
+    response_w = _estimate_response_w(estimate, clipping_w, prediction, market.home_count)
+    growth_w = _estimate_growth_w(totals, trend, prediction, bool(unavailable_counts.any()))
+    faults_w = np.maximum(estimate.common_w, np.hypot(response_w, growth_w) - response_w)
     direct_w = estimate.error_w + clipping_w
 
-    # A feeder whose offers no head has seen may offer anything.
-    growth_w = totals.withheld_w + totals.lost_w + swings_w[:BASELINE] + _DEVICE_W
-    growth_w += market.trend.bound_movement_w(leads.clip(max=1))[:BASELINE, UP]
-    unmet_w = split_by_side(prediction.target_w - prediction.expected_w)[0]
-    growth_w = unmet_w if unavailable_counts.any() else np.minimum(unmet_w, growth_w)
-    faults_w = np.maximum(estimate.common_w, np.hypot(response_w, growth_w) - response_w)
-
     # A head that sheds replanning releases what its limits withhold at its next plan.
-    released_w = totals.overload_w[::-1]
-    ramp_w = 2 * market.predict_drift_w(prediction.end_s)  # it has half of the extrapolated step
-    course_w = _TREND_MARGIN * np.hypot(estimate.trend_w + steps_w[BASELINE], ramp_w)
-    movement_w = np.hypot(course_w, swings_w[BASELINE]) + released_w
-    weather_w = compute_baseline_range_w(offers)
-    load_w = _HOME_NOISE_W * market.home_count**0.5
-    onset_w = np.hypot(np.minimum(swings_w[SUN], weather_w.sum(axis=0)), load_w)
+    released_w, weather_w = totals.overload_w[::-1], compute_baseline_range_w(offers)
+    movement_w = _estimate_movement_w(market, estimate, trend, prediction.end_s) + released_w
+    sun_w = np.minimum(trend.swings_w[SUN], weather_w.sum(axis=0))
+    onset_w = np.hypot(sun_w, _HOME_NOISE_W * market.home_count**0.5)
     drift_w = np.hypot(movement_w, onset_w)
-
     # The fraction of each feeder that has failed since its offers, which count it as observed.
     failed = (unavailable_counts - offers.unavailable_cell_count) / market.offers.cell_counts
     baseline_w = drift_w + totals.unread_range_w + estimate.hidden_w[::-1]
@@ -120,28 +103,80 @@ def compute_doubts(
     unobserved_w = totals.unobserved_range_w + failed @ offers.sun_range_w
     unobserved_w += split_by_side(totals.unreachable_lapse_change_w)[0] * unobserved_w.any()
     faults_w = np.maximum(faults_w, unobserved_w)
-    unknown_count = offers.unknown_home_count @ ~offers.unobserved_range_w.any(axis=1)
     uncorrected_w = _estimate_uncorrected_w(totals, prediction, drift_w)
-    # What the sun does not explain comes from limits, whose next step is too fast for corrections.
-    limits_w = (1 - unmetered) * max(swings_w[BASELINE] - swings_w[SUN], 0)
-    net_export_w = np.maximum(np.hypot(_UNCORRECTED_FRACTION * movement_w, limits_w), uncorrected_w)
+    net_export_w = np.maximum(_estimate_lag_w(movement_w, trend), uncorrected_w)
     net_export_w = np.hypot(response_w, net_export_w) + faults_w
     # What has not started is no reason for a shortfall, so it stays within the precision.
     net_export_w = np.maximum(net_export_w, onset_w.clip(max=HOME_PRECISION_W * market.home_count))
+    unknown_count = offers.unknown_home_count @ ~offers.unobserved_range_w.any(axis=1)
     net_export_w += totals.unread_range_w + _UNKNOWN_HOME_W * unknown_count
+
     # Corrections oppose the baseline's movement, as far as the offers reach.
-    unmetered_w = np.maximum(steps_w[BASELINE], unmetered * swings_w[BASELINE]) + released_w
+    swing_w = trend.unmetered_fraction * trend.swings_w[BASELINE]
+    unmetered_w = np.maximum(trend.steps_w[BASELINE], swing_w) + released_w
     unmetered_w, drift_w = np.minimum([unmetered_w, drift_w], totals.available_w.sum())[:, ::-1]
     change_w = np.hypot(response_w, drift_w) + faults_w + estimate.hidden_w
     return Doubts(change_w, baseline_w, net_export_w, direct_w + unmetered_w)
 
 
-def _add_independent(*doubts_w: ArrayLike) -> Float64Array:
-    return np.asarray(np.sqrt(sum(np.square(doubt_w, dtype=np.float64) for doubt_w in doubts_w)))
+def _read_trend(market: Market, end_s: float) -> _Trend:
+    leads, is_unmetered = market.trend.compute_leads(end_s), ~market.find_metered_feeders()
+    return _Trend(
+        market.trend.compute_swings_w(end_s),
+        market.trend.bound_movement_w(leads * is_unmetered),
+        market.trend.bound_movement_w(leads.clip(max=1))[:, UP],
+        float(market.offers.home_counts @ is_unmetered / market.home_count),
+    )
 
 
-def _estimate_clipping_w(totals: Offers, direct_w: int, fall_w: Float64Array) -> Float64Array:
-    """Return what `direct_w` loses if offers fall by `fall_w`, and no spare ones remain."""
+def _estimate_response_w(
+    estimate: Estimate, clipping_w: Float64Array, prediction: Prediction, home_count: int
+) -> Float64Array:
+    """Spare offers replace what steps of load clip, so those only delay that power."""
+    saturation_w = combine_spans_w(estimate.saturation_w2)
+    noise_w = _STEP_PROBABILITY**0.5 * saturation_w + HOME_TOLERANCE_W * home_count
+    error_w = np.hypot(estimate.bias_w, clipping_w.clip(min(noise_w, saturation_w)))
+    error_w = np.hypot(error_w, combine_spans_w(estimate.squared_spans_w2, estimate.independent_w))
+    return np.asarray(error_w + split_by_side(-prediction.pending_w)[0])
+
+
+def _estimate_growth_w(
+    totals: Offers, trend: _Trend, prediction: Prediction, has_unavailable_cells: bool
+) -> Float64Array:
+    """Return the part of the unmet target for which offers may appear within the interval."""
+    unmet_w: Float64Array = split_by_side(prediction.target_w - prediction.expected_w)[0]
+    if has_unavailable_cells:  # no head may have seen their offers
+        return unmet_w
+    offered_w = totals.withheld_w + totals.lost_w + _DEVICE_W
+    return np.minimum(unmet_w, offered_w + (trend.swings_w + trend.rises_w)[:BASELINE])
+
+
+def _estimate_movement_w(
+    market: Market, estimate: Estimate, trend: _Trend, end_s: float
+) -> Float64Array:
+    """The slope may change, a ramp may end or double, and a recent swing may repeat."""
+    ramp_w = 2 * market.predict_drift_w(end_s)  # which is half of the extrapolated step
+    course_w = _TREND_MARGIN * np.hypot(estimate.trend_w + trend.steps_w[BASELINE], ramp_w)
+    return np.asarray(np.hypot(course_w, trend.swings_w[BASELINE]))
+
+
+def _estimate_lag_w(movement_w: Float64Array, trend: _Trend) -> Float64Array:
+    """A swing that the sun does not explain is of limits, and too fast for slow devices."""
+    limits_w = max(trend.swings_w[BASELINE] - trend.swings_w[SUN], 0)
+    limits_w *= 1 - trend.unmetered_fraction
+    return np.asarray(np.hypot(_UNCORRECTED_FRACTION * movement_w, limits_w))
+
+
+def _estimate_clipping_w(
+    totals: Offers, estimate: Estimate, trend: _Trend, direct_w: int
+) -> Float64Array:
+    """Return what `direct_w` loses if offers fall, and no spare ones remain.
+
+    An offer can lose an inverter at any time, but only the sun makes a fall continue.
+    """
+    saturation_w = combine_spans_w(estimate.saturation_w2)
+    fall_w = np.minimum(trend.swings_w[:BASELINE] + _DEVICE_W, saturation_w)
+    fall_w += np.minimum(trend.steps_w[:BASELINE, DOWN], trend.steps_w[SUN].max())
     side = UP if direct_w > 0 else DOWN
     spare_w = max(totals.available_w[side].sum() - abs(direct_w), 0)
     loss_w = np.clip(fall_w[side] - spare_w, 0, abs(direct_w))

@@ -48,6 +48,9 @@ class ResourceDispatcher:
         self.market = Market(context, plant, region, lambda: schedules.get_reserve_wh(region.name))
         self._metering = MeteringLog(context, state, self.market, schedules.read_time)
         inherited = own.open_plan or own.reported_plan
+        if inherited and inherited.logged_at:
+            logged_s = min(context.convert_log_time(inherited.logged_at).expected_s, context.now_s)
+            self.market.trend.restore_sun_swing(inherited.sun_swing_w, logged_s)
         combiner = TargetCombiner(context, schedules, self.market, inherited, request_numbers)
         self.parts = PartPlanner(context, schedules, combiner, self.market)
         self.sequencer = Sequencer(

@@ -1,6 +1,6 @@
 """How far the feeders' offers, baselines and sun may move beyond their newest summaries.
 
-Invariant: a bound comes only from movement that this head has seen. A *step* is the movement in one
+Invariant: a bound comes only from movement that a head has seen. A *step* is the movement in one
 round of offers, and a *swing* is the plant's largest recent change from one step to the next.
 """
 
@@ -51,6 +51,10 @@ class OfferTrend:
         changes_w = (self.compute_leads(now_s) > 0) @ self._changes_w
         self._swings_w = np.maximum(self.compute_swings_w(now_s), np.abs(changes_w))
         self._recorded_s = now_s
+
+    def restore_sun_swing(self, swing_w: float, logged_s: float) -> None:
+        """Call this before the first summary, with the swing that a previous head has logged."""
+        self._swings_w[SUN], self._recorded_s = swing_w, logged_s
 
     def compute_leads(self, time_s: float) -> Float64Array:
         """Return the rounds from each feeder's offers to `time_s`, or 0 if they are out of date."""
