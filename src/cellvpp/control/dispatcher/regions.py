@@ -27,7 +27,11 @@ class Region:
     def __init__(self, name: str, members: BoolArray, index: ModelIndex) -> None:
         """`members` marks at least one of the plant's feeders."""
         self.name, self.members, self.is_whole = name, members, bool(members.all())
-        self.rows: Selection = _ALL_ROWS if self.is_whole else np.flatnonzero(members)
+        self.positions = positions = np.flatnonzero(members)
+        is_contiguous = positions[-1] - positions[0] == len(positions) - 1  # a slice copies nothing
+        self.rows: Selection = (
+            slice(positions[0], positions[-1] + 1) if is_contiguous else positions
+        )
         self.feeder_ids = np.asarray(index.ids.feeders)[self.rows]
         masks = [(each, members[index.get_positions(each, "feeders")]) for each in index.shards]
         self.shards = [shard for shard, mask in masks if mask.any()]
@@ -146,7 +150,7 @@ class RegionOffers:
         return limit_to_reserve(offers, spare_wh)
 
     def _locate_rows(self, feeders: slice) -> Selection:
-        return feeders if isinstance(self._rows, slice) else self._rows[feeders]
+        return feeders if self._region.is_whole else self._region.positions[feeders]
 
 
 def find_split_resource(changes: Iterable[ResourceChange], index: ModelIndex) -> str | None:

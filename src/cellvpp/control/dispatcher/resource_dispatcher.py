@@ -1,15 +1,17 @@
 """Dispatches one resource as if it were the whole plant.
 
 Invariant: it reads only the rows and the messages of its own feeders, and waits only for their
-shards. So nothing that happens to another resource changes or delays its reports.
+shards. So another resource cannot change its reports, and delays them only by the work that it
+causes, which `PlanStarter` limits.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import MeteringLog
+from cellvpp.control.dispatcher.plan_starter import PlanStarter
 from cellvpp.control.dispatcher.plant_market import PlantMarket
 from cellvpp.control.dispatcher.regions import Region
 from cellvpp.control.dispatcher.schedule.polled_parts import PartPlanner
@@ -40,7 +42,7 @@ class ResourceDispatcher:
         plant: PlantMarket,
         schedules: ScheduleStore,
         region: Region,
-        allocate_sequence: Callable[[], int],
+        starter: PlanStarter,
         request_numbers: Iterator[int],
     ) -> None:
         context = self._context = create_child_context(context)
@@ -54,7 +56,7 @@ class ResourceDispatcher:
         combiner = TargetCombiner(context, schedules, self.market, inherited, request_numbers)
         self.parts = PartPlanner(context, schedules, combiner, self.market)
         self.sequencer = Sequencer(
-            context, own, self.market, combiner, allocate_sequence, self._metering.handle_report
+            context, own, self.market, combiner, starter, self._metering.handle_report
         )
 
     def close(self) -> None:

@@ -12,6 +12,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.dispatcher.plan_starter import PlanStarter
 from cellvpp.control.dispatcher.plant_market import PlantMarket
 from cellvpp.control.dispatcher.regions import Region, mark_members
 from cellvpp.control.dispatcher.resource_dispatcher import ResourceDispatcher
@@ -45,7 +46,7 @@ class ResourceStore:
         schedules: ScheduleStore,
     ) -> None:
         self._context, self._state, self._plant, self._schedules = context, state, plant, schedules
-        self._proposed_sequence, self._request_numbers = 0, itertools.count(1)
+        self._starter, self._request_numbers = PlanStarter(context, state), itertools.count(1)
         self.dispatchers: dict[str, ResourceDispatcher] = {}  # by name
         self.shard_dispatchers: list[list[ResourceDispatcher]] = []  # by shard id
         self._changes: dict[str, tuple[SetResource | DeleteResource, list[Respond]]] = {}  # by id
@@ -184,16 +185,12 @@ class ResourceStore:
                 self.dispatchers[name] = ResourceDispatcher(
                     *(context, state, self._plant, self._schedules),
                     Region(name, members, context.topology.index),
-                    *(self._allocate_sequence, self._request_numbers),
+                    *(self._starter, self._request_numbers),
                 )
         self.shard_dispatchers = [[] for _ in context.topology.shards]
         for dispatcher in self.dispatchers.values():
             for shard in dispatcher.region.shards:
                 self.shard_dispatchers[shard.id].append(dispatcher)
-
-    def _allocate_sequence(self) -> int:
-        self._proposed_sequence = max(self._proposed_sequence, self._state.last_sequence) + 1
-        return self._proposed_sequence
 
     def _list_names(self) -> list[str]:
         return [DEFAULT_RESOURCE, *sorted(filter(self.has_resource, self._state.resource_changes))]

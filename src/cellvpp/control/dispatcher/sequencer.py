@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from cellvpp.control.dispatcher.corrections import Corrector, resume_corrections
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.plan_starter import PlanStarter
 from cellvpp.control.dispatcher.reporting import build_report
 from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
@@ -61,14 +62,14 @@ class Sequencer:
         state: ResourceState,
         market: Market,
         combiner: TargetCombiner,
-        allocate_sequence: Callable[[], int],
+        starter: PlanStarter,
         on_report: Callable[[int], None],
     ) -> None:
         self._context = context
         self._state = state
         self._market = market
         self._combiner = combiner
-        self._allocate_sequence, self._on_report = allocate_sequence, on_report
+        self._starter, self._on_report = starter, on_report
         self.is_paused = False  # no new plan starts
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
@@ -128,7 +129,7 @@ class Sequencer:
 
     def start_next(self) -> None:
         """Start the oldest target that is still current, unless one is running."""
-        now_s = self._context.now_s
+        now_s, name = self._context.now_s, self._market.region.name
         if self._is_awaiting_offers():
             return
         plan = self._state.open_plan
@@ -139,13 +140,20 @@ class Sequencer:
         ):
             self._finish_inherited(plan)
         while self._targets and not (self._is_busy or self.is_paused):
+            if not self._starter.try_acquire_slot(name, self._schedule_start):
+                break
             self._start_dispatch(next(iter(self._targets.values())))
+        if not self._is_busy:
+            self._starter.release_slot(name)
         plan = self._state.reported_plan
         is_current = plan and plan.sequence >= self._state.first_sequence
         if plan and is_current and self.is_idle and not self.corrector:
             self.corrector = resume_corrections(
                 self._context, self._market, self._select_rows(plan)
             )
+
+    def _schedule_start(self) -> None:
+        self._context.call_later(0, self.start_next)
 
     def _review_schedule(self) -> None:
         context, retry_s = self._context, self._context.timing.retry_s
@@ -222,7 +230,7 @@ class Sequencer:
         )
         self._market.offers.hold_spare_energy(context.now_s, target.expiry_s)
         return replace(
-            self._market.create_plan(self._allocate_sequence(), request),
+            self._market.create_plan(self._starter.allocate_sequence(), request),
             logged_at=context.create_log_time(),
             duration_s=target.expiry_s - context.now_s,
             origin=None if origin == PlanOrigin(request) else origin,
@@ -285,6 +293,7 @@ class Sequencer:
             self._targets.pop(report.request_id).respond(report)
             self._on_report(report.sequence)
             self._is_busy = False
+            self._starter.release_slot(plan.resource)
             self.start_next()
 
         if self.execution:

@@ -38,7 +38,9 @@ from cellvpp.protocol.entries import (
 )
 from cellvpp.protocol.resources import MAX_RESOURCE_COUNT
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.views import Report
 
+_RECENT_REPORT_COUNT: Final = 10 * MAX_RESOURCE_COUNT  # which may still get their final values
 _ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
 
@@ -55,6 +57,7 @@ class DispatcherState:
         self.last_sequence = 0
         self.last_epoch = 0
         self.resources = {DEFAULT_RESOURCE: ResourceState()}  # by name; also deleted ones
+        self._recent_resources: dict[int, str] = {}  # by sequence; it only shortens searches
         self.resource_changes: dict[str, ResourceChange] = {}  # the newest of each, oldest first
         self.schedules: dict[str, Schedule] = {}  # by resource
         self.feeders: ChildEvidence | None = None
@@ -82,6 +85,7 @@ class DispatcherState:
                 self.resources[plan.resource].open_dispatch(plan)
             case Reported(report, baselines_w=baselines_w):
                 self.resources[report.resource].close_dispatch(report)
+                self._remember_resource(report)
                 self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
             case ChildEvidence() as feeders:
                 self.feeders, self.baselines_w = feeders, None
@@ -105,7 +109,9 @@ class DispatcherState:
 
     def find_resource(self, sequence: int) -> ResourceState | None:
         """Return the resource that has the report `sequence`."""
-        return next((each for each in self.resources.values() if sequence in each.archive), None)
+        recent = self.resources.get(self._recent_resources.get(sequence, ""))
+        candidates = [recent] if recent else self.resources.values()
+        return next((each for each in candidates if sequence in each.archive), None)
 
     def create_snapshot(self) -> list[bytes]:
         resources = {name: each.create_snapshot() for name, each in self.resources.items()}
@@ -149,7 +155,7 @@ class DispatcherState:
             *(header.client_segment_count, len(parts) - 1, header.last_post),
             *(header.previous_client_sequence, header.unmetered_sequences),
         )
-        self.resources, start = {}, 1
+        self.resources, self._recent_resources, start = {}, {}, 1
         for name, resource in (header.resources or {DEFAULT_RESOURCE: only}).items():
             self.resources[name], stop = ResourceState(), start + resource.part_count
             self.resources[name].restore_snapshot(resource, parts[start:stop])
@@ -171,6 +177,11 @@ class DispatcherState:
                 self.schedules[entry.resource] = entry
             case ResourceChange():
                 self._change_resource(entry)
+
+    def _remember_resource(self, report: Report) -> None:
+        if len(self._recent_resources) >= _RECENT_REPORT_COUNT:
+            del self._recent_resources[next(iter(self._recent_resources))]
+        self._recent_resources[report.sequence] = report.resource
 
     def _change_resource(self, change: ResourceChange) -> None:
         """Of more than `MAX_RESOURCE_COUNT` deleted resources, the oldest loses its reports."""

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.control.dispatcher import plan_starter
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -108,6 +109,18 @@ def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
         assert (report.shortfall_mw, report.affected_feeders) == (0, [])
         assert report.latency_ms < 2 * healthy.latency_ms
         check_targets(cluster, {"north": report})
+
+
+def test_burst_starts_in_turns_that_a_silent_shard_cannot_hold(monkeypatch):
+    monkeypatch.setattr(plan_starter, "MAX_SLOT_COUNT", 2)
+    resources = {"a": [2], "b": [3], "c": [0], "d": [1]}
+    cluster = start_cluster(resources=resources)
+    reports = post_targets(cluster, **dict.fromkeys(resources, -0.02))
+    assert reports["c"].latency_ms > 1.5 * reports["a"].latency_ms
+    hold_packets(cluster, lambda each: isinstance(each.message, Outcome) and each.message.shard)
+    reports = post_targets(cluster, **dict.fromkeys(resources, -0.03))
+    assert 250 < reports["d"].latency_ms < 300 < reports["a"].latency_ms
+    check_targets(cluster, {name: reports[name] for name in "cd"})
 
 
 def test_full_queue_and_client_sequences_apply_to_one_resource():
