@@ -29,3 +29,14 @@ best sum of correlation and delay, and allows 10 s of latency. Ours has the firs
 threshold for a constant signal, so its rule of slopes was left out.
 
 The simulator's score moved to `market/performance.py`, with its tests unchanged. It now skips NaN, and tests all shifts in one array operation.
+
+## The export service report
+
+It needs many elements over a month, where history reads one. Each node sums one block and day of its own files, and the longest sum of an element counts: copies
+converge within a repair, so no rows cross the network. On 16,384 cells with random values, one busy core took 1.5 s for a merged day, and 4.1 s for 24 hourly files,
+which need a sort to drop repeated rows. Only this was built.
+
+A row named one cause for all of its network loss, and counted a contract's limit as the network. Rows now have each sample's own cause, and two times. A sample needed
+no new column: it marks a lapse even when that withholds nothing.
+
+"Full export" is time without curtailment, not time with a limit at the contract's. Limits follow what homes ask for, so they are rarely that high.

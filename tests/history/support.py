@@ -73,6 +73,7 @@ class HistoryCluster:
                 self._callers[address] = Caller(address, self._route_packet)
                 self._roles[address] = role_type(root, self._callers[address])
         self.writers = [self._roles[node_id, "writer"] for node_id in range(3)]
+        self.readers = [self._roles[node_id, "reader"] for node_id in range(3)]
 
     def start_writers(self):
         self._tasks += [asyncio.create_task(writer.run()) for writer in self.writers]

@@ -25,6 +25,7 @@ from cellvpp.api.resource_access import check_access, find_resource
 from cellvpp.api.routes import (
     anomalies,
     dispatches,
+    export_service,
     grid,
     history,
     limits,
@@ -59,6 +60,7 @@ ENDPOINTS: Final = (
     *settlement.ENDPOINTS,
     *unresponsive.ENDPOINTS,
     *history.ENDPOINTS,
+    *export_service.ENDPOINTS,
     *anomalies.ENDPOINTS,
 )
 _ERROR_HEADERS: Final = {

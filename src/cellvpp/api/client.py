@@ -20,6 +20,7 @@ from cellvpp.api.session import ClusterSession
 from cellvpp.errors import InputError
 from cellvpp.protocol import views
 from cellvpp.protocol.anomalies import AnomalyList
+from cellvpp.protocol.export_service import ExportServiceView
 from cellvpp.protocol.history import RepairStatus
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
@@ -31,6 +32,7 @@ from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
+REPORT_TIMEOUT_S: Final = 120.0  # of an export service report, which a node ends sooner
 FINAL_POLL_COUNT: Final = 60
 FINAL_POLL_INTERVAL_S: Final = 1.0
 STREAM_START_TIMEOUT_S: Final = 0.5  # after it, the newest report may be newer than the stream
@@ -354,6 +356,33 @@ class Client:
 
     async def get_status(self) -> views.Status:
         return await self._get("/v1/status", views.Status)
+
+    async def get_export_service(
+        self,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        **query: str | int | None,
+    ) -> ExportServiceView:
+        """Rank elements by curtailment. `query` can have `by`, `feeder`, `cell` and `limit`."""
+        content = await self._fetch_export_service("", since, until, query)
+        return msgspec.json.decode(content, type=ExportServiceView)
+
+    async def get_export_service_csv(
+        self,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        **query: str | int | None,
+    ) -> bytes:
+        return await self._fetch_export_service(".csv", since, until, query)
+
+    async def _fetch_export_service(
+        self, suffix: str, since: datetime | None, until: datetime | None, query: dict[str, Any]
+    ) -> bytes:
+        """It is not hedged, because every copy would make all nodes read their files."""
+        period = _validate_input(schemas.PeriodParameters, since=since, until=until)
+        terms = {name: value for name, value in query.items() if value is not None}
+        path = f"/v1/export-service{suffix}?{urlencode(msgspec.to_builtins(period) | terms)}"
+        return await self._session.send_in_turn(path, None, 1, timeout_s=REPORT_TIMEOUT_S)
 
     async def get_history_repairs(self) -> RepairStatus:
         return await self._get("/v1/history/repairs", RepairStatus)

@@ -161,7 +161,12 @@ class ClusterSession:
         raise errors[0]
 
     async def send_in_turn(
-        self, path: str, body: memoryview | None, node_count: int, first_url: str | None = None
+        self,
+        path: str,
+        body: memoryview | None,
+        node_count: int,
+        first_url: str | None = None,
+        timeout_s: float = TRANSFER_TIMEOUT_S,
     ) -> bytes:
         """Send a large transfer to one node after another, until `node_count` have answered.
 
@@ -173,7 +178,7 @@ class ClusterSession:
         urls = sorted(self.order_urls(), key=lambda url: url == first_url)
         for url in reversed(urls):
             try:
-                async with self._open_response(url, path, body, TRANSFER_TIMEOUT_S) as response:
+                async with self._open_response(url, path, body, timeout_s) as response:
                     answers.append(await response.read())
             except ApiError as error:
                 errors.append(error)

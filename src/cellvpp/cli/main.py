@@ -20,6 +20,7 @@ _SUMMARIES_BY_GROUP: Final = {
         "status": "Print the nodes, groups and capacity of a running cluster.",
         "limit": "Set, list and lift limits on the export or import of a region.",
         "model": "Export, compare and change the model of a running cluster.",
+        "curtailment": "Rank cells by the solar energy that they lost in a period.",
         "backup": "Copy a running cluster.",
         "token": "Issue, list and revoke the API tokens of named people.",
     },

@@ -10,7 +10,7 @@ from typing import Any, ClassVar, Final, Literal
 import msgspec
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.grid.ids import Axis, GridIds
+from cellvpp.grid.ids import Axis, GridIds, IdList
 from cellvpp.protocol.history import (
     PERIOD_S,
     FailedPeriod,
@@ -121,6 +121,35 @@ class RenderView(Request, frozen=True):
     disconnected_ids: set[int]
 
 
+class SumExportService(Request, frozen=True):
+    """Asks for a node's sums of `ids`, which are sorted and in one block, in Arrow IPC format."""
+
+    process = "reader"
+    timeout_s = 30.0
+    axis: Axis
+    ids: IdList
+    since_s: int
+    until_s: int
+
+
+class RenderExportService(Request, frozen=True):
+    """Asks for a response body. It is None if no majority of any of `replica_ids` has answered."""
+
+    process = "reader"
+    result_type = bytes | None
+    timeout_s = 110.0
+    axis: Axis
+    ids: IdList
+    names: list[str]
+    since_s: int
+    until_s: int
+    format: Literal["json", "csv"]
+    limit: int  # of the elements in JSON
+    node_ids: set[int] = set()
+    replica_ids: list[set[int]] = []  # of each shard that has any of `ids`
+    disconnected_ids: set[int] = set()
+
+
 AnyRequest = (
     GetAssignment
     | ListFiles
@@ -130,6 +159,8 @@ AnyRequest = (
     | ListFailedPeriods
     | ReadRows
     | RenderView
+    | SumExportService
+    | RenderExportService
 )
 
 

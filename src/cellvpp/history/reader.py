@@ -12,7 +12,17 @@ from typing import Any, Final
 
 import polars as pl
 
-from cellvpp.history.calls import AnyRequest, Caller, CallError, ReadRows, RenderView, StoredRows
+from cellvpp.history import export_service
+from cellvpp.history.calls import (
+    AnyRequest,
+    Caller,
+    CallError,
+    ReadRows,
+    RenderExportService,
+    RenderView,
+    StoredRows,
+    SumExportService,
+)
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.rows import SCHEMA
 from cellvpp.history.spool import find_newest_sample_times_s, list_pending_periods
@@ -28,11 +38,19 @@ class HistoryReader:
         self._files, self._caller = HistoryFiles(root), caller
         self._store = HistoryStore(self._files)
         self._executor = ThreadPoolExecutor(1, "reads")
+        self._sum_executor = ThreadPoolExecutor(1, "sums")  # so that no read waits for one
 
     async def answer_request(self, request: AnyRequest) -> Any:
         match request:
             case RenderView():
                 return await self._render_view(request)
+            case RenderExportService():
+                return await self._render_export_service(request)
+            case SumExportService():
+                sums = self._sum_executor.submit(export_service.sum_part, self._store, request)
+                return (
+                    (await asyncio.wrap_future(sums)).write_ipc(None, compression="lz4").getvalue()
+                )
             case ReadRows():
                 deadline_s = time.monotonic() + _QUEUE_TIMEOUT_S
                 return await asyncio.wrap_future(
@@ -61,12 +79,33 @@ class HistoryReader:
         replies = await self._caller.call_nodes(request.node_ids, ReadRows(request.query))
         if starts_s := _list_doubtful_starts_s(replies.values()):
             replies = await self._caller.call_nodes(replies, ReadRows(request.query, starts_s))
-        if len(request.replica_ids - replies.keys()) >= max(len(request.replica_ids) / 2, 1):
+        if not _has_majority(request.replica_ids, replies):
             return None
         unreachable_ids = sorted(request.disconnected_ids | (request.node_ids - replies.keys()))
         return await asyncio.to_thread(
             render_view, request, list(replies.values()), unreachable_ids
         )
+
+    async def _render_export_service(self, request: RenderExportService) -> bytes | None:
+        """A node that fails once is not asked again, so it costs at most one timeout."""
+        node_ids, totals = request.node_ids, None
+        async with asyncio.timeout(request.timeout_s):
+            for part in export_service.list_parts(request):
+                replies = await self._caller.call_nodes(node_ids, part)
+                node_ids = set(replies)
+                if not all(_has_majority(each, node_ids) for each in request.replica_ids):
+                    return None
+                totals = await asyncio.to_thread(export_service.add_part, totals, replies.values())
+        if totals is None:
+            return None
+        unreachable_ids = sorted(request.disconnected_ids | (request.node_ids - node_ids))
+        return await asyncio.to_thread(
+            export_service.render_report, request, totals, unreachable_ids
+        )
+
+
+def _has_majority(replica_ids: set[int], answering_ids: Iterable[int]) -> bool:
+    return len(replica_ids.difference(answering_ids)) < max(len(replica_ids) / 2, 1)
 
 
 def _list_doubtful_starts_s(replies: Iterable[StoredRows]) -> list[int]:

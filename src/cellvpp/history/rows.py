@@ -38,6 +38,13 @@ SCHEMA: Final = pl.Schema(
             "backfill_net_export_wh": pl.Int32,
             "backfill_dispatched_wh": pl.Int32,
             "offline_dispatched_wh": pl.Int32,  # null for a home
+            # Parts of `curtailed_network_wh`. The rest is due to the cell's network.
+            "network_budget_wh": pl.Int32,
+            "network_voltage_wh": pl.Int32,
+            "network_contract_wh": pl.Int32,
+            # The homes' mean time in which a limit below the contract's curtailed solar power.
+            "limited_s": pl.Int32,
+            "default_s": pl.Int32,  # their mean time online without a lease
         }
     )
 )
@@ -78,7 +85,10 @@ def add_rows(table: pl.DataFrame) -> pl.DataFrame:
     is_moved = (pl.col("shard").n_unique() > 1) & (arrivals_s.count() == departures_s.count())
     overlap_s = (departures_s.sum() - arrivals_s.sum()).clip(0, MAX_SAMPLE_INTERVAL_S) * is_moved
     covered_s = (total_s - overlap_s).clip(observed_s.max().clip(upper_bound=PERIOD_S), PERIOD_S)
-    sums, causes = pl.col("^(observed_s|estimated_s|.*_wh)$"), pl.col("^.*_cause$")
+    sums, causes = (
+        pl.col("^(observed_s|estimated_s|limited_s|default_s|.*_wh)$"),
+        pl.col("^.*_cause$"),
+    )
     names = pl.col("^.*_operator_limit$")
     table = (
         table.sort("observed_s", maintain_order=True)

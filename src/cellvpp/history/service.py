@@ -12,7 +12,7 @@ from typing import Final, Literal, Protocol
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER
-from cellvpp.grid.ids import GridIds
+from cellvpp.grid.ids import ABSENT, GridIds
 from cellvpp.history.calls import (
     Assignment,
     Caller,
@@ -20,6 +20,7 @@ from cellvpp.history.calls import (
     GetRepairAge,
     ListFailedPeriods,
     Query,
+    RenderExportService,
     RenderView,
     create_reply,
 )
@@ -68,6 +69,7 @@ class HistoryService:
         )
         self._read_slots = asyncio.Semaphore(_MAX_RUNNING_READ_COUNT)
         self.open_read_count = 0
+        self.is_summing = False  # an export service report
         host.on_history = self._route_message
 
     async def run(self) -> None:
@@ -94,6 +96,26 @@ class HistoryService:
             raise CallError("too few replicas of this history have answered in time")
         return body
 
+    async def render_export_service(self, request: RenderExportService) -> bytes:
+        """Return a response body, or raise `CallError`. This fills in the request's nodes."""
+        status, (node_ids, disconnected_ids) = self._host.get_status(), self._divide_nodes()
+        replica_ids = [
+            _get_replica_ids(status, shard.cell_group)
+            for shard in self._host.get_topology().shards
+            if (getattr(shard, request.axis).find_positions(request.ids) != ABSENT).any()
+        ]
+        request = replace(
+            request, node_ids=node_ids, replica_ids=replica_ids, disconnected_ids=disconnected_ids
+        )
+        self.is_summing = True
+        try:
+            body: bytes | None = await self.caller.call_node(self.node_id, request)
+        finally:
+            self.is_summing = False
+        if body is None:
+            raise CallError("too few replicas of this history have answered in time")
+        return body
+
     async def fetch_repair_status(self) -> RepairStatus:
         groups = [group for group in self._host.get_status().groups if group.role == "cell"]
         node_ids = sorted({node_id for group in groups for node_id in group.replicas})
@@ -106,14 +128,16 @@ class HistoryService:
         )
 
     def _create_request(self, query: Query, format: Literal["json", "csv"]) -> RenderView:
-        status, node_ids = (
-            self._host.get_status(),
-            {self.node_id, *self._host.list_connected_nodes()},
-        )
+        status, (node_ids, disconnected_ids) = self._host.get_status(), self._divide_nodes()
         shard = self._host.get_topology().find_shard(query.axis, query.element_id)
         replica_ids = _get_replica_ids(status, shard.cell_group) if shard else node_ids
-        active_ids = {node.id for node in status.nodes if node.state != "drained"}
-        return RenderView(query, format, node_ids, replica_ids, active_ids - node_ids)
+        return RenderView(query, format, node_ids, replica_ids, disconnected_ids)
+
+    def _divide_nodes(self) -> tuple[set[int], set[int]]:
+        """Return the nodes that can be asked, and the active ones that cannot."""
+        node_ids = {self.node_id, *self._host.list_connected_nodes()}
+        active_ids = {node.id for node in self._host.get_status().nodes if node.state != "drained"}
+        return node_ids, active_ids - node_ids
 
     def _route_message(self, message: HistoryMessage) -> None:
         if isinstance(message, HistorySample):

@@ -8,14 +8,15 @@ import io
 import os
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 import polars as pl
 
 from cellvpp.grid.ids import Axis
 from cellvpp.history.files import HistoryFile, HistoryFiles
-from cellvpp.history.rows import SCHEMA, deduplicate_rows
+from cellvpp.history.rows import SCHEMA, convert_to_start, deduplicate_rows
+from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.history import PERIOD_S, RETENTION_S
 
 BLOCK_SIZE: Final = 16_384
@@ -53,6 +54,27 @@ class HistoryStore:
         except (OSError, pl.exceptions.PolarsError, pl.exceptions.PanicException):
             self._verify_files(directory, starts_s)
             return self._scan_rows(directory, element_id, starts_s)
+
+    def iterate_rows(self, axis: Axis, ids: Int32Array, starts_s: range) -> Iterator[pl.DataFrame]:
+        """Yield the rows of `ids`, which are sorted and in one block, in batches of elements."""
+        directory = get_directory(axis, int(ids[0]))
+        contents: dict[HistoryFile, bytes | None] = {}
+        # A merge can replace listed files before they are read.
+        while files := [
+            file
+            for file in self._files.list_files(directory)
+            if _overlaps(file, starts_s) and file not in contents
+        ]:
+            contents |= {file: self._files.read_file(file) for file in files}
+        scans = [_scan_file(content) for content in contents.values() if content]
+        since, until = (convert_to_start(pl.lit(each)) for each in (starts_s.start, starts_s.stop))
+        is_in_period = pl.col("start").is_between(since, until, "left")
+        for first in range(0, len(ids), _ELEMENTS_PER_SORT):
+            batch = ids[first : first + _ELEMENTS_PER_SORT]
+            is_in_batch = pl.col("id").is_between(int(batch[0]), int(batch[-1]))
+            tables = pl.collect_all(scan.filter(is_in_batch, is_in_period) for scan in scans)
+            rows = pl.concat([SCHEMA.to_frame(), *tables]).filter(pl.col("id").is_in(batch))
+            yield deduplicate_rows(rows) if len(scans) > 1 else rows
 
     def covers_rows(self, axis: Axis, start_s: int, table: pl.DataFrame) -> bool:
         """Return whether 0.4.0 has summed as much of the period as `table`, in each of its blocks.

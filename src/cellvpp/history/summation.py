@@ -26,6 +26,11 @@ from cellvpp.protocol.history import (
 _LIMIT_RESOLUTION_W: Final = 10  # finer limits would take a byte more per row
 _NO_MINIMUM_MPU: Final = np.iinfo(np.int32).max
 _CAUSES: Final = CAUSE_TYPE.categories.cast(CAUSE_TYPE)
+_NETWORK_CAUSES: Final = {
+    "network_budget_wh": Cause.FEEDER_BUDGET,
+    "network_voltage_wh": Cause.MEASURED_VOLTAGE,
+    "network_contract_wh": Cause.CONTRACT,
+}
 
 Tables = dict[Axis, pl.DataFrame]
 _Pair = tuple[HistorySample, Interval]
@@ -38,12 +43,14 @@ class _Sums(NamedTuple):
     backfill_ws: Float64Array  # (2, elements)
     limits_w: Float64Array  # (2, elements) the sums of the homes' means over their observed time
     withheld_j: Float64Array  # (2, causes and then operator limits, elements)
+    network_j: Float64Array  # (causes, elements) the curtailment by each of `_NETWORK_CAUSES`
+    service_s: Float64Array  # (2, elements) the homes' time under a limit, and on their default
     voltage_min_mpu: Int32Array
     voltage_max_mpu: Int32Array
     home_count: Int32Array
 
     def aggregate(self, child_start: Int32Array) -> "_Sums":
-        operations = np.add, np.add, np.add, np.add, np.minimum, np.maximum, np.add
+        operations = *6 * [np.add], np.minimum, np.maximum, np.add
         pairs: Iterator[tuple[np.ufunc, Any]] = zip(operations, self, strict=True)
         return _Sums._make(each.reduceat(values, child_start[:-1], -1) for each, values in pairs)
 
@@ -170,6 +177,7 @@ def _sum_homes(
     integrals = np.zeros((Column.VOLTAGE_MPU, home_count))
     backfill_ws = np.zeros((BACKFILLED_COUNT, home_count))
     withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
+    network_j, service_s = np.zeros((len(_NETWORK_CAUSES), home_count)), np.zeros((2, home_count))
     home_counters, arrivals = counters.select_homes(slice(first_home, first_home + home_count))
     for (sample, interval), values in zip(pairs, chain([first_part], parts), strict=True):
         if not (duration_s := interval.duration_s):
@@ -185,6 +193,7 @@ def _sum_homes(
             products[Column.IS_ESTIMATED] = duration_s * energy.is_estimated
             backfill_ws += energy.backfill_ws[:BACKFILLED_COUNT]
         integrals += products
+        _add_export_service(values, duration_s, network_j, service_s)
         homes = np.flatnonzero(values[Column.WITHHELD_W])
         withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
         for number, name in sample.limit_names.items():
@@ -203,10 +212,25 @@ def _sum_homes(
         backfill_ws,
         limits_w - limits_w % _LIMIT_RESOLUTION_W,
         withheld_j,
+        network_j,
+        service_s,
         min_mpu,
         max_mpu,
         np.ones(home_count, np.int32),
     )
+
+
+def _add_export_service(
+    values: Int32Array, duration_s: int, network_j: Float64Array, service_s: Float64Array
+) -> None:
+    """Add one sample's `values` to those two fields of `_Sums`."""
+    network_w, causes = values[Column.CURTAILED_NETWORK_W], values[Column.CAUSE]
+    homes = np.flatnonzero(network_w)
+    is_cause = np.c_[list(_NETWORK_CAUSES.values())] == causes[homes]
+    network_j[:, homes] += float(duration_s) * network_w[homes] * is_cause
+    other_w = values[Column.CURTAILED_OPERATOR_W] | values[Column.CURTAILED_LAPSE_W]
+    service_s[0] += duration_s * ((other_w != 0) | ((network_w != 0) & (causes != Cause.CONTRACT)))
+    service_s[1] += duration_s * (causes == Cause.LAPSED_LEASE)
 
 
 def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFrame:
@@ -216,6 +240,8 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         "id": ids,
         "observed_s": observed_s,
         "estimated_s": integrals[Column.IS_ESTIMATED] / sums.home_count,
+        **dict(zip(("limited_s", "default_s"), sums.service_s / sums.home_count, strict=True)),
+        **dict(zip(_NETWORK_CAUSES, sums.network_j / 3600, strict=True)),
         "voltage_min_mpu": sums.voltage_min_mpu,
         "voltage_max_mpu": sums.voltage_max_mpu,
         "backfill_net_export_wh": sums.backfill_ws[CounterColumn.NET_EXPORT_WS] / 3600,

@@ -45,7 +45,7 @@ class Column(IntEnum):
     VOLTAGE_MPU = 10  # 0 without a reading
     WITHHELD_EV_W = 11  # charging power, by the import limit
     WITHHELD_W = 12  # by the limit that binds; positive for the export limit
-    CAUSE = 13  # of that limit: a `Cause`, or the negated key in `limit_names`
+    CAUSE = 13  # of that limit: a `Cause`, or the negated key in `limit_names`. Set in any lapse
 
 
 class CounterColumn(IntEnum):

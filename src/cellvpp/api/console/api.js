@@ -50,6 +50,11 @@ export class ClusterApi {
     return this.get(path, SHARD_READ_TIMING);
   }
 
+  /** Like `get`, for a report that every node sums from its files. A hedge would only slow it. */
+  getReport(path) {
+    return this.get(path, { hedgeDelayMs: DOWNLOAD_TIMEOUT_MS, timeoutMs: DOWNLOAD_TIMEOUT_MS });
+  }
+
   /** Return the JSON at `path` from its head, bypassing the cache. */
   getFresh(path) {
     return this.#sendHedged(path, {}, this.#urls);

@@ -8,6 +8,7 @@ import { createSettlementView } from "./desk/settlement.js";
 import { createDeskView } from "./desk/view.js";
 import { createCard, createHeading, createNote } from "./elements.js";
 import { createCellView } from "./network/cell.js";
+import { createExportServiceView } from "./network/export_service.js";
 import { createFeederView } from "./network/feeder.js";
 import { createHomeView } from "./network/home.js";
 import { createLimitsView } from "./network/limits.js";
@@ -20,6 +21,7 @@ const VIEWS = {
   "/dispatches": createDispatchesView,
   "/settlement": createSettlementView,
   "/network": createNetworkView,
+  "/export-service": createExportServiceView,
   "/limits": createLimitsView,
   "/operations": createOperatorLogView,
   "/cluster": createClusterView,

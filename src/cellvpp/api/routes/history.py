@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable
+from datetime import datetime
 from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
@@ -45,17 +46,16 @@ class HistoryParameters(IdParameters, frozen=True):
     )
     until: Annotated[Timestamp | None, msgspec.Meta(description="Exclusive. Default: now")] = None
 
-    def list_period_starts_s(self) -> range:
-        """Return the finished periods that overlap the requested time."""
-        until_s = min(
-            self.until.timestamp() if self.until else math.inf, time.time() // PERIOD_S * PERIOD_S
-        )
-        since_s = self.since.timestamp() if self.since else until_s - _DEFAULT_SPAN_S
-        if self.since and self.until and self.since > self.until:
-            raise InputError("`since` must not be after `until`")
-        if until_s - since_s > RETENTION_S:
-            raise InputError(f"`since` must be at most {RETENTION_S // 86_400} days before `until`")
-        return range(int(max(since_s, 0) // PERIOD_S) * PERIOD_S, math.ceil(until_s), PERIOD_S)
+
+def list_period_starts_s(since: datetime | None, until: datetime | None) -> range:
+    """Return the finished periods that overlap the requested time."""
+    until_s = min(until.timestamp() if until else math.inf, time.time() // PERIOD_S * PERIOD_S)
+    since_s = since.timestamp() if since else until_s - _DEFAULT_SPAN_S
+    if since and until and since > until:
+        raise InputError("`since` must not be after `until`")
+    if until_s - since_s > RETENTION_S:
+        raise InputError(f"`since` must be at most {RETENTION_S // 86_400} days before `until`")
+    return range(int(max(since_s, 0) // PERIOD_S) * PERIOD_S, math.ceil(until_s), PERIOD_S)
 
 
 class FileParameters(Input, frozen=True):
@@ -64,7 +64,7 @@ class FileParameters(Input, frozen=True):
     name: str
 
 
-class _ViewResponse(StreamingResponse):
+class ViewResponse(StreamingResponse):
     """Counts as an open read until it is sent, which bounds the memory held for slow clients."""
 
     def __init__(self, history: HistoryService, body: bytes, media_type: str) -> None:
@@ -84,7 +84,7 @@ class _ViewResponse(StreamingResponse):
 async def list_history_files(call: Call[Input, None]) -> Response:
     """Return the paths of this node's history files. A path has the same content on every node."""
     history = call.services.history
-    paths = await _await_call(history.caller.call_node(history.node_id, ListFiles()))
+    paths = await await_call(history.caller.call_node(history.node_id, ListFiles()))
     return create_json_response(HistoryFileList(history.node_id, paths))
 
 
@@ -93,9 +93,7 @@ async def get_history_file(call: Call[FileParameters, None]) -> Response:
     history, path = call.services.history, "/".join(msgspec.structs.astuple(call.parameters))
 
     async def fetch_chunk(offset: int) -> bytes:
-        chunk = await _await_call(
-            history.caller.call_node(history.node_id, ReadChunk(path, offset))
-        )
+        chunk = await await_call(history.caller.call_node(history.node_id, ReadChunk(path, offset)))
         if chunk is None:
             raise ApiError("not_found", f"this node has no intact history file {path!r}")
         return bytes(chunk)
@@ -116,7 +114,7 @@ async def get_history_repairs(call: Call[Input, None]) -> Response:
     return create_json_response(await call.services.history.fetch_repair_status())
 
 
-async def _await_call(result: Awaitable[ResultT]) -> ResultT:
+async def await_call(result: Awaitable[ResultT]) -> ResultT:
     try:
         return await result
     except CallError as error:
@@ -127,7 +125,7 @@ async def _fetch_body(
     call: Call[HistoryParameters, None], axis: Axis, body_format: Literal["json", "csv"]
 ) -> bytes:
     history, element_id = call.services.history, call.parameters.id
-    starts_s = call.parameters.list_period_starts_s()
+    starts_s = list_period_starts_s(call.parameters.since, call.parameters.until)
     if element_id >= getattr(call.services.backend.get_topology().index.next_ids, axis):
         raise ApiError("not_found", f"there has been no {axis[:-1]} {element_id}")
     if history.open_read_count >= MAX_OPEN_READ_COUNT:
@@ -136,20 +134,20 @@ async def _fetch_body(
     until, until_s = call.parameters.until, max(starts_s.start, starts_s.stop)
     is_clipped = until is None or until.timestamp() > until_s
     query = Query(axis, element_id, starts_s.start, until_s, is_clipped)
-    return await _await_call(history.render_view(query, body_format))
+    return await await_call(history.render_view(query, body_format))
 
 
 def _create_endpoints(axis: Axis) -> list[Endpoint]:
     async def get_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the limits, their causes, the voltage and the energy of each 5-minute period."""
         body = await _fetch_body(call, axis, "json")
-        return _ViewResponse(call.services.history, body, JSON_MEDIA_TYPE)
+        return ViewResponse(call.services.history, body, JSON_MEDIA_TYPE)
 
     async def export_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the 5-minute periods as CSV."""
         body = await _fetch_body(call, axis, "csv")
         disposition = f'attachment; filename="{axis[:-1]}-{call.parameters.id}.csv"'
-        response = _ViewResponse(call.services.history, body, "text/csv")
+        response = ViewResponse(call.services.history, body, "text/csv")
         response.headers["content-disposition"] = disposition
         return response
 

@@ -327,3 +327,22 @@ def test_reading_from_before_a_smaller_target_still_counts_as_dispatched(tmp_pat
 def test_energy_follows_targets_that_change_between_samples(tmp_path):
     dispatched_wh, true_wh = compare_alternating_targets(tmp_path, 4)
     assert dispatched_wh == pytest.approx(true_wh, rel=0.01)
+
+
+def test_export_service_has_the_true_loss_and_the_times_under_a_limit_and_on_a_default(tmp_path):
+    """The homes stay online for a minute in which their cells have no grant."""
+    limit = create_limit(at_s=50, duration_s=60)
+    run = RecordedRun(tmp_path, limit, CutCells(at_s=140, duration_s=120, cells=3, link="feeder"))
+    true_s = np.zeros(2)
+
+    def add_true_times():
+        [shard] = run.cluster.fleet.machine.simulations.values()
+        powers, is_leased = shard.homes.equipment.powers, shard.homes.leases.state.is_leased
+        true_s[:] += np.mean([powers.preferred_w[SOLAR] > powers.actual_w[SOLAR], ~is_leased], 1)
+
+    for at_s in range(20, 320):
+        run.cluster.loop.call_later(at_s + 0.5, add_true_times)
+    *_, feeder = run.finish_period()
+
+    assert feeder["limited_s"] == pytest.approx(true_s[0], abs=10) and true_s[0] > 30
+    assert feeder["default_s"] == pytest.approx(true_s[1], abs=10) and true_s[1] > 30

@@ -19,20 +19,12 @@ import {
   formatMwh,
   formatPercent,
 } from "../format.js";
+import { createPeriodPicker } from "../period_picker.js";
 import { Query } from "../query.js";
 import { createSortableColumn, createTable } from "../table.js";
 import { RESOURCE } from "./resource.js";
 
 const REFRESH_INTERVAL_MS = 30_000;
-const HOUR_MS = 3_600_000;
-const PERIOD_HOURS = { hour: 1, day: 24, week: 7 * 24, month: 30 * 24 };
-const PERIOD_LABELS = {
-  hour: "Last hour",
-  day: "Last 24 hours",
-  week: "Last 7 days",
-  month: "Last 30 days",
-  custom: "From and until",
-};
 const WARNING_SCORE = 0.75;
 const STATUS_SEVERITIES = { final: "good", partial: "warning", missing: "bad", pending: "" };
 
@@ -136,14 +128,7 @@ export function createSettlementView({ store: { api }, parameters }) {
   const reload = () => query.reload();
   const initialName = parameters.get("resource") ?? RESOURCE;
   const resource = createSelect("Resource", { [initialName]: initialName }, reload);
-  const period = createSelect("Period", PERIOD_LABELS, () => {
-    customPeriod.hidden = period.value !== "custom";
-    reload();
-  });
-  const [since, until] = ["From", "Until"].map((ariaLabel) =>
-    createElement("input", { type: "datetime-local", ariaLabel, onchange: reload }),
-  );
-  const customPeriod = createElement("span", { hidden: true }, since, " until ", until);
+  const period = createPeriodPicker("hour", reload);
   const tiles = createTiles({
     "Performance score": ({ total }) => describeScore(total),
     "Intervals on target": ({ total }) => describeIntervals(total),
@@ -152,14 +137,6 @@ export function createSettlementView({ store: { api }, parameters }) {
   });
   const chart = createChart({ series: SERIES, unit: "MW", formatX: formatTick });
   const table = createTable(COLUMNS, "This period has not started.");
-
-  function getPeriod() {
-    if (period.value !== "custom") {
-      return { since: new Date(Date.now() - PERIOD_HOURS[period.value] * HOUR_MS).toISOString() };
-    }
-    const entries = Object.entries({ since, until }).filter(([, input]) => input.value);
-    return entries.map(([key, { value }]) => [key, new Date(value).toISOString()]);
-  }
 
   function getPath(suffix, times) {
     const name = encodeURIComponent(resource.value);
@@ -176,7 +153,7 @@ export function createSettlementView({ store: { api }, parameters }) {
 
   async function load() {
     await listResources();
-    let page = await api.getFresh(getPath("", getPeriod()));
+    let page = await api.getFresh(getPath("", period.getPeriod()));
     const [{ total }, rows] = [page, page.intervals];
     const until = new Date(Date.parse(total.start) + 1000 * total.duration_s).toISOString();
     while (page.next_since) {
@@ -199,9 +176,9 @@ export function createSettlementView({ store: { api }, parameters }) {
     table.element,
   );
   const download = createDownloadButton(api, "Export as CSV", "intervals.csv", () =>
-    getPath(".csv", getPeriod()),
+    getPath(".csv", period.getPeriod()),
   );
   const heading = createHeading("Settlement", "every 5 minutes, in this browser's time zone");
-  const toolbar = createToolbar(resource, period, customPeriod, download);
+  const toolbar = createToolbar(resource, ...period.elements, download);
   return { elements: [createCard("", heading, toolbar, query.element)], queries: [query] };
 }

@@ -2,6 +2,7 @@
 
 import {
   createCard,
+  createElement,
   createHeading,
   createLink,
   createNote,
@@ -70,7 +71,8 @@ export function createRankingCard(api) {
   };
   const getSelection = () => [collection.value, criterion.value];
   const query = createRankingQuery(api, getSelection, columns, "None.");
-  const toolbar = createToolbar(collection, criterion);
+  const periodLink = createElement("a", { href: "#/export-service" }, "Curtailment over a period");
+  const toolbar = createToolbar(collection, criterion, periodLink);
   const element = createCard(
     "compact",
     createHeading("Ranking", `read every ${SHARD_READ_INTERVAL_MS / 1000} s`),

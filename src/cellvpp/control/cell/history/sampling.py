@@ -182,9 +182,13 @@ def _sample_home(
         values[Column.CURTAILED_DISPATCH_W.value, index] = max(
             baseline_w[SOLAR] - actual_w[SOLAR], 0
         )
+    if is_lapsed:
+        values[Column.CAUSE.value, index] = Cause.LAPSED_LEASE.value
+    elif withheld_w:
+        values[Column.CAUSE.value, index] = limits.causes[
+            EXPORT if withheld_w > 0 else IMPORT, index
+        ]
     if withheld_w:
-        cause = limits.causes[EXPORT if withheld_w > 0 else IMPORT, index]
-        values[Column.CAUSE.value, index] = Cause.LAPSED_LEASE.value if is_lapsed else cause
         values[Column.WITHHELD_W.value, index] = withheld_w
         charging_w = min(baseline_w[EV_CHARGER], actual_w[EV_CHARGER])
         values[Column.WITHHELD_EV_W.value, index] = max(charging_w - preferred_w[EV_CHARGER], 0)
