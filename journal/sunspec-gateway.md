@@ -37,3 +37,7 @@ load only as far as the meter has moved with the inverters.
 
 On 40 other seeds of 50 minutes, a working meter is trusted for 100% of the time, or at least 96.7% if it lags by 1 s and the battery is slow. After a fault, the last
 second above the limit plus 300 W came within 6 s for a reversed meter, and within 68 s for a stuck one.
+
+**Reports missed idle batteries.** With the gateway killed at night, four homes changed by -12 kW, and the range was -6 to 2 kW: heads assumed that a lapsed battery keeps
+self-consumption. The capability bit `GATEWAY_DEPENDENCE` now widens such a home's lapse range to any power from 0 to the solar power inside its default. The expected value
+stays, because a gateway that is only cut off sends the same messages. Reverting to the battery's own mode would remove the difference, but no point says what that mode is.

@@ -82,6 +82,7 @@ def create_register(homes, version, settle_s=SETTLE_S, shard=0):
         battery_wh=list_values("battery", "capacity_wh"),
         ev_charger_w=zeros,
         solar_w=list_values("solar", "rating_w"),
+        feeder_ids=np.int32([7]),
         nominal_voltage_v=np.float32([230]),
     )
 

@@ -55,7 +55,7 @@ def run_command(
     nodes: Annotated[int | None, typer.Option(min=3, max=1000, help="The node count.")] = None,
     port: PortOption = None,
     external_homes: Annotated[
-        int, typer.Option(min=0, help="Leave this many solar homes to `cellvpp gateway`.")
+        int, typer.Option(min=0, help="Leave this many polled homes to `cellvpp gateway`.")
     ] = 0,
     sunspec_homes: Annotated[
         int, typer.Option(min=0, help="Serve this many battery homes over SunSpec Modbus.")
@@ -125,7 +125,7 @@ def _check_external_homes(
     if directory.cluster_file.exists():
         ids = {gateway.id for gateway in directory.load_config().gateways if gateway.is_external}
         homes = list_external_homes(directory, ids)
-        stored_count = sum((home.battery_w > 0) == has_batteries for home in homes)
+        stored_count = sum(home.is_polled != has_batteries for home in homes)
         if stored_count != home_count:
             raise InputError(
                 f"data directory {directory.path} holds a cluster with {stored_count} external "

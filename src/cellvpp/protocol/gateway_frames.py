@@ -42,6 +42,8 @@ ENERGISATION_CONTROL: Final = 8  # follows `Envelopes.is_energised`; also valid 
 BLOCK_CONTROL: Final = 16  # a polled home that follows `Envelopes.block_*`
 AVAILABILITY_READING: Final = 32  # its `preferred_w` is measured, even while a limit binds
 PULSE_CONTROL: Final = 64  # a direct home that follows `Setpoints.pulse_w`
+# Without its gateway, its battery idles and its default counts no load. Also valid while offline.
+GATEWAY_DEPENDENCE: Final = 128
 
 # The names of a polled home's terms for two blocks, of which the second starts no earlier than the
 # first ends. The times count from the frame's token, and can be negative. Terms also end with the

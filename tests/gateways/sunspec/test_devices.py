@@ -17,7 +17,13 @@ from cellvpp.gateways.sunspec.simulated_home import RegisterMap
 from cellvpp.gateways.sunspec.store import HomeStore
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol import home_faults
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE, VOLT_VAR_DISABLED
+from cellvpp.protocol.gateway_frames import (
+    GATEWAY_DEPENDENCE,
+    LAPSED,
+    LEASED,
+    OFFLINE,
+    VOLT_VAR_DISABLED,
+)
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from checks.harness.processes import run_async, wait_until
@@ -132,11 +138,24 @@ async def test_inverter_that_ignores_its_limit_settles_nothing_and_loses_its_lea
     assert telemetry.faults[0] == home_faults.REFUSED_CONTROL
 
 
+@pytest.mark.parametrize("scale_factor", [-3, 1])
+@run_async
+async def test_scale_factor_that_cannot_express_the_rating_is_refused(
+    tmp_path, caplog, scale_factor
+):
+    async with run_gateway(tmp_path, home := FaultyHome(battery_w=0)) as gateway:
+        await gateway.settle_lease(export_w=6000)
+        home.by_kind["solar"].registers[704, "WMaxLimPct_SF"] = scale_factor
+        telemetry = await gateway.wait_for_telemetry(lambda each: each.status[0] == LAPSED)
+    assert telemetry.default_export_w[0] == 5000
+    assert "cannot express its rating of 5000 W" in list_warnings(caplog)["home"]
+
+
 @run_async
 async def test_replaced_inverter_is_tested_again(tmp_path, caplog):
     async with run_gateway(tmp_path, home := FaultyHome(battery_w=0)) as gateway:
         await gateway.settle_lease(export_w=6000)
-        assert gateway.get_telemetry().capabilities[0] == VOLT_VAR_DISABLED
+        assert gateway.get_telemetry().capabilities[0] == VOLT_VAR_DISABLED | GATEWAY_DEPENDENCE
         solar = home.by_kind["solar"]
         solar.registers[1, "SN"], solar.revert_function = "another", lambda: None
         solar.registers[702, "CtrlModes"] = None
@@ -144,7 +163,7 @@ async def test_replaced_inverter_is_tested_again(tmp_path, caplog):
         await home.cycle_power()
 
         telemetry = await gateway.wait_for_telemetry(lambda each: each.status[0] == LAPSED)
-    assert (telemetry.default_export_w[0], telemetry.capabilities[0]) == (5000, 0)
+    assert (telemetry.default_export_w[0], telemetry.capabilities[0]) == (5000, GATEWAY_DEPENDENCE)
     assert "failed the reversion test" in list_warnings(caplog)["home"]
 
 
@@ -242,6 +261,7 @@ def test_span_decodes_what_pysunspec2_encodes(model_id, values, expected_w):
         ("a,meter,localhost,502,", "positive_direction must be export or import"),
         ("a,solar,localhost,1,\nb,battery,localhost,1,", "line 3: line 2 has the same host"),
         ("a,solar,localhost,1,\na,solar,localhost,2,", "already has a device of kind solar"),
+        ("a,solar,a..b,502,", "host must be an IP address or a host name"),
         ("a,solar,,502,", "no value for host"),
     ],
 )

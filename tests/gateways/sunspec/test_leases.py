@@ -305,6 +305,7 @@ async def test_change_series_and_counter_hold_the_energy_of_a_dispatch(tmp_path)
         end = await gateway.wait_for_telemetry(lambda each: each.change_series[-1][0] > end_s + 0.5)
 
         points = [point for point in end.change_series if point.time_s > start.token.time_s]
+        assert end.feeder_series == [(7, end.change_series)]
         assert true_ws > 7000 and {point.home_count for point in points} == {1}
         assert sum(point.change_ws for point in points) == pytest.approx(true_ws, rel=0.05)
         counted_ws = (int(end.change_ws[0]) - int(start.change_ws[0])) % 2**31

@@ -57,6 +57,7 @@ from cellvpp.protocol.gateway_frames import (
     BLOCK_CONTROL,
     BLOCK_FIELDS,
     ENERGISATION_CONTROL,
+    GATEWAY_DEPENDENCE,
     LEASED,
     MAX_CHANGE_POINT_COUNT,
     OFFLINE,
@@ -96,6 +97,7 @@ _CAPABILITIES: Final = (
     | BLOCK_CONTROL
     | AVAILABILITY_READING
     | PULSE_CONTROL
+    | GATEWAY_DEPENDENCE
 )
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch

@@ -57,6 +57,10 @@ def read_device_table(path: Path) -> dict[str, dict[str, DeviceRow]]:
 def _find_invalid_value(row: DeviceRow) -> str:
     if row.kind not in KINDS:
         return f"kind must be one of {', '.join(KINDS)}, not {row.kind!r}"
+    try:
+        row.host.encode("idna")
+    except UnicodeError:
+        return f"host must be an IP address or a host name, not {row.host!r}"
     for name, (minimum, maximum) in _RANGES.items():
         value = getattr(row, name)
         if value is not None and not (minimum <= value <= maximum and value % 1 == 0):

@@ -1,4 +1,4 @@
-"""A home's energy counters, and the change series of a shard's homes."""
+"""A home's energy counters, and the change series of many homes."""
 
 import math
 import secrets
@@ -52,7 +52,7 @@ class EnergyCounters:
     def __init__(self) -> None:
         self.net_export_ws = self.change_ws = 0.0
         self.epoch = secrets.randbits(30)
-        self.series: ChangeSeries | None = None  # of its shard
+        self.series: list[ChangeSeries] = []  # of its shard and of its feeder
         self._previous: tuple[float, float, float] | None = None
 
     def add_reading(self, time_s: float, net_export_w: float, change_w: float) -> None:
@@ -62,8 +62,8 @@ class EnergyCounters:
             mean_change_w = (change_w + previous_change_w) / 2
             self.change_ws += mean_change_w * (time_s - previous_s)
             self.net_export_ws += (net_export_w + previous_export_w) / 2 * (time_s - previous_s)
-            if self.series:
-                self.series.add_power(previous_s, time_s, mean_change_w)
+            for series in self.series:
+                series.add_power(previous_s, time_s, mean_change_w)
         if math.isnan(self.net_export_ws) != math.isnan(net_export_w):
             self.net_export_ws, self.epoch = 0 * net_export_w, self.epoch + 1
         self._previous = time_s, net_export_w, change_w

@@ -106,11 +106,11 @@ class Equipment:
                 logged_reason, reason = "", await device.wait_for_failure()
                 if read_monotonic_s() > started_s + REFUSAL_RETRY_S:
                     failure_count, delay_s = 0, RETRY_DELAYS_S[0]
-            except DeviceError as error:
-                reason = str(error)
             except UnsupportedDeviceError as error:
                 device.refusal = reason = str(error)
                 event, delay_s = "device unsupported", REFUSAL_RETRY_S
+            except DeviceError as error:
+                reason = str(error)
             if not logged_reason or (device.refusal == reason != logged_reason):
                 _logger.warning(event, extra=fields | {"reason": reason})
                 logged_reason = reason

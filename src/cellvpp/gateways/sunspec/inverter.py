@@ -20,6 +20,7 @@ from cellvpp.runtime.clock import read_monotonic_s
 
 SETTINGS_INTERVAL_S: Final = 30.0  # between reads of the ratings and the volt-var mode
 TEST_TIMER_S: Final = 2
+_MIN_STEP_COUNT: Final = 20
 _CONTROLS: Final = load_points(704)
 _ENABLED: Final = _CONTROLS["WSetEna"].symbols["ENABLED"]
 _WATTS_MODE: Final = _CONTROLS["WSetMod"].symbols["WATTS"]
@@ -45,6 +46,9 @@ class _Function:
         self.enable, self.reversion_enable = f"{name}Ena", f"{name}EnaRvrt"
         self.reversion, self.scale = f"{name}Rvrt", f"{name}_SF"
         self.timer, self.remaining = f"{name}RvrtTms", f"{name}RvrtRem"
+        self.max_value = (
+            1 << 16 * _CONTROLS[name].size - _CONTROLS[name].type.startswith("int")
+        ) - 1
         self.fixed_values = fixed_values | {self.enable: _ENABLED, self.reversion_enable: _ENABLED}
         self.needed_names = [*self.fixed_values, name, self.reversion, self.timer]
         self.needed_names += [self.remaining, self.scale]
@@ -58,6 +62,10 @@ _FUNCTIONS: Final = {
     "battery": _Function("WSet", {"WSetMod": _WATTS_MODE}),
     "solar": _Function("WMaxLimPct", {}),
 }
+
+
+class ScaleError(DeviceError, UnsupportedDeviceError):
+    """It ends a running session, and refuses a new one."""
 
 
 class Command(NamedTuple):
@@ -165,8 +173,11 @@ class Inverter(Device):
         self._controls = controls = await self._read_span(function.read_span)
         unit_w = self._base_w / 100 if self.row.kind == "solar" else 1
         self._step_w = compute_scale(controls[function.scale]) * unit_w
-        if not self._step_w > 0:
-            raise DeviceError(f"704.{function.scale} or 702.WMax is no longer valid")
+        if not _MIN_STEP_COUNT * self._step_w <= self._base_w < function.max_value * self._step_w:
+            raise ScaleError(
+                f"704.{function.scale} = {controls[function.scale]} cannot express its rating of "
+                f"{self._base_w:g} W in {_MIN_STEP_COUNT} steps or more"
+            )
         is_enabled = all(controls[name] == value for name, value in function.fixed_values.items())
         value, reversion = controls[function.name], controls[function.reversion]
         self.shown_w = value * self._step_w if is_enabled else math.inf

@@ -12,9 +12,9 @@ from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, Token
 from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, Float64Array, Int32Array
 from cellvpp.protocol.gateway_frames import (
     COUNTER_MODULUS,
+    GATEWAY_DEPENDENCE,
     OFFLINE,
     VOLT_VAR_DISABLED,
-    ChangePoint,
     MeterReading,
     Telemetry,
 )
@@ -34,11 +34,10 @@ class _Powers(NamedTuple):
 def build_telemetry(
     register: RegisterOrder,
     homes: Sequence[Home],
-    ids: tuple[Token, LeaseId, LeaseId],
-    change_series: list[ChangePoint],
+    token: Token,
+    lease_id: LeaseId,
+    setpoints_id: LeaseId,
 ) -> Telemetry:
-    """`ids` are the token, and the highest ids of envelopes and of setpoints."""
-    token, lease_id, setpoints_id = ids
     status = np.array([home.get_status() for home in homes], np.uint8)
     has_sample = np.array([home.sample is not None for home in homes])
     rows = [
@@ -98,7 +97,6 @@ def build_telemetry(
         change_ws=_encode_counter(change_ws),
         curtailed_dispatch_ws=_encode_counter(0 * change_ws),
         counter_epoch=np.array([home.counters.epoch for home in homes], np.int32),
-        change_series=change_series,
         capabilities=np.array([_compute_capabilities(home) for home in homes], np.uint8),
         is_solar_hidden=np.array([home.is_solar_limited() for home in homes], np.uint8),
         faults=np.array([home.compute_faults() for home in homes], np.uint8),
@@ -162,7 +160,7 @@ def _compute_capabilities(home: Home) -> int:
         kind in inverters and inverters[kind].is_volt_var_disabled
         for kind in home.record.listing.ratings_w.keys() - {"ev_charger"}
     )
-    return VOLT_VAR_DISABLED * has_no_curve
+    return VOLT_VAR_DISABLED * has_no_curve | GATEWAY_DEPENDENCE * bool(inverters)
 
 
 def _encode_counter(energy_ws: Float64Array) -> Int32Array:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.gateways.registers import RegisterOrder, encode_values, list_home_names
 from cellvpp.gateways.sunspec.energy import ChangeSeries
@@ -37,6 +38,9 @@ class ShardRegister(RegisterOrder):
         super().__init__(frame)
         self.is_active = False  # a head has polled it, so its homes exist
         self.listings: dict[int, Listing] = {}  # by home id, in order
+        self.feeder_ids: list[int | None] = [None] * len(frame.home_ids)  # of each home
+        if frame.feeder_ids is not None:
+            self.feeder_ids = frame.feeder_ids[self.home_cell].tolist()
         ratings_w = {
             "battery": frame.battery_w.tolist(),
             "ev_charger": frame.ev_charger_w.tolist(),
@@ -83,7 +87,9 @@ class Uplink(BaseUplink[ShardRegister]):
     def __init__(self, homes: Homes, boot_id: int) -> None:
         super().__init__(boot_id)
         self._homes = homes
-        self._series: dict[int, ChangeSeries] = {}  # by shard
+        self._series: dict[
+            int, dict[int | None, ChangeSeries]
+        ] = {}  # by shard, then feeder or None
         self._acknowledgements: dict[tuple[int, LeaseId], _PendingAcknowledgement] = {}
         self._newest_version, self._newest_version_s = 0, math.inf  # and its first poll
 
@@ -123,10 +129,13 @@ class Uplink(BaseUplink[ShardRegister]):
         homes = [self._homes.by_id[home_id] for home_id in register.listings]
         if not register.is_active:
             timing, register.is_active = self._homes.timing, True
-            series = ChangeSeries(now_s, timing.read_interval_s + timing.max_write_delay_s)
-            series = self._series.setdefault(register.frame.shard, series)
-            for home in homes:
-                home.counters.series = series
+            delay_s = timing.read_interval_s + timing.max_write_delay_s
+            series = self._series.setdefault(register.frame.shard, {})
+            for home, feeder_id in zip(homes, register.feeder_ids, strict=True):
+                home.counters.series = [
+                    series.setdefault(key, ChangeSeries(now_s, delay_s))
+                    for key in {None, feeder_id}
+                ]
         return homes
 
     def _accept_envelopes(self, frame: Envelopes, register: ShardRegister, is_newest: bool) -> None:
@@ -175,8 +184,13 @@ class Uplink(BaseUplink[ShardRegister]):
     ) -> Telemetry:
         homes = self._list_homes(register, token.time_s)
         self._homes.store.save_records()
-        points = self._series[register.frame.shard].list_points(token.time_s)
-        return build_telemetry(register, homes, (token, lease_id, setpoints_id), points)
+        series = self._series[register.frame.shard]
+        feeder_ids = sorted({each for each in register.feeder_ids if each is not None})
+        return replace(
+            build_telemetry(register, homes, token, lease_id, setpoints_id),
+            change_series=series[None].list_points(token.time_s),
+            feeder_series=[(each, series[each].list_points(token.time_s)) for each in feeder_ids],
+        )
 
     def _build_reading(
         self, register: ShardRegister, sequence: int | None, now_s: float

@@ -165,6 +165,9 @@ class HomeEstimator:
         # A load moves the baseline of a lapsed home, but not the export that its default limits.
         is_limited = (holders.lapse_change_w < 0) & (holders.common_weather < 1)
         is_limited &= holders.is_common & holders.may_have_rebooted
+        is_limited |= (
+            record.find_gateway_dependents(np.flatnonzero(is_listed)) & holders.may_have_rebooted
+        )
         load_w = record.evidence.readings.load_w[is_listed] * is_limited
         sums_w = np.bincount(holders.rows, load_w, len(estimate.common_w))
         estimate.common_w[:] += _COMMON_LOAD_ERROR * sums_w[:, None]
@@ -262,6 +265,9 @@ class HomeEstimator:
         is_awaiting &= ~(record.series.is_failing[homes] | is_deferred)
         return_s[is_deferred] = record.returns.due_s[homes[is_deferred]]
         leased_w, default_w = record.weather.estimate_powers_w(evidence, homes, cells)
+        # These may all have lost their gateway, which ends their leases at once.
+        is_dependent = record.find_gateway_dependents(homes) & ~is_reachable[homes]
+        is_dependent &= (status == OFFLINE) | is_offering
         holders = Holders(
             rows=cells,
             setpoint_w=commands.held_w[homes] * weights,
@@ -279,9 +285,9 @@ class HomeEstimator:
             latest_expiry_s=leases.latest_expiry_s[homes],
             return_s=np.where(is_lapsed | is_reachable[homes], return_s, np.inf),
             # The rule of succession: the chance of weather that none of its neighbours has.
-            common_weather=1 / (1 + online_counts[cells]),
+            common_weather=np.where(is_dependent, 1, 1 / (1 + online_counts[cells])),
             is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
-            may_have_rebooted=status == OFFLINE,
+            may_have_rebooted=(status == OFFLINE) | is_dependent,
             is_awaiting_lease=is_awaiting,
         )
         return holders, np.where(record.has_reading[homes], default_w, np.nan)

@@ -16,14 +16,19 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.flexibility import HomeLimits
+from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import (
     EXPORT,
+    IMPORT,
+    SOLAR,
     UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
+    Int64Array,
+    UInt8Array,
 )
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+from cellvpp.protocol.gateway_frames import GATEWAY_DEPENDENCE, LAPSED, LEASED, OFFLINE
 
 _USUAL_CHURN: Final = 2e-4  # of the homes per round, until learnt: 3% offline, for 10 minutes each
 _CHURN_WEIGHT: Final = 0.05  # of the newest round in the usual churn
@@ -108,6 +113,7 @@ class EvidenceRecord:
         times = arrays.RoundTimes(*map(float, (now_s, *durations_s)))
         arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
         arrays.store_leases(state, times, self.evidence)
+        self._cover_gateway_loss(status)
         if has_polled_homes:
             self._record_polled_expiries(state, expiry_s)
         self.observer_counts[:] = telemetry.count_homes((status != OFFLINE) & self._is_observer)
@@ -169,6 +175,28 @@ class EvidenceRecord:
             counts = np.maximum(counts, online_counts - self.series.metered_counts)
         fractions = (counts / telemetry.count_homes(is_direct).clip(1)).clip(max=1)
         return np.asarray(fractions * (counts.sum() > self._compute_max_churn()))
+
+    def find_gateway_dependents(self, homes: Int64Array | slice = np.s_[:]) -> BoolArray:
+        return np.asarray(self._telemetry.capabilities[homes] & GATEWAY_DEPENDENCE != 0)
+
+    def _cover_gateway_loss(self, status: UInt8Array) -> None:
+        """Widen the lapse range to any power from 0 to the solar power inside the default.
+
+        No message tells a gateway that has died from one that is only cut off.
+        """
+        if len(homes := np.flatnonzero(self.find_gateway_dependents() & (status != OFFLINE))):
+            _, leases, readings, _ = self.evidence
+            preferred_w, default_w = readings.preferred_w[:, homes], readings.default_w[:, homes]
+            limits_w = default_w + leases.margin_w[:, homes]
+            ceiling_w = (limits_w[EXPORT] + readings.load_w[homes]).clip(0)
+            baseline_w = preferred_w.sum(axis=0).clip(-limits_w[IMPORT], ceiling_w)
+            solar_w = np.minimum(self._register.solar_w[homes], default_w[EXPORT].clip(0))
+            for side, change_w in (
+                (UP, solar_w * (preferred_w[SOLAR] > 0) - baseline_w),
+                (DOWN, baseline_w),
+            ):
+                range_w = leases.lapse_range_w[side]
+                range_w[homes] = np.maximum(range_w[homes], change_w)
 
     def _record_arrivals(self, gateway: Gateway) -> None:
         """Online homes hold the setpoints that their gateway has, even if it did not acknowledge.
