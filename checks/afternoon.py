@@ -3,7 +3,7 @@
 python -m checks.afternoon [--field realistic]
 
 The example uses only the public client. This check compares each stored report with the true change
-of its resource, which the simulated field records. It takes about 4 minutes.
+of its resource, which the simulated field records. It takes about 5 minutes.
 """
 
 import argparse
@@ -12,10 +12,12 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
+from cellvpp.api.client import Client
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import FieldRecord, StepSample
 from cellvpp.audit.true_power import compute_tolerance_w, select_step_w
@@ -27,6 +29,7 @@ from checks.model_changes.renamed_feeder import start_cluster
 EXAMPLE = Path(__file__).parents[1] / "examples" / "afternoon.py"
 FEEDERS = {"north": [0, 2, 4], "south": [1, 3, 5]}  # as the example defines them
 AFTERNOON_S, FAILOVER_S, EVENING_S = 120.0, 42.0, 40.0
+SETTLEMENT_S = 60.0  # until the last energy is in the settlement table
 SAMPLE_LEAD_S = 0.05  # before the next target
 MIN_ON_TARGET_FRACTIONS = {"ideal": 0.9, "realistic": 0.5}
 MAX_INACCURATE_COUNT = 1  # of each resource's reports
@@ -70,6 +73,9 @@ def play_afternoon(cluster):
     stored_mwh = cluster.call_api(lambda client: client.get_capacity(resource="south")).stored_mwh
     reserve_mwh = cluster.call_api(lambda client: client.get_schedule("south")).minimum_stored_mwh
     time.sleep(EVENING_S)
+    for resource in FEEDERS:
+        cluster.call_api(partial(Client.set_schedule, blocks=[], resource=resource))
+    time.sleep(SETTLEMENT_S)
     return (
         f"{stored_mwh:.3f} MWh stored, for a reserve of {reserve_mwh:.3f}",
         stored_mwh >= reserve_mwh > 0,
@@ -123,9 +129,16 @@ def check_resource(cluster, resource, field):
         f"final energy differs from the true one by {error:+.2%}",
         abs(error) <= MAX_ENERGY_ERROR[field],
     )
+    total = cluster.call_api(partial(Client.get_settlement, resource=resource)).total
+    true_mwh = measure_mw(np.arange(starts_s[0], time.time(), 0.02)).sum() * 0.02 / 3600
+    error = total.measured_mwh / true_mwh - 1
+    yield (
+        f"the settlement differs from the true energy by {error:+.2%}",
+        abs(error) <= MAX_ENERGY_ERROR[field],
+    )
     if resource == "south":
         yield f"{len(limited)} reports limited by the reserve", len(limited) >= 3
-        last, true_mw = whole[-1]
+        last, true_mw = [each for each in whole if each[0].block_starts_at][-1]
         yield (
             f"the evening block delivers {true_mw:.3f} of {last.target_mw:.3f} MW",
             last.is_scheduled and true_mw > 0.95 * last.target_mw > 0,

@@ -67,7 +67,10 @@ def test_cluster_resumes_with_its_reports_derate_token_and_epochs(name, tmp_path
 
     assert len(old_reports) == 3
     for old, new in zip(old_reports, reports, strict=True):
-        assert new["shortfall_by_cause_mw"].pop("overload") == 0
+        assert [new["shortfall_by_cause_mw"].pop(each) for each in ("overload", "reserve")] == [
+            0,
+            0,
+        ]
         assert {key: new[key] for key in old} == old
     assert feeder["rating_factor"] == pytest.approx(0.8)
     assert report["sequence"] > old_reports[-1]["sequence"]
