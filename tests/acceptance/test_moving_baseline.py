@@ -71,3 +71,10 @@ def test_only_the_report_that_precedes_every_sign_of_a_cloud_misses_its_range():
     for history in pair:
         for name in ("covered", "baseline_covered", "net_export_covered"):
             assert np.delete(history.series[name], index).all(), name
+
+
+def test_range_allows_for_a_visible_cloud_to_reach_the_largest_cell():
+    grid = {"homes": 1800, "cells": 18, "feeders": 3, "size_skew": 2.0, "seed": 0}
+    cloud = {"kind": "cloud_edge", "at_s": 32.5, "solar_systems": 1400}
+    series = play_scenario(64, {"export_change_mw": 0}, cloud, grid=grid)
+    assert series["baseline_covered"][9:].all()

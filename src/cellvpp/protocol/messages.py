@@ -150,6 +150,8 @@ class MeteredBaseline(HeadMessage, frozen=True):
     response_s: float  # in which the shard achieves half of a change in its shares
     acceleration_w_per_s2: float = 0.0
     members: BoolArray | None = None  # (feeders,) those in `baseline_w`; None for all
+    edge_w_per_s: tuple[float, float] = (0.0, 0.0)  # the fastest cell's sun per home, up and down
+    largest_home_count: int = 0  # of a cell
 
 
 class ShareReceipt(HeadMessage, frozen=True):

@@ -24,7 +24,7 @@ from cellvpp.market.offers import (
 from cellvpp.market.ramp import Ramp
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
-from cellvpp.numerics.arrays import BoolArray, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.messages import MeteredBaseline, Summary
 from cellvpp.protocol.requests import PostTarget
@@ -139,6 +139,13 @@ class Market:
             for item, age_s in baselines
         )
         return round(sum(drifts_w))
+
+    def bound_edge_w(self, time_s: float) -> Float64Array:
+        """Return the movement by `time_s`, up and down, if a cloud reaches the largest cell now."""
+        baselines = [item for item, _ in self._list_metered_baselines()]
+        edge_w_per_s = np.max([(0, 0), *(item.edge_w_per_s for item in baselines)], axis=0)
+        home_count = max((item.largest_home_count for item in baselines), default=0)
+        return np.asarray(edge_w_per_s * home_count * (time_s - self._context.now_s))
 
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s

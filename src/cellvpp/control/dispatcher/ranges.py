@@ -154,9 +154,10 @@ def _estimate_growth_w(
 def _estimate_movement_w(
     market: Market, estimate: Estimate, trend: _Trend, end_s: float
 ) -> Float64Array:
-    """The slope may change, a ramp may end or double, and a recent swing may repeat."""
+    """A slope may change, a ramp end or double, a cloud reach more homes, and a swing repeat."""
     ramp_w = 2 * market.predict_drift_w(end_s)  # which is half of the extrapolated step
-    course_w = _TREND_MARGIN * np.hypot(estimate.trend_w + trend.steps_w[BASELINE], ramp_w)
+    course_w = np.hypot(estimate.trend_w + trend.steps_w[BASELINE], ramp_w)
+    course_w = _TREND_MARGIN * np.hypot(course_w, market.bound_edge_w(end_s))
     return np.asarray(np.hypot(course_w, trend.swings_w[BASELINE]))
 
 

@@ -12,7 +12,8 @@ DELAYS_S = np.linspace(0, 2, 100)
 
 def create_reading(time_s, solar_w):
     """One direct home exports all of its available `solar_w`."""
-    reading = SimpleNamespace(time_s=time_s, direct_baseline_w=solar_w, home_count=1)
+    reading = SimpleNamespace(time_s=time_s, direct_baseline_w=solar_w)
+    reading.home_count = np.ones(1)
     reading.kind_power_w = reading.kind_change_w = np.full((1, 3), np.nan)
     reading.available_solar_w = solar_w
     return reading

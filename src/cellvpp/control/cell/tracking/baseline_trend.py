@@ -17,6 +17,10 @@ _MAX_NEW_SLOPE_HOME_W_PER_S: Final = 25.0
 _SLOPE_HISTORY_LENGTH: Final = 6  # readings; about the lead of a report
 _UNMADE_STEP_FRACTION: Final = 1 / 3  # of an extrapolated step, if its ramp ends within that lead
 _ONSET_GROWTH: Final = 1.5  # link delays hide a part of a new acceleration
+_EDGE_HISTORY_LENGTH: Final = 4  # readings
+# A cell's sun moves this much without a cloud's edge: by a home that returns, and by thin cloud.
+_SOLAR_SYSTEM_W: Final = 8000.0
+_THIN_CLOUD_HOME_W: Final = 10.0
 
 
 class BaselineTrend:
@@ -32,6 +36,7 @@ class BaselineTrend:
         self._solar_mean_w, self._solar_slope_w_per_s = self._mean_w, 0.0
         self._available_mean_w = self._mean_w
         self._sun_steps_w = deque([0.0] * 2, 2)  # of all homes' available solar; oldest first
+        self._edges_w = deque([(0.0, 0.0)], _EDGE_HISTORY_LENGTH)  # see `describe_edges`
         self._sun_gains = np.zeros(len(home_counts))  # see `PolledEstimator`
         # The time of each reading, and the sum of the sun's steps at the polled homes until then.
         self._polled_sums_w = deque([(0.0, 0.0)], 2 * _SLOPE_HISTORY_LENGTH)
@@ -106,13 +111,21 @@ class BaselineTrend:
         lead = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH) / CORRECTION_PERIOD_S
         return split_by_side(_ONSET_GROWTH * growth_w * lead**2 / 2).ravel()
 
+    def describe_edges(self) -> tuple[tuple[float, float], int]:
+        """Return how fast a cloud's edge moves any cell's sun per home, and the largest cell."""
+        up_w_per_s, down_w_per_s = np.max(self._edges_w, axis=0) / CORRECTION_PERIOD_S
+        return (float(up_w_per_s), float(down_w_per_s)), int(self._home_counts.max())
+
     def _record_sun(self, reading: ShardReading, is_usable: BoolArray, age_s: float) -> float:
         """Return the step that the direct homes' available solar implies for polled homes."""
         mean_w = np.where(is_usable, reading.available_solar_w, np.nan)
-        mean_w /= np.maximum(reading.home_count, 1)
+        mean_w /= (home_counts := np.maximum(reading.home_count, 1))
         step_w, self._available_mean_w = mean_w - self._available_mean_w, mean_w
         polled_w = self._sum_homes(self._sun_gains * step_w)
         self._sun_steps_w.append(self._sum_homes(step_w) + polled_w)
+        noise_w = _SOLAR_SYSTEM_W / home_counts + _THIN_CLOUD_HOME_W
+        edges_w = split_by_side(np.nan_to_num(step_w) * (1 + self._sun_gains)) - noise_w[:, None]
+        self._edges_w.append(tuple(edges_w.max(axis=0, initial=0)))
         self._polled_sums_w.append((reading.time_s - age_s, self._polled_sums_w[-1][1] + polled_w))
         return polled_w
 

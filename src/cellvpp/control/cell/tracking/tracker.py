@@ -326,7 +326,7 @@ class Tracker:
         observer, offers = self.observer, self._offers
         home_count = int(offers.leased_home_count.sum())
         weights = answers.reachable_count / max(home_count, 1)
-        sun_w = self._trend.predict_solar_step_w(end_s)
+        sun_w, onset_w = self._trend.predict_solar_step_w(end_s), self._trend.compute_onset_w(end_s)
         trend_w = self._trend.compute_errors_w(end_s)
         observer.commands.clip_solar(self._floors.compute_floors_w())
         band_w = observer.predict_bands_w(end_s)
@@ -341,9 +341,10 @@ class Tracker:
         plant_home_count = self.terms.home_count or int(
             self._context.topology.layout.home_start[-1]
         )
+        steepest_w = sun_w + float(onset_w @ (1, -1))
         bias_w = np.hypot(
             observer.compute_bias_w(end_s, home_count, plant_home_count),
-            doubt.compute_battery_loss_w(observer.commands.band_w, offers.available_w, sun_w),
+            doubt.compute_battery_loss_w(observer.commands.band_w, offers.available_w, steepest_w),
         )
         bias_w = np.outer(weights, bias_w + weather_w)
         bias_w += split_by_side(self._unexplained_w * fractions)
@@ -359,7 +360,6 @@ class Tracker:
         error_w = np.minimum(bias_w.sum(axis=0), error_w)
         estimate.error_w[:] = np.outer(self._scope.cells, error_w) / self._scope.cells.sum()
         estimate.error_w[:] += np.outer(weights, trend_w[::-1]) * follows_baseline
-        onset_w = self._trend.compute_onset_w(end_s)
         estimate.trend_w[:] = np.outer(weights, np.hypot(trend_w, onset_w))
 
     def _add_late_homes(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
@@ -494,6 +494,7 @@ class Tracker:
             response_s,
             ramp.acceleration_w_per_s2,
             self._scope.feeder_members,
+            *self._trend.describe_edges(),
         )
         self._context.send_to_head(baseline)
 
