@@ -6,11 +6,13 @@ import pytest
 from cellvpp.audit.true_power import list_true_intervals
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from checks.acceptance.measures import compute_series
 
 
 def play_cut(target_mw, duration_s, at_s=2, *events):
@@ -47,3 +49,16 @@ def test_earlier_slow_link_does_not_bring_the_offset_forward():
     slow_link = FieldLink(at_s=2, duration_s=14, cells=3, delay_s=2)
     _, step_kw = play_cut(0.2, 27, 42, slow_link)
     assert step_kw.max() < play_cut(0.2, 27, 42)[1].max() + 10
+
+
+def test_homes_that_go_offline_do_not_date_their_own_lapses_as_slow_links_would():
+    """The inflated delay gave an error of 1.4 MW, which is a lead of several seconds."""
+    scenario = Scenario(
+        duration_s=88,
+        grid=GridSpec(homes=3600, cells=18, feeders=3),
+        field=FieldSettings(model="realistic"),
+        events=(FieldLink(at_s=36, offline=0.8),),
+    )
+    series = compute_series(VirtualRun(VirtualCluster(scenario)).play_to_end(), from_s=44)
+    assert series["true_mw"].min() < -3
+    assert series["expected_error_mw"].max() < 0.6

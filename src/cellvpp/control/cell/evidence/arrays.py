@@ -85,7 +85,8 @@ class Round(NamedTuple):
 
 class RoundTimes(NamedTuple):
     now_s: float
-    status_delay_s: float  # by which slow links delay the news that a home is offline
+    status_delay_s: float  # the most by which slow links delay the news that a home is offline
+    usual_delay_s: float  # by which the lease of such a home ends before the last that it was sent
     settle_s: float
     baseline_memory_s: float
 
@@ -150,7 +151,7 @@ def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
         if status == LEASED and is_offering:
             confirmed_s = min(max(previous_s, times.now_s), state.expiry_s[home])
             leases.earliest_expiry_s[home] = confirmed_s - times.status_delay_s
-            leases.expected_expiry_s[home] = state.expiry_s[home] - times.status_delay_s
+            leases.expected_expiry_s[home] = state.expiry_s[home] - times.usual_delay_s
         elif status == LAPSED:
             if leases.earliest_expiry_s[home] > times.now_s:  # a reboot, which needs no settling
                 leases.earliest_expiry_s[home] = times.now_s - times.settle_s

@@ -1,5 +1,6 @@
 """The only writer of the evidence: what each home was sent, has acknowledged, holds and read."""
 
+from collections import deque
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -33,6 +34,8 @@ from cellvpp.protocol.gateway_frames import GATEWAY_DEPENDENCE, LAPSED, LEASED, 
 _USUAL_CHURN: Final = 2e-4  # of the homes per round, until learnt: 3% offline, for 10 minutes each
 _CHURN_WEIGHT: Final = 0.05  # of the newest round in the usual churn
 _CHURN_QUANTILE: Final = 3.09  # standard deviations, for 99.9%
+# Homes that go offline look like slow ones, and raise the link delay for up to three rounds.
+_DELAY_ROUND_COUNT: Final = 4
 
 
 class SentLeases(NamedTuple):
@@ -72,6 +75,7 @@ class EvidenceRecord:
         self._is_observer = model.register.is_polled != telemetry.expand_to_homes(has_direct_homes)
         self.observer_counts = np.zeros(len(telemetry.home_counts), np.int64)  # of the online ones
         self.link_delay_s = 0.0  # the mean, one way
+        self._link_delays_s: deque[float] = deque(maxlen=_DELAY_ROUND_COUNT)
         self._usual_churn = _USUAL_CHURN * len(telemetry.status)
         self.round_s = -np.inf
         self._sent_ids = np.full(len(telemetry.home_counts), -1)  # of each cell's setpoints, packed
@@ -109,7 +113,10 @@ class EvidenceRecord:
         homes = np.flatnonzero((status != OFFLINE) > self.has_reading)
         # A home may lack the device to which `EvidenceMemory` has given its power.
         self.has_reading[homes], self.evidence.readings.preferred_w[:, homes] = True, 0
-        durations_s = delay_s, timing.margins.settle_s, timing.baseline_memory_s
+        self._link_delays_s.append(self.link_delay_s)
+        link_s = min(filter(None, self._link_delays_s), default=0.0)  # 0 until it is measured
+        usual_s = min(4 * link_s, timing.renewal_s) + link_s  # a missed round, and a token's age
+        durations_s = delay_s, usual_s, timing.margins.settle_s, timing.baseline_memory_s
         times = arrays.RoundTimes(*map(float, (now_s, *durations_s)))
         arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
         arrays.store_leases(state, times, self.evidence)
