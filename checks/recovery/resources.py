@@ -1,7 +1,8 @@
 """Runs the faults of `checks.recovery.schedule` with three resources, judged by true power.
 
 `north` is the whole first shard, so that its true power is known. `south` shares the second shard
-with `default`. Each has a block, and a desk adds a change to those of `north` and `south`.
+with `default`. Each has a block, and a desk adds a change to those of `north` and `south`. The
+faults start with a settlement period, whose rows must hold the true energy and survive the restore.
 
 python -m checks.recovery.resources
 """
@@ -9,8 +10,10 @@ python -m checks.recovery.resources
 import asyncio
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 
 import numpy as np
@@ -22,11 +25,13 @@ from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordReader
 from cellvpp.simulator.virtual.checkers.final_values import bound_mean_change_w
+from checks.harness.processes import block_until
 from checks.recovery.schedule import SCENARIO, TOLERANCE_MW, ScheduleCheck, run_check
 
 BLOCKS_MW = {"north": -0.2, "south": 0.06, "default": -0.25}
 POSTS_MW = {"north": 0.05, "south": -0.02}
 INTERVAL_S = 4.0
+PERIOD_S = 300
 MAX_STEP_S = 2.0  # a longer gap between two samples is a restart of the fleet
 
 
@@ -68,6 +73,51 @@ class ResourceCheck(ScheduleCheck):
             options = "--duration", 1800, "--export-change-mw", change_mw, "--resource", name
             self._run_command("schedule", "add", *options)
         self._is_trading.set()
+        start_s = (time.time() // PERIOD_S + 1) * PERIOD_S
+        self._period_start = datetime.fromtimestamp(start_s, UTC)
+        time.sleep(max(start_s - time.time(), 0))
+
+    def _check_restore(self):
+        block_until(
+            lambda: all(row.status != "pending" for row in self._read_rows().values()),
+            INTERVAL_S,
+            2 * PERIOD_S,
+        )
+        rows = self._read_rows()
+        self._check_settlement(rows)
+        super()._check_restore()
+        energies = [
+            {name: (row.requested_mwh, row.measured_mwh) for name, row in each.items()}
+            for each in (rows, self._read_rows())
+        ]
+        self._record_result(f"restored settlement: {energies[1]}", energies[0] == energies[1])
+
+    def _read_rows(self):
+        """Return each resource's settlement row of the period in which the faults start."""
+        period = self._period_start, self._period_start + timedelta(seconds=PERIOD_S)
+
+        async def read_pages(client):
+            return {name: await client.get_settlement(*period, name) for name in self.resources}
+
+        pages = self._cluster.call_api(read_pages)
+        return {name: page.intervals[0] for name, page in pages.items()}
+
+    def _check_settlement(self, rows):
+        """The rows of `north`, and the sums of all rows, must hold the true energy."""
+        start_s, series = self._period_start.timestamp(), self._read_shards()
+        for names, shards in (["north"], series[:1]), (list(rows), series):
+            true_mwh = bound_mean_change_w(shards, start_s, start_s + PERIOD_S) * PERIOD_S / 3.6e9
+            ranges_mwh = [(rows[name].final_low_mwh, rows[name].final_high_mwh) for name in names]
+            low_mwh, high_mwh = np.array(ranges_mwh, float).sum(axis=0)
+            self._record_result(
+                f"settlement of {names}: {low_mwh:.5f} to {high_mwh:.5f} MWh, for {true_mwh}",
+                low_mwh <= true_mwh[1] and true_mwh[0] <= high_mwh,
+            )
+        for name, row in rows.items():
+            posted_mw = BLOCKS_MW[name], BLOCKS_MW[name] + POSTS_MW.get(name, 0)
+            mean_mw = row.requested_mwh * 3600 / row.target_s
+            is_requested = min(posted_mw) - 1e-4 <= mean_mw <= max(posted_mw) + 1e-4
+            self._record_result(f"request of {name}: {row}", is_requested)
 
     def _is_on_target(self, changes_w, block_mw):
         """The blocks run unless `block_mw` is 0."""
@@ -104,7 +154,7 @@ class ResourceCheck(ScheduleCheck):
             },
         )
         errors = [key for key, old in old_values.items() if self._final_values.get(key) != old]
-        series, checked_count = self._read_first_shard(), 0
+        series, checked_count = self._read_shards()[0], 0
         reports = [report for report in self._reports.values() if report.resource == "north"]
         for report, next_report in pairwise(reports):
             start_s = report.issued_at.timestamp()
@@ -121,16 +171,14 @@ class ResourceCheck(ScheduleCheck):
             f"{step}: {checked_count} final values, errors {errors}", checked_count and not errors
         )
 
-    def _read_first_shard(self):
-        """Return the times and the true changes, of shape (2, steps)."""
+    def _read_shards(self):
+        """Return each shard's times and true changes, of shape (2, steps)."""
         directory = get_host_directory(self._cluster.operator, "field").path / "records"
-        return np.transpose(
-            [
-                (time_s, fields["change_w"])
-                for time_s, fields in RecordReader(directory, "gateway-0", dict).read_new()
-                if fields["type"] == "StepSample" and fields["shard"] == 0
-            ]
-        )
+        steps = defaultdict(list)
+        for time_s, fields in RecordReader(directory, "gateway-0", dict).read_new():
+            if fields["type"] == "StepSample":
+                steps[fields["shard"]].append((time_s, fields["change_w"]))
+        return [np.transpose(steps[shard]) for shard in sorted(steps)]
 
 
 if __name__ == "__main__":
