@@ -17,6 +17,10 @@ Their true expiries were 4.8 s before the last one sent, and the expected ones u
 Counting a delay of 0, which means unmeasured, made the lapses of a new cluster 5 s late, and the audit found an unreported overshoot. The remaining lead is about 1.5 s: simulated solar
 settles in 2 to 15 s, and the estimate assumes 0 to 15.
 
+**Not fixed.** At some phases of a cut, homes miss two rounds and not one, so their lapses come 4 s before the expected time. Adding each reading's age to the delay moved that by 0.2 s,
+and was not kept. With eight of 30 cells cut, the plant passed a target of -1.3 MW by up to 0.45 MW for 32 s, inside the range and mostly with no `overshoot_mw`. That is seed 901 of
+`checks.acceptance --families cuts --homes 6000`, which had 28 s before this fix. Whether the second round is its whole cause was not traced.
+
 **Test:** `test_homes_that_go_offline_do_not_date_their_own_lapses_as_slow_links_would`.
 
 ## Still open: round trips as long as a lease
