@@ -9,7 +9,7 @@ a home and 2% of the power. Their sum would overstate less, but would hide more 
 
 ## What the ranges needed
 
-Runs are virtual, one each, of 6,000 or 30,000 homes. Powers are per home.
+Runs are virtual, one each, of 6,000 or 30,000 homes. Powers are per home. [A later fit](baseline-ranges.md) replaced the terms of the baseline.
 
 | change | evidence |
 | --- | --- |

@@ -35,7 +35,7 @@ def compute_battery_loss_w(
     """
     command_w = max(-np.sign(sun_w) * band_w[:, BATTERY].sum(), 0)
     usage = min(command_w / max(available_w[:, DOWN if sun_w > 0 else UP, BATTERY].sum(), 1), 1)
-    loss_w = _SELF_CONSUMPTION * usage**2 * np.clip(sun_w, -command_w, command_w)
+    loss_w = usage**2 * np.clip(_SELF_CONSUMPTION * sun_w, -command_w, command_w)
     return split_by_side(loss_w).ravel()
 
 
