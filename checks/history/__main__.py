@@ -141,8 +141,12 @@ class HistoryCheck:
         return deduplicate_rows(rows.filter(pl.col("start").dt.epoch("s").is_in(span_s)).collect())
 
     def _check_energy(self, span_s, true_wh):
+        period = [datetime.fromtimestamp(each, UTC) for each in (span_s.start, span_s.stop)]
+
+        def fetch_settlement():
+            return self._cluster.call_api(lambda client: client.get_settlement(*period)).total
+
         async def list_final_mw(client):
-            period = (datetime.fromtimestamp(each, UTC) for each in (span_s.start, span_s.stop))
             return [report.final_mw async for report in client.iterate_reports(*period)]
 
         final_mw, rows = (
@@ -153,7 +157,17 @@ class HistoryCheck:
         # The desk pauses during a failover, so its intervals do not cover the whole time.
         final_wh = 1e6 * fmean(filter(None, final_mw)) * len(span_s) * PERIOD_S / 3600
         stored_wh = rows["dispatched_wh"].sum() + rows["backfill_dispatched_wh"].sum()
-        for name, energy_wh in (("history", stored_wh), ("final values", final_wh)):
+        service = self._cluster.call_api(lambda client: client.get_export_service(*period)).total
+        operator_wh = rows["curtailed_operator_wh"].sum()
+        self._report(
+            f"export service: {service.operator_wh} Wh lost to the limit; rows: {operator_wh}",
+            operator_wh > 0 and math.isclose(service.operator_wh, operator_wh, rel_tol=1e-3),
+        )
+        block_until(lambda: fetch_settlement().status != "pending")
+        total = fetch_settlement()
+        self._report(f"settlement: {total}", total.status == "final")
+        energies_wh = {"history": stored_wh, "final values": final_wh}
+        for name, energy_wh in (energies_wh | {"settlement": 1e6 * total.measured_mwh}).items():
             text = f"{name}: {energy_wh:.0f} Wh, for a true {true_wh:.0f} Wh"
             self._report(text, math.isclose(energy_wh, true_wh, rel_tol=ENERGY_TOLERANCE))
 

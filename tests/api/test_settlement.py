@@ -8,6 +8,7 @@ import urllib.request
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from marionette_driver import By
 from playwright.sync_api import expect
 
 from cellvpp.runtime.credentials import read_client_config
@@ -20,6 +21,7 @@ from tests.api.browser import (
     open_page,
     open_view,
 )
+from tests.api.firefox import open_firefox, wait_for_text
 from tests.live_cluster import run_command
 
 PATH = "/v1/resources/default/intervals"
@@ -127,3 +129,13 @@ def test_console_shows_how_well_a_period_was_tracked(running_cluster, total):
         page.get_by_label("Period").select_option("From and until")
         page.get_by_label("From", exact=True).fill("2020-01-01T00:00")
         expect(get_card(page, "Settlement")).to_contain_text("at most 31 days")
+
+
+def test_firefox_shows_the_settlement_and_the_export_service(running_cluster, total, tmp_path):
+    url = read_client_config(running_cluster.data_directory).get_console_url()
+    with open_firefox(url, tmp_path, locale="de-DE") as browser:
+        wait_for_text(browser, "main", "Post a target")
+        browser.find_element(By.LINK_TEXT, "Settlement").click()
+        wait_for_text(browser, ".tile", "Of 2 measured intervals")
+        browser.navigate(url.partition("#")[0] + "#/export-service")
+        wait_for_text(browser, "main", "The first 15 of 15 cells.")

@@ -3,10 +3,12 @@
 import random
 from datetime import timedelta
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from cellvpp.audit.scoring import score_intervals
+from cellvpp.control.dispatcher.settlement.sampler import SettlementSampler
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.requests import ListIntervals, Refusal
@@ -122,3 +124,17 @@ def test_each_resource_has_its_own_table():
         assert (total.report_count, total.on_target_fraction) == (11, 1)
     refusal = cluster.send_request(ListIntervals("south"), SettlementPage)
     assert isinstance(refusal, Refusal) and refusal.reason == "not_found"
+
+
+def test_resources_log_their_samples_at_different_times(monkeypatch):
+    cluster = support.start_cluster(resources={f"region-{index}": [index] for index in range(5)})
+    cluster.kill_node(cluster.list_heads(0)[0].context.settings.node_id)
+    times_s, create_samples = {}, SettlementSampler._create_samples
+
+    def record_time(sampler, *arguments):
+        times_s[sampler] = cluster.loop.now_s
+        return create_samples(sampler, *arguments)
+
+    monkeypatch.setattr(SettlementSampler, "_create_samples", record_time)
+    cluster.run_for(60)
+    assert len(times_s) == 6 and np.diff(sorted(times_s.values())).min() > 0.01

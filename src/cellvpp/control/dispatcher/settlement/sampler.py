@@ -8,6 +8,7 @@ the reports' logged final values stand in. Without those too, a sample is unmeas
 """
 
 import math
+import zlib
 from datetime import UTC, datetime
 from typing import Final
 
@@ -53,7 +54,9 @@ class SettlementSampler:
             for last in recent.samples[-1:][recent.samples[-1:, SampleColumn.BASELINE_S] > 0]:
                 baseline_mw = float(last[SampleColumn.BASELINE_MWS]) / SAMPLE_INTERVAL_S
                 self._baselines_mw[end_s - SAMPLE_INTERVAL_S / 2] = baseline_mw
-        context.call_later(_TICK_S, self._handle_tick)
+        # A batch takes about 3 ms, so 200 resources must not all log theirs in one step.
+        phase = zlib.crc32(market.region.name.encode()) / 2**32
+        context.call_later(_TICK_S * (1 + phase), self._handle_tick)
 
     def _handle_tick(self) -> None:
         context, now_s = self._context, self._final_values.read_time().timestamp()
