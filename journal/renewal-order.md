@@ -58,3 +58,14 @@ At four times the capacity, a shard's turn comes every 14 to 20 s, and a slow ho
 
 Live, `benchmarks.overload nodes --homes 30000 --real` lapsed 1,895 and 5,702 leases, and 5,643 before this change. It delivered 93, 80 and 77% of its target.
 The machine was busy, and at that size heartbeats may take most of the halved processor time. That was not traced, and no larger grid was run.
+
+## Two wrong ranks
+
+An unrelated change again lapsed 2 and 3 leases in those tests. Timelines showed two shards with a wrong rank.
+
+| cause | change |
+| --- | --- |
+| an expiry counted from when the telemetry was handled, up to 4 s after its token. The shard that had waited longest so seemed the least urgent, and waited 13.6 s | subtract the frame's delay beyond the fastest recent one |
+| a round that was built before a model switch, and sent after it, counted although its gateway dropped it | it does not count |
+
+With both, none lapsed at 2.8, 3 and 3.3 times the capacity. A model change lapsed 12, 0 and 24 at 1.9, 2 and 2.2, so that test still has no margin. The two changes were not measured apart.

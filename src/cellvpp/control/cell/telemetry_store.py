@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, LeaseRequest
+from cellvpp.leases.terms import NO_LEASE_ID, LeaseId, LeaseRequest, Token
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.numerics.arrays import (
@@ -27,6 +27,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 
+_CLOCK_DRIFT: Final = 0.02  # between two clocks
 _ABSENT_VALUES: Final = {
     "reading_age_ms": UNKNOWN,
     "measured_w": UNKNOWN,
@@ -52,6 +53,15 @@ class Gateway(GatewayScope):
     setpoints_id: LeaseId = NO_LEASE_ID  # likewise
     stored_wh: Int32Array | int = 0  # its part of its cells' totals
     storable_wh: Int32Array | int = 0
+    delay_s: float = 0.0  # by which `request` was handled later than the fastest recent one
+
+    def record_token(self, token: Token, now_s: float) -> None:
+        previous, self.request = self.request, LeaseRequest(token, now_s)
+        if previous and previous.token.boot_id == token.boot_id:
+            elapsed_s = (1 + _CLOCK_DRIFT) * (token.time_s - previous.token.time_s)
+            self.delay_s = max(self.delay_s + now_s - previous.received_s - elapsed_s, 0)
+        else:
+            self.delay_s = 0.0
 
 
 class TelemetryStore:
@@ -132,7 +142,7 @@ class TelemetryStore:
         previous = gateway.request.token if gateway.request else None
         if previous and previous.boot_id == frame.token.boot_id and previous > frame.token:
             return
-        gateway.request = LeaseRequest(frame.token, now_s)
+        gateway.record_token(frame.token, now_s)
         gateway.needs_defaults, gateway.setpoints_id = frame.needs_defaults, frame.setpoints_id
         homes, settled_id = gateway.homes, frame.pack_settled_ids()
         self.status[homes] = frame.status
