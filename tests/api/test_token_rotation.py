@@ -209,7 +209,7 @@ def test_personal_token_names_its_owner_until_it_is_revoked(operator, capsys):
         assert run_token("issue", name, "--permission", "read") == 2
     assert run_rekey(operator, "--tokens").identify_caller(token) == expected
     assert run_token("revoke", "operator 1") == 0
-    assert host.load_tokens().identify_caller(token) == ([], None)
+    assert host.load_tokens().identify_caller(token) == ([], None, None)
     assert run_token("revoke", "operator 1") == 2
 
 
