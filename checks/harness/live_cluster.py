@@ -83,8 +83,8 @@ class LiveCluster(contextlib.ExitStack):
     def get_status(self):
         return self.call_api(Client.get_status)
 
-    def wait_until_ready(self):
-        self.call_api(lambda client: wait_until_ready(client, IDEAL_FIELD, START_TIMEOUT_S))
+    def wait_until_ready(self, field=IDEAL_FIELD):
+        self.call_api(lambda client: wait_until_ready(client, field, START_TIMEOUT_S))
 
     @contextlib.contextmanager
     def connect_as_gateway(self, node_id, frame=b""):

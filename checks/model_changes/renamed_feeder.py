@@ -14,6 +14,7 @@ import polars as pl
 from cellvpp.audit.records import FieldRecord, HomeNames, TraceStep
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.records import RecordReader
+from cellvpp.simulator.scenario import load_scenario
 from checks.harness.live_cluster import LiveCluster
 
 LIMIT_W = 100_000
@@ -93,7 +94,7 @@ def start_cluster(cluster, scenario):
     ]
     start_at = datetime.now(UTC).isoformat()
     cluster.supervisor.start("field", "cellvpp", "fleet", *options, "--start-at", start_at)
-    cluster.wait_until_ready()
+    cluster.wait_until_ready(load_scenario(cluster.path / "scenario.toml").field)
 
 
 def start_limited_cluster(cluster, scenario):

@@ -16,6 +16,7 @@ from cellvpp.control.dispatcher.regions import Region
 from cellvpp.control.dispatcher.resource_dispatcher import ShardMessage
 from cellvpp.control.dispatcher.resource_store import ResourceStore
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
+from cellvpp.control.dispatcher.sequencer import answer_repeat
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.protocol.entries import LoggedOperation
@@ -146,7 +147,8 @@ class DispatcherHead:
             return
         own = self.state.resources.get(request.resource)
         report = own and own.archive.find(request.request_id)
-        answer = report or self.resources.describe_absence(request.resource)
+        absence = self.resources.describe_absence(request.resource)
+        answer = answer_repeat(request, report) if report else absence
         self.context.confirm_leadership(lambda: respond(answer))
 
     def _handle_schedule_request(self, request: ScheduleRequest, respond: Respond) -> None:

@@ -176,23 +176,14 @@ class Sequencer:
 
     def _find_response(self, request: PostTarget) -> Report | Refusal | None:
         """Return the answer to a request that does not need to wait for a dispatch."""
-        report = self._state.archive.find(request.request_id)
-        plan = self._state.open_plan
-        known: tuple[float, float | None]
-        if report and report.posted_change_mw is not None:
-            known = report.posted_change_mw, None
-        elif report:
-            known = report.target_mw, report.target_net_export_mw
-        elif plan and plan.request.request_id == request.request_id:
+        if report := self._state.archive.find(request.request_id):
+            return answer_repeat(request, report)
+        if (plan := self._state.open_plan) and plan.request.request_id == request.request_id:
             posted = plan.get_origin().posted or plan.request
-            known = posted.export_change_mw or 0, posted.net_export_mw
-        elif request.request_id not in self._targets and len(self._targets) >= MAX_QUEUED_TARGETS:
+            return _find_reuse(request, posted.export_change_mw or 0, posted.net_export_mw)
+        if request.request_id not in self._targets and len(self._targets) >= MAX_QUEUED_TARGETS:
             return Refusal("overloaded", f"{MAX_QUEUED_TARGETS} targets are already waiting")
-        else:
-            return None
-        if _has_target(request, *known):
-            return report
-        return Refusal("conflict", f"request_id {request.request_id!r} has another target")
+        return None
 
     def _start_dispatch(self, target: _Target) -> None:
         request = target.request
@@ -302,6 +293,21 @@ class Sequencer:
             self.corrector = Corrector(self._context, self._market, plan, share_w, *times_s)
         self._market.plant.commit_table(is_urgent=self._market.region.is_whole)
         self._commit_entry(Reported(report), answer)
+
+
+def answer_repeat(request: PostTarget, report: Report) -> Report | Refusal:
+    """Return `report`, which has the same `request_id`, unless it has another target."""
+    if report.posted_change_mw is not None:
+        return _find_reuse(request, report.posted_change_mw, None) or report
+    return _find_reuse(request, report.target_mw, report.target_net_export_mw) or report
+
+
+def _find_reuse(
+    request: PostTarget, change_mw: float, net_export_mw: float | None
+) -> Refusal | None:
+    if _has_target(request, change_mw, net_export_mw):
+        return None
+    return Refusal("conflict", f"request_id {request.request_id!r} has another target")
 
 
 def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:

@@ -132,6 +132,7 @@ def test_deleted_resource_keeps_its_reports(cluster):
     assert list_reports(cluster, "north") == [report]
     assert cluster.send_request(GetReport(report.sequence), Report) == report
     assert cluster.send_request(target, Report) == report
+    assert cluster.send_request(replace(target, export_change_mw=1), Report).reason == "conflict"
     assert hold_targets(cluster, 1, default=0.05)["default"].shortfall_mw < 0.001
     assert measure_change_mw(cluster, "default") == pytest.approx(0.05, abs=0.004)
 
