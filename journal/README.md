@@ -33,7 +33,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Shared inverters and site import limits](site-ratings.md)
 - [Operator limits](operator-limits.md)
 - [Listing wrong records and disobedient homes](anomalies.md)
-- [Feedback from measured voltage](voltage-backstop.md). *Superseded by [measured-state](measured-state.md).*
+- [Feedback from measured voltage](voltage-backstop.md). *Superseded by [one-envelope-contract](one-envelope-contract.md).*
 
 ## Leases
 
@@ -74,6 +74,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [The estimate for a shard that commits nothing](stalled-shards.md). *Superseded by [spans](spans.md).*
 - [The part of a target that polled homes take](polled-caps.md). *Superseded by [blocks](blocks.md).*
 - [An hour with polled homes](polled-hour.md). *Superseded by [blocks](blocks.md).*
+- [The ranges of a moving baseline](baseline-ranges.md)
 
 ## Replication and recovery
 
@@ -138,6 +139,8 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [The CSIP-AUS gateway](csip-aus-gateway.md)
 - [The CSIP-AUS gateway counts only what a client has shown](csip-aus-evidence.md)
 - [What a second CSIP-AUS client showed](csip-aus-real-clients.md)
+- [A polled battery's change becomes an absolute power at the gateway](csip-aus-batteries.md)
+- [The SunSpec gateway leaves the end of each lease to the inverter](sunspec-gateway.md)
 
 ## API, console and history
 
@@ -149,6 +152,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Keeping readers off the dispatch path](console-load.md)
 - [Where the history lives](history.md)
 - [History's energy is a difference of counters](energy-counters.md)
+- [The 5-minute settlement table](settlement.md)
 
 ## Cost and scale
 
