@@ -51,3 +51,27 @@ The figures below are from after defaults that forbid generation were de-energis
 
 **A morning is worse.** From 08:30, with the profiles' showers of 12 kW, limits stayed at 45% of the need for ten minutes under a plan of 86%. At 09:25 load alone took
 several buses to 0.93 pu, and the plan itself fell to 35%: a bus that may be at its limit stops each home whose export lowers its phase.
+
+## Growth is issued just before a fetch
+
+**Problem.** In a round with no exceeded row, every polled home was issued its plan, and charged for it until two polls later. Only the few that polled in that round fetched it. In
+`real/town-noon` the charges then served 54% of the need while homes held 47%, and those unused charges filled the rows again.
+
+The exceeded rows are upper ones, in one to three of 45 cell phases, mostly by 0.001 to 0.003 pu. Their causes are real: a reported load that moves a row by up to 0.02 pu, and a
+polled voltage that saw an unreported one. Each lasts until its cell's homes have fetched a lower limit and confirmed it, which is one to two polls.
+
+| change, by itself; `real/town-noon`, seed 1, single runs | curtailed | verdict |
+| --- | --- | --- |
+| none | 44.4% | |
+| growth only within four rounds of the predicted fetch | 43.4% | chosen. Over 1,200 s on seed 2, 42.5 to 41.2% |
+| the same, assuming a full interval after a home's first fetch | 40.3% | no gain: limits start 12 minutes later, and so have fallen less by the window |
+| plans and a cell's own growth leave 0.003; 0.008; 0.012 pu more than other cells' growth needs | 43.4; 43.6; 46.7% | polled ENWL 2-1 loses 2 points at 0.003. With the chosen rule, seed 2 loses 1 |
+| a home that cannot grow asks for no more than it holds | 51.1% | the grant shrinks below the polled charges, which stops direct homes |
+| that for polled homes only, with 0.008 pu | 43.4% | 0.2 points |
+| a limit may return to the one that its home last fetched | 43.8% | the home may have fetched a lower one meanwhile, and that return is then unchecked growth |
+| no bound on hidden power; full relief of curves that may lapse | 43.2; 41.0% | unsafe, and shown only as bounds |
+
+The chosen rule takes `envelopes/noon-polled` from 43 to 40.6%, and the LV feeders from 56.8 to 55.9%. It predicts a fetch from the home's last interval, so a client that polls
+faster than its class still grows. A round that refused a negative limit's growth also raised it to minus the load, which lets the home cover a later load. It now keeps its limit.
+
+**The goal of 30% is outside the box.** The plan itself curtails 33%, as it does for direct homes with curves.

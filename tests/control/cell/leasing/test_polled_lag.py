@@ -61,3 +61,25 @@ def test_growth_that_polled_homes_have_not_fetched_is_withdrawn(plant):
     is_polled = plant.shard.homes.polled.is_polled
     growth_w = get_loop(plant).issuer.ledger.limits - np.maximum(previous_w, plant.get_limits_w())
     assert sum_export_w(growth_w, is_polled) == 0
+
+
+def test_growth_is_charged_only_to_polled_homes_that_will_soon_fetch_it(plant):
+    is_polled, loop = plant.shard.homes.polled.is_polled, get_loop(plant)
+    plant.network.source_step_pu += 0.03
+    plant.cluster.run_for(3 * POLL_INTERVAL_S)
+    plant.network.source_step_pu -= 0.03
+    previous_w = plant.get_limits_w()
+
+    plant.cluster.run_for(60)
+
+    planned_w, issued_w = (
+        sum_export_w(limits_w - plant.get_limits_w(), is_polled)
+        for limits_w in (loop.planner.desired_w, loop.issuer.ledger.limits)
+    )
+    assert 0 < issued_w < 0.5 * planned_w
+    plant.cluster.run_for(POLL_INTERVAL_S)
+    planned_w, held_w = (
+        sum_export_w(limits_w - previous_w, is_polled)
+        for limits_w in (loop.planner.desired_w, plant.get_limits_w())
+    )
+    assert held_w > 0.9 * planned_w
