@@ -15,6 +15,10 @@ A trader summed ten minutes of targets to -58 kWh, `metered_mw` to +44 and histo
 
 Only the last was built; the other figures are arithmetic. A head logs 30 s at a time, also without a target, so that no row depends on when the desk started.
 
+At first any sample with an estimate counted as measured. With 80% of the homes polled and all nodes restarted, a live row was `final` at -25 kWh for a true -16, with a range of
+-102 to +61. A limit of 1 kW a home on a sample's range also dropped accurate samples, when a quarter of the homes changed shard. Shards now count the homes
+whose estimate is of another time, and those are unmeasured.
+
 ## On target
 
 The audit judges true power at an interval's end. `final_mw` is the interval's mean, which lags a moving target by design, so reports gained `final_end_mw`:

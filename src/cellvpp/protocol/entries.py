@@ -195,6 +195,7 @@ class Plan(Entry, frozen=True, tag=4):
     duration_s: float = 0.0  # from then to the expiry of the target
     origin: PlanOrigin | None = None  # None if `request` is only a post
     sun_swing_w: int = 0  # of `OfferTrend`, which outlasts a head
+    home_count: int = 0  # of its resource; 0.5.0 stored none
 
     def get_origin(self) -> PlanOrigin:
         return self.origin or PlanOrigin(self.request)

@@ -137,6 +137,7 @@ class ChangeSeries(HeadMessage, frozen=True):
     ages_s: Float64Array  # (spans + 1,) of their boundaries, at that time
     power_w: Float64Array  # (3, spans) the mean, and the low and the high end of its range
     unknown_home_count: Float64Array  # (spans,) with neither a reading nor an estimate
+    stale_home_count: Float64Array  # (spans,) whose estimate is of another time, as in an outage
     members: BoolArray | None = None  # (feeders,) those whose homes it covers; None for all
     has_estimates: bool = False  # some of its homes have lately had no counter, only an estimate
 

@@ -22,6 +22,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from cellvpp.simulator.virtual.seeds.runner import run_seed
 from tests.control.true_energy import TrueEnergy
 
 
@@ -148,7 +149,7 @@ def test_range_holds_a_misdated_step_in_the_middle_of_an_interval(shift_s):
     """The power steps from 14 kW to -20 kW at 2 s, and the series has that step `shift_s` later."""
     edges_s = np.arange(-2, 6.1, 0.5) + shift_s
     power_w = np.where(edges_s[:-1] < 2 + shift_s - 0.1, 14_000, -20_000)
-    spans = np.array([edges_s[:-1], edges_s[1:], 0 * power_w, power_w, power_w, power_w])
+    spans = np.array([edges_s[:-1], edges_s[1:], *2 * [0 * power_w], *3 * [power_w]])
     measured = _measure_spans(spans, 0.0, 4.0, 24)
     assert measured.low_w < -3000 < measured.high_w < measured.low_w + 10_000
 
@@ -223,3 +224,8 @@ def test_new_head_does_not_date_a_series_by_telemetry_that_was_sent_to_its_prede
     true_mw, final_mw, _, _ = run.finish_run()
     assert any(destination is None for destination, _ in stale_series.values())
     assert abs(final_mw - true_mw).max() < 0.01
+
+
+def test_homes_that_a_model_change_takes_from_a_resource_stay_in_its_open_intervals():
+    """One of its gateways loses all of its homes there, so no series of the resource has them."""
+    assert run_seed(61000248, has_blocks=True, has_resources=True).failures == []

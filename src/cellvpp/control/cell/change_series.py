@@ -167,7 +167,7 @@ class ChangeReporter:
         times_s = np.append(coarse_s, times_s)
         metered_w, metered_count, blind_count = self._sum_sources(resource.sources, times_s)
         home_count = scope.home_count
-        power_w, excess_count = self._interpolate_estimates(
+        power_w, excess_count, stale_count = self._interpolate_estimates(
             resource.estimates, times_s, home_count - metered_count
         )
         # Between two rounds, a home can lose or regain its link with neither round's estimate.
@@ -176,7 +176,8 @@ class ChangeReporter:
         power_w += metered_w + np.outer([0, -HOME_BOUND_W, HOME_BOUND_W], moving_count)
         is_early = abs(excess_count) > _MAX_UNKNOWN_FRACTION * home_count
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
-        arrays = now_s - times_s[: count + 1], power_w[:, :count], unknown_count[:count]
+        counts = unknown_count[:count], stale_count[:count]
+        arrays = now_s - times_s[: count + 1], power_w[:, :count], *counts
         times = context.settings.read_wall_clock(), context.convert_to_dispatcher_time(now_s)
         recent = (each for each in resource.estimates if each.time_s > start_s)
         ends = scope.feeder_members, any(each.home_count for each in recent)
@@ -206,8 +207,8 @@ class ChangeReporter:
 
     def _interpolate_estimates(
         self, history: deque[_Unmetered], times_s: Float64Array, home_count: Float64Array
-    ) -> tuple[Float64Array, Float64Array]:
-        """Return each span's power as `ChangeSeries` has it, and its homes beyond the estimates.
+    ) -> tuple[Float64Array, Float64Array, Float64Array]:
+        """Return each span's `power_w`, its homes beyond the estimates, and its stale homes.
 
         `home_count` homes have no reading in each span. If many go offline or return between two
         rounds, that number says which round's estimate applies.
@@ -230,13 +231,14 @@ class ChangeReporter:
         estimated_count = home_count.clip(*counts)
         # An estimate says nothing of a time long before or after its round, as in an outage.
         age_s = abs(middle_s[:, None] - estimates[0]).min(axis=1)
-        doubt_w = HOME_BOUND_W * estimated_count * (age_s > self._context.timing.offer_validity_s)
+        stale_count = estimated_count * (age_s > self._context.timing.offer_validity_s)
+        doubt_w = HOME_BOUND_W * stale_count
         power_w = [
             earlier.change_w + weight * (later.change_w - earlier.change_w),
             np.minimum(earlier.low_w, later.low_w) - doubt_w,
             np.maximum(earlier.high_w, later.high_w) + doubt_w,
         ]
-        return np.array(power_w), home_count - estimated_count
+        return np.array(power_w), home_count - estimated_count, stale_count
 
 
 def _integrate_points(points: list[ChangePoint], offset_s: float) -> _Series:

@@ -55,6 +55,8 @@ class FinalValues:
         self._open: deque[_Interval] = deque()
         self._newest: Report | None = None
         self._inherit_reports()
+        if self._open and state.reported_plan:
+            self.change.record_departures(state.reported_plan.home_count)
 
     def handle_report(self, sequence: int) -> None:
         """Open the interval of a report that has just been committed."""
@@ -155,7 +157,7 @@ def _create_entry(
     Each may have any power, unless `bounds_w`, which hold the change of all homes, are narrower.
     """
     expected_w, doubt_w = 1e6 * (report.expected_mw or 0), change.baseline_error_w
-    share_w = expected_w * measured.unknown_count / max(change.home_count, 1)
+    share_w = expected_w * min(measured.unknown_count / max(change.home_count, 1), 1)
     mean_w, final_w = measured.mean_w + share_w, np.add([measured.low_w, measured.high_w], share_w)
     if bounds_w and np.ptp(bounds_w) < 2 * measured.unknown_count * HOME_BOUND_W:
         mean_w = expected_w + measured.mean_w - measured.last_w
@@ -164,6 +166,6 @@ def _create_entry(
         doubt_w += measured.unknown_count * HOME_BOUND_W
     low_w, high_w = min(final_w[0], mean_w) - doubt_w, max(final_w[1], mean_w) + doubt_w
     mean_mw, low_mw, high_mw = (convert_to_mega(round(each)) for each in (mean_w, low_w, high_w))
-    is_measured = measured.unknown_count <= MAX_UNMETERED_FRACTION * change.home_count
+    is_measured = measured.is_supported(change.home_count)
     end_mw = convert_to_mega(round(measured.last_w + share_w)) if is_measured else None
     return Finalised(report.sequence, mean_mw, (low_mw, high_mw), end_mw)

@@ -156,6 +156,7 @@ class Market:
             offset_w=offset_w,
             resource=self.region.name,
             sun_swing_w=round(self.trend.compute_swings_w(now_s)[SUN]),
+            home_count=self.home_count,
         )
 
     def send_shares(

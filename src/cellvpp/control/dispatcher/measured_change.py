@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.estimation.meters import HOME_BOUND_W
+from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.numerics.arrays import Float64Array
@@ -22,7 +22,7 @@ _SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sampl
 _FEW_HOME_COUNT: Final = 50  # whose samples may all have one phase
 _BASELINE_ERROR_W: Final = 200  # three standard deviations of one home's error in its baseline
 # Rows of a shard's spans.
-_START, _END, _UNKNOWN_COUNT, _MEAN, _LOW, _HIGH = range(6)
+_START, _END, _UNKNOWN_COUNT, _STALE_COUNT, _MEAN, _LOW, _HIGH = range(7)
 
 
 class Measurement(NamedTuple):
@@ -33,6 +33,11 @@ class Measurement(NamedTuple):
     high_w: float
     last_w: float  # at its end
     unknown_count: float  # the mean number of homes that are in none of these
+    stale_count: float  # and of those that are in them with an estimate of another time
+
+    def is_supported(self, home_count: int) -> bool:
+        """Return whether counters or timely estimates cover nearly all of `home_count` homes."""
+        return self.unknown_count + self.stale_count <= MAX_UNMETERED_FRACTION * home_count
 
 
 class MeasuredChange:
@@ -42,8 +47,16 @@ class MeasuredChange:
         self._home_counts = dict(enumerate(home_counts))
         self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
         self._has_estimates: dict[int, bool] = {}  # by shard
+        self._departed_count, self._started_s = 0, context.now_s
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
+
+    def record_departures(self, earlier_home_count: int) -> None:
+        """Count the homes that the resource has just lost as unknown in all earlier time.
+
+        A gateway whose homes have all left is in none of its shards' series.
+        """
+        self._departed_count = max(earlier_home_count - self.home_count, 0)
 
     def store_series(self, message: ChangeSeries) -> None:
         """Keep what an earlier message has said, because its estimates were newer at the time."""
@@ -52,7 +65,8 @@ class MeasuredChange:
         spans = self._spans[message.shard]
         self._has_estimates[message.shard] = message.has_estimates
         times_s = (sent_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
-        new = np.vstack([times_s[:-1], times_s[1:], message.unknown_home_count, message.power_w])
+        counts = message.unknown_home_count, message.stale_home_count
+        new = np.vstack([times_s[:-1], times_s[1:], *counts, message.power_w])
         spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
         self._spans[message.shard] = spans[:, spans[_END] > sent_s - 2 * CHANGE_SERIES_S]
 
@@ -70,7 +84,12 @@ class MeasuredChange:
         # An estimate's span holds a sum of many homes, but not the unseen step of a single one.
         step_w = HOME_BOUND_W * any(self._has_estimates.values())
         low_w, high_w = total.mean_w - step_w, total.mean_w + step_w
-        return total._replace(low_w=min(total.low_w, low_w), high_w=max(total.high_w, high_w))
+        earlier_fraction = min(max((self._started_s - start_s) / (end_s - start_s), 0), 1)
+        return total._replace(
+            low_w=min(total.low_w, low_w),
+            high_w=max(total.high_w, high_w),
+            unknown_count=total.unknown_count + earlier_fraction * self._departed_count,
+        )
 
     def _date_message(self, message: ChangeSeries) -> float | None:
         """Return when `message` was sent, which is between its token and its arrival.
@@ -98,7 +117,7 @@ def _measure_spans(
     """
     weights = np.diff(spans[[_START, _END]].clip(start_s, end_s), axis=0)[0] / (end_s - start_s)
     if not weights.any():
-        return Measurement(0.0, 0.0, 0.0, 0.0, home_count)
+        return Measurement(0.0, 0.0, 0.0, 0.0, home_count, 0.0)
     mean_w, low_w, high_w = spans[_MEAN:] @ weights
     shift_w = 0.0
     for time_s in (start_s, end_s):
@@ -113,4 +132,5 @@ def _measure_spans(
     doubt_w += CONFIRMING_GAIN_ERROR * np.abs(spans[_MEAN]) @ weights
     last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()
     unknown_count = max(home_count - (home_count - spans[_UNKNOWN_COUNT]) @ weights, 0)
-    return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, unknown_count)
+    counts = unknown_count, spans[_STALE_COUNT] @ weights
+    return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, *counts)

@@ -102,6 +102,12 @@ def test_outage_beyond_the_gateways_series_leaves_a_partial_row():
     assert row.target_s == pytest.approx(300 - 200 + 10, abs=8)
 
 
+def test_outage_in_which_most_homes_have_no_estimate_is_not_measured():
+    kills = (KillNode(at_s=100, node=node, duration_s=50) for node in range(3))
+    row = SettlementRun(*kills, polled_fraction=1.0, poll_interval_s=10).row
+    assert (row.status, row.final_mwh) == ("partial", None) and 220 <= row.measured_s <= 280
+
+
 def test_each_resource_has_its_own_table():
     cluster = support.start_cluster(resources={"north": [0, 2]})
 

@@ -17,7 +17,7 @@ import numpy as np
 from cellvpp.control.dispatcher.final_values import FinalValues
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.resource_state import ResourceState
-from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
+from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import HOME_TOLERANCE_W, RELATIVE_TOLERANCE
 from cellvpp.market.performance import SAMPLE_INTERVAL_S
@@ -33,6 +33,7 @@ _BATCH_S: Final = 30  # of one log entry
 _MAX_BATCH_S: Final = 60  # after an outage
 _TIMEOUT_S: Final = 30.0  # for which a batch waits for a shard, while the head runs
 _BASELINE_VALIDITY_S: Final = 60.0
+_MAX_WIDTH_FRACTION: Final = 0.2  # of the range of homes of which nothing is known
 _MIN_TILED_FRACTION: Final = 0.95  # of a sample, in reports' intervals; a desk's timer jitters
 
 
@@ -135,7 +136,7 @@ class SettlementSampler:
         verdicts = np.reshape([*map(self._judge_report, reports)], (-1, 3))
         columns[SampleColumn.REPORT_COUNT :] = (is_issued @ verdicts).T
 
-        has_final = [each.final_mw is not None for each in reports]
+        has_final = [self._has_measured_final(each) for each in reports]
         finals_mw = [(each.final_mw or 0, *(each.final_range_mw or (0, 0))) for each in reports]
         tiled_s = compute_overlaps_s(timing.dispatch_interval_s) * has_final
         # The series are those of the present feeders.
@@ -157,11 +158,19 @@ class SettlementSampler:
         """Return the mean change and its range. A few unknown homes count as the others' mean."""
         change = self._change
         measured = change.measure_period(start_s, start_s + SAMPLE_INTERVAL_S)
-        if measured.unknown_count > MAX_UNMETERED_FRACTION * change.home_count:
+        if not measured.is_supported(change.home_count):
             return None
         share_w = measured.mean_w * measured.unknown_count / max(change.home_count, 1)
         doubt_w = change.baseline_error_w + measured.unknown_count * HOME_BOUND_W
         return np.add(measured[:3], [share_w, share_w - doubt_w, share_w + doubt_w]) / 1e6
+
+    def _has_measured_final(self, report: Report) -> bool:
+        """A final value that no counter or meter supports has the widest range of many homes."""
+        if report.final_range_mw is None:
+            return False
+        low_mw, high_mw = report.final_range_mw
+        widest_mw = 2 * HOME_BOUND_W * self._change.home_count / 1e6
+        return report.final_end_mw is not None or high_mw - low_mw < _MAX_WIDTH_FRACTION * widest_mw
 
     def _judge_report(self, report: Report) -> tuple[int, int, int]:
         """Return its parts of the three counts of a sample. The tolerance is the audit's."""
