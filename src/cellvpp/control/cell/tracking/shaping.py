@@ -181,7 +181,8 @@ def _list_cases(ages_s: Float64Array, curve: ResponseCurve, goal: Goal) -> _Case
     is_counted = np.where(is_battery, has_batteries, 1)
     kind_ages_s = case_ages_s - delays_s
     errors = _RELATIVE_ERRORS + _DEVIATION_COUNT * goal.deviations
-    changes = scale_signs * strengths * errors * is_counted
+    # Batteries make a step's largest swing, and have made it by the due time.
+    changes = scale_signs * np.where(is_battery, 1, strengths) * errors * is_counted
     # No response exceeds its command.
     changes = changes.clip(max=1 / curve.compute_fractions(kind_ages_s).clip(1e-3, 1) - 1)
     return _Cases(kind_ages_s, is_counted + changes, -changes, scale_signs[:, 0] != 0)
