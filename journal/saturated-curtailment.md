@@ -24,6 +24,11 @@ The realistic town or 6,000 homes in virtual time, one run each, in MW for 30,00
 
 The remaining ones are the first cloud's first report with a reading of it. A new fall may triple in the range, which is what the second report needed.
 
+## Batteries
+
+Returning sun takes a battery's room to charge in the same way. The observer learnt a half rise time of 20 s for 2.2, and the dispatcher extrapolated the baseline over
+that time: one correction was 9 MW off on 6,000 homes, and ranges missed. With a floor for batteries, their learnt response does not move.
+
 ## Failed
 
 - **Extrapolating each cell's own fall,** or giving the shard's fall to the cells that were already falling. A cloud is a front: each cell falls for 10 s, and then others do. Reports were 9 to 11 MW off.

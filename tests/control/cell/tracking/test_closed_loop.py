@@ -29,9 +29,9 @@ from tests.control.estimation.test_estimates import measure_change_mw
 HELD_TARGET = (Target(0, -1.2),)  # more than batteries and chargers offer
 
 
-def start_run(duration_s, targets=HELD_TARGET, events=(), model="realistic", **field):
+def start_run(duration_s, targets=HELD_TARGET, events=(), model="realistic", seed=11, **field):
     scenario = Scenario(
-        seed=11,
+        seed=seed,
         duration_s=duration_s,
         grid=GridSpec(homes=3000, cells=15, feeders=3),
         field=FieldSettings(model, battery_state_of_charge=0.6, **field),
@@ -231,6 +231,17 @@ def test_falling_sunlight_takes_no_more_than_the_curtailment(monkeypatch):
     monkeypatch.setattr(BaselineTrend, "predict_solar_step_w", lambda *_: -20e6)
     run = start_run(32, (Target(0, -50),))
     assert max(post.report.expected_mw for post in run.play_to_end().desk) < 0
+
+
+def test_battery_that_the_returning_sun_saturates_is_not_learnt_as_slow():
+    """The dispatcher would extrapolate an absolute target's baseline over that response time."""
+    cloud = CloudEdge(at_s=20, duration_s=40, solar_systems=1000)
+    run = start_run(88, (Target(0, -3),), [cloud])
+    for _ in range(22):
+        run.cluster.run_for(4)
+        model = get_cell_head(run).tracker.observer.model
+        assert model.compute_rise_times_s(0.5)[BATTERY] <= 3
+        assert model.gains[BATTERY] >= 0.85
 
 
 def test_short_leases_are_renewed_in_time_over_slow_links():

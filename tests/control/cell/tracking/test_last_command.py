@@ -5,7 +5,7 @@ from copy import copy
 import numpy as np
 import pytest
 
-from cellvpp.audit.true_power import list_true_intervals
+from cellvpp.audit.true_power import compute_tolerance_w, list_true_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
 from cellvpp.control.cell.tracking.observer import PlantObserver
@@ -103,3 +103,21 @@ def test_quorum_lost_after_a_step_leaves_the_plant_within_the_targets(first_mw, 
         assert interval.change_w.max() <= 6000
         low_mw, high_mw = interval.post.report.expected_range_mw
         assert low_mw <= interval.tracking.true_w / 1e6 <= high_mw
+
+
+@pytest.mark.parametrize(
+    ("seed", "first_mw", "step_mw"), [(7, -0.8, 0), (4, 0.4, 0), (1, 0.2, -0.4)]
+)
+def test_pulse_of_a_small_plant_does_not_pass_its_target(seed, first_mw, step_mw):
+    run = start_run(68, (Target(0, first_mw), Target(60, step_mw)), seed=seed)
+    cluster, group = run.cluster, run.cluster.topology.shards[0].cell_group
+    if step_mw:
+        cluster.run_for(61)
+        cluster.network.drop_rules.append(
+            lambda packet: (
+                isinstance(packet.message, GroupMessage) and packet.message.group == group
+            )
+        )
+    true_w = np.concatenate([each.change_w for each in list_true_intervals(run.play_to_end())[15:]])
+    excess_w = np.sign(step_mw - first_mw) * (true_w - 1e6 * step_mw)
+    assert -0.05e6 < excess_w.max() <= compute_tolerance_w(1e6 * step_mw, 3000)

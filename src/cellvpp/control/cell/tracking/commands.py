@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve
-from cellvpp.numerics.arrays import KIND_COUNT, SOLAR, BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
 from cellvpp.protocol.entries import Pulse
 
 
@@ -83,12 +83,10 @@ class CommandHistory:
         self.steps_w *= factors
         self.band_w *= factors
 
-    def clip_solar(self, floors_w: Float64Array) -> None:
-        """Raise every solar command to its cell's element of `floors_w`. Copies are not changed."""
-        commands_w = np.maximum(self.steps_w[:, :, SOLAR].cumsum(axis=0), floors_w)
-        self.steps_w, self.band_w = self.steps_w.copy(), self.band_w.copy()
-        self.steps_w[:, :, SOLAR] = np.diff(commands_w, axis=0, prepend=0)
-        self.band_w[:, SOLAR] = np.maximum(self.band_w[:, SOLAR], floors_w)
+    def clip_commands(self, floors_w: Float64Array) -> None:
+        """Raise every command to its band's element of `floors_w`. Copies are not changed."""
+        self.steps_w = np.diff(np.maximum(self.steps_w.cumsum(axis=0), floors_w), axis=0, prepend=0)
+        self.band_w = np.maximum(self.band_w, floors_w)
 
     def _append_step(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
         first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)

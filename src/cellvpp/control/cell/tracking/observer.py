@@ -58,14 +58,14 @@ class PlantObserver:
         is_usable: BoolArray,
         age_s: float,
         offering_count: int,
-        solar_floors_w: Float64Array,
+        floors_w: Float64Array,
     ) -> None:
         """Update the response and the residual from the cells in `is_usable`.
 
-        The part of a command below `solar_floors_w` is no error of either.
+        The part of a command below `floors_w` is no error of either.
         """
         previous_commands = copy(self.commands)
-        self.commands.clip_solar(solar_floors_w)
+        self.commands.clip_commands(floors_w)
         has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
         if has_kinds.any():
             self._learn_response(reading, has_kinds, age_s, previous_commands)

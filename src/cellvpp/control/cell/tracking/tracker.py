@@ -25,6 +25,7 @@ from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceR
 from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
 from cellvpp.control.cell.tracking.division import Command, compute_pulse_fractions, divide_commands
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
+from cellvpp.control.cell.tracking.floors import Floors
 from cellvpp.control.cell.tracking.late_homes import (
     MAX_LINK_DELAY_S,
     AnswerSample,
@@ -41,7 +42,6 @@ from cellvpp.control.cell.tracking.readings import (
     find_usable_cells,
     merge_readings,
 )
-from cellvpp.control.cell.tracking.solar_floors import SolarFloors
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
@@ -53,6 +53,7 @@ from cellvpp.numerics.arrays import (
     BATTERY,
     KIND_COUNT,
     SOLAR,
+    UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
@@ -98,7 +99,7 @@ class Tracker:
         self._trend = BaselineTrend(home_counts)
         self._limit_steps = LimitSteps(scope.mask_homes(self._is_direct), context.timing.renewal_s)
         self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
-        self._floors = SolarFloors(len(home_counts))
+        self._floors = Floors(len(home_counts))
         self._memory = TrackerMemory(
             context, log, scope, self.observer, self._law, offering.compliance
         )
@@ -328,7 +329,7 @@ class Tracker:
         weights = answers.reachable_count / max(home_count, 1)
         sun_w, onset_w = self._trend.predict_solar_step_w(end_s), self._trend.compute_onset_w(end_s)
         trend_w = self._trend.compute_errors_w(end_s)
-        observer.commands.clip_solar(self._floors.compute_floors_w())
+        observer.commands.clip_commands(self._floors.compute_floors_w())
         band_w = observer.predict_bands_w(end_s)
         # `sun_w` omits the ramp's acceleration.
         lowest_w = min(sun_w, self._trend.predict_step_w(end_s)) - _ONSET_FACTOR * trend_w[DOWN]
@@ -433,7 +434,7 @@ class Tracker:
         available_w = self.get_available_w(addressed)
         if self.is_learning:
             solar_w, floors_w = available_w[:, DOWN, SOLAR], self._floors.compute_floors_w()
-            solar_w[:] = np.minimum(solar_w, -(1 + _SOLAR_MARGIN) * floors_w)
+            solar_w[:] = np.minimum(solar_w, -(1 + _SOLAR_MARGIN) * floors_w[:, SOLAR])
         ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
         kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
         commands = self._law.compute_commands(
@@ -536,9 +537,9 @@ class Tracker:
         self._totals = self._scope.mask_record(totals)
         # Meters take a polled home's power for its baseline.
         table, baseline_w = telemetry.table, offering.flexibility.device_baseline_w
-        power_w = np.where(self._is_direct[table.home], baseline_w, telemetry.measured_w.clip(0))
-        power_w *= offering.is_offering[table.home]
-        solar_w = sum_spans(power_w, table.band_start)[SOLAR::KIND_COUNT]
-        is_reduced = offering.offer_fractions[:, DOWN] < 1  # the devices can do more than that
-        offered_w = np.where(is_reduced, solar_w, self._offers.available_w[:, DOWN, SOLAR])
-        self._floors.record_offers(offered_w, solar_w)
+        power_w = np.where(self._is_direct[table.home], baseline_w, telemetry.measured_w)
+        power_w *= offering.is_offering[table.home] & (power_w != UNKNOWN)
+        band_w = sum_spans(power_w, table.band_start).reshape(-1, KIND_COUNT)
+        # A voltage may reduce the offers, but not what the devices can do.
+        fractions = offering.offer_fractions[:, DOWN, None].clip(1e-3)
+        self._floors.record_offers(self._offers.available_w[:, DOWN] / fractions, band_w)
