@@ -56,6 +56,35 @@ A stop then still passed zero by up to 8.5% of the step, for about a second, bef
 at the due time, leave 3.0%. The held-power bound had 1.5%, but took four or five intervals for a stop. The full margins at the due time leave 3.1% and cost as many
 intervals. The 40% cost about two intervals of `regulation` on 30,000 homes, and taking them from batteries alone gained nothing.
 
+On other seeds, 3,000 homes still passed zero by up to 48 kW of an 800 kW stop, and a target of 400 kW by 20, at about the due time. The batteries' learnt gain was uncertain by
+about 5%, and a step is their largest swing. Twelve runs, with the worst of four seeds:
+
+| margin at the due time | largest excess, kW (tolerance: 6 to 8) | error as batteries saturate on 30,000 homes, MW |
+| --- | --- | --- |
+| 40% of all | 48 | 18 |
+| that, also in the 1.5 s before it | 37 | |
+| that, and the sampling error of the plant's homes in full | 35 | |
+| the uncertainty of every kind in full | 5 | 34 |
+| **chosen:** that of the batteries in full | 6 | 21 |
+
+## What limits the tracking of solar
+
+With full batteries, solar alone must follow a falling target. The mean error of 31 intervals of the regulation signal on 30,000 homes, with one part removed:
+
+| removed | error, MW |
+| --- | --- |
+| nothing, with every kind's uncertainty in full | 13.3 |
+| the limits on solar's overdrive | 13.3 |
+| a start 1.6 or 2.5 times earlier instead | 12.2, 11.7; the latter costs 0.6 with batteries at 60% |
+| the effort weight of an uncertain response | 12.0 |
+| the slow kinds' margins | 10.3 |
+| the bounds at the expiry | 9.9 |
+| all margins for errors | 9.3 |
+| those, and the weights of effort, solar and the tail | 7.2 |
+| those, and every bound of the last frame | 4.4 |
+
+So the misses are the price of the bounds, and no tuning removed them. Even without any bound, the first intervals of a fall miss, within solar's dead time.
+
 ## Failures and wrong guesses
 
 - **Extrapolating the last step** to start the slow kinds early took every step for a ramp: reports were 150 MW off. The smaller of the last two slopes is used. Allowing

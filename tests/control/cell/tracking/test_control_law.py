@@ -23,7 +23,6 @@ def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
         observer.commands.record_command(band_w, now_s)
         change_w = meter_gain * band_w
         total_w = change_w.sum(axis=1)
-        reading = ShardReading(
-            now_s + 1, total_w, zeros, zeros + HOME_COUNT, zeros, change_w, change_w, total_w
-        )
+        sums = total_w, zeros, zeros + HOME_COUNT, zeros, change_w, change_w
+        reading = ShardReading(now_s + 1, *sums, total_w, zeros, zeros)
         observer.record_reading(reading, np.array([True]), 0.0, HOME_COUNT, np.array([-np.inf]))

@@ -50,7 +50,7 @@ def test_small_sample_has_a_higher_bound_that_excludes_the_homes_that_answered()
 )
 def test_young_readings_prove_that_homes_are_prompt(ages_s, home_count, expected_fraction):
     counts = np.full(2, home_count)
-    reading = ShardReading(0, None, None, counts, np.array(ages_s), None, None, None)
+    reading = ShardReading(0, None, None, counts, np.array(ages_s), *[None] * 5)
     assert compute_prompt_fraction(reading, counts, 4.0) == expected_fraction
 
 

@@ -83,10 +83,14 @@ class CommandHistory:
         self.steps_w *= factors
         self.band_w *= factors
 
-    def clip_commands(self, floors_w: Float64Array) -> None:
-        """Raise every command to its band's element of `floors_w`. Copies are not changed."""
-        self.steps_w = np.diff(np.maximum(self.steps_w.cumsum(axis=0), floors_w), axis=0, prepend=0)
-        self.band_w = np.maximum(self.band_w, floors_w)
+    def clip_commands(self, floors_w: Float64Array, until_s: float = np.inf) -> None:
+        """Raise the commands sent by `until_s` to `floors_w`. Copies are not changed."""
+        count = int(np.searchsorted(self.sent_s, until_s, side="right"))
+        commands_w = self.steps_w.cumsum(axis=0)
+        np.maximum(commands_w[:count], floors_w, out=commands_w[:count])
+        self.steps_w = np.diff(commands_w, axis=0, prepend=0)
+        if count == len(self.sent_s):
+            self.band_w = np.maximum(self.band_w, floors_w)
 
     def _append_step(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
         first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)

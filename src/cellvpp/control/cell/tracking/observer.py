@@ -65,7 +65,7 @@ class PlantObserver:
         The part of a command below `floors_w` is no error of either.
         """
         previous_commands = copy(self.commands)
-        self.commands.clip_commands(floors_w)
+        self.commands.clip_commands(floors_w, reading.time_s - age_s)
         has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
         if has_kinds.any():
             self._learn_response(reading, has_kinds, age_s, previous_commands)
