@@ -9,11 +9,15 @@ show those baselines seconds before offers do:
 """
 
 import math
+from typing import Final
 
 import numpy as np
 
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, BoolArray, Float64Array, Int64Array
+
+# Of the batteries' offers, which a few lost homes or loads move without saturating the others.
+_BATTERY_MARGIN: Final = 0.05
 
 
 class Floors:
@@ -34,6 +38,7 @@ class Floors:
         """Chargers have none, because they take turns."""
         steps_w = np.nan_to_num(self._metered_w - self._baseline_w)
         steps_w[:, SOLAR] *= self._offered_w[:, SOLAR] / self._baseline_w[:, SOLAR].clip(1)
+        steps_w[:, BATTERY] += _BATTERY_MARGIN * self._offered_w[:, BATTERY]
         floors_w = np.full_like(steps_w, -np.inf)
         floors_w[:, [BATTERY, SOLAR]] = -(self._offered_w + steps_w)[:, [BATTERY, SOLAR]].clip(0)
         return floors_w
