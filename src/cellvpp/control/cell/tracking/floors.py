@@ -28,7 +28,7 @@ class Floors:
         self._metered_w = np.full_like(self._offered_w, np.nan)
 
     def record_offers(self, offered_w: Float64Array, baseline_w: Int64Array) -> None:
-        self._offered_w, self._baseline_w = offered_w, baseline_w
+        self._offered_w, self._baseline_w = offered_w, baseline_w.astype(np.float64)
 
     def record_reading(self, reading: ShardReading, is_usable: BoolArray) -> None:
         baseline_w = reading.kind_power_w - reading.kind_change_w
