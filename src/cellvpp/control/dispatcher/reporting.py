@@ -7,7 +7,7 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.ranges import Prediction, compute_doubts
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.clearing import is_material_change
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, is_material_change
 from cellvpp.market.endurance import compute_exhaustion_s
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, split_by_side, sum_rows
 from cellvpp.market.setpoints import split_shares
@@ -62,7 +62,8 @@ def build_report(
     prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
     doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
     if timed_w:  # a newer target may end the interval before they are due
-        present = sum_rows(market.offers.compute_forecast(context.now_s, np.array([context.now_s])))
+        times_s = np.array([context.now_s + CORRECTION_PERIOD_S / 2])  # the period that starts now
+        present = sum_rows(market.offers.compute_forecast(context.now_s, times_s))
         excess_w = estimate.delivered_w + polled_w - expected_w
         ends_w = excess_w + np.r_[present.low_w, present.high_w, fallback_w]
         np.maximum(doubts.change_w, split_by_side(ends_w).max(axis=0), out=doubts.change_w)

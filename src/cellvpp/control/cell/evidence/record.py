@@ -64,9 +64,7 @@ class EvidenceRecord:
         self.means = (*self.weather.means, self.default_export_w)
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
         self.series = LeaseSeries(telemetry, model.register.is_polled, context.timing.renewal_s)
-        self.returns = ReturnDeferral(
-            context, telemetry, model.register.is_polled, self.evidence.leases
-        )
+        self.returns = ReturnDeferral(context, telemetry, model.register.is_polled, self.evidence)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
         )

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.control.cell.evidence.arrays import Leases
+from cellvpp.control.cell.evidence.arrays import Evidence
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, is_material_change
@@ -25,9 +25,13 @@ class ReturnDeferral:
     """`due_s` (homes,) is the time of each deferred lease, and -inf for the other homes."""
 
     def __init__(
-        self, context: HeadContext, telemetry: TelemetryStore, is_polled: BoolArray, leases: Leases
+        self,
+        context: HeadContext,
+        telemetry: TelemetryStore,
+        is_polled: BoolArray,
+        evidence: Evidence,
     ) -> None:
-        self._context, self._telemetry, self._leases = context, telemetry, leases
+        self._context, self._telemetry, self._evidence = context, telemetry, evidence
         self._is_direct = ~is_polled
         # `_offline_until_s` ends the newest interval whose report counts a home as offline.
         self.due_s, self._offline_until_s = np.full((2, len(is_polled)), -np.inf)
@@ -43,13 +47,14 @@ class ReturnDeferral:
     def defer_leases(self, defaults_w: Int32Array, request_round: Callable[[], None]) -> BoolArray:
         """Mark the homes that a round omits. It includes any whose default it lowers."""
         context, telemetry, now_s = self._context, self._telemetry, self._context.now_s
-        homes = np.flatnonzero(self._is_direct & (telemetry.status == LAPSED))
+        _, leases, _, is_common = self._evidence  # the usual churn is independent doubt
+        homes = np.flatnonzero(self._is_direct & is_common & (telemetry.status == LAPSED))
         # A home whose round trip is as long as a lease keeps going offline, and is no return.
         homes = homes[telemetry.reading_age_ms[homes] < 500 * context.timing.envelope_lease_s]
-        lapsed_s = now_s - self._leases.latest_expiry_s[homes]
+        lapsed_s = now_s - leases.latest_expiry_s[homes]
         homes = homes[(lapsed_s > 0) & (lapsed_s < context.timing.baseline_memory_s)]
         homes = homes[(self._offline_until_s[homes] > now_s) & (self.due_s[homes] < now_s)]
-        lapse_w = int(self._leases.lapse_range_w[:, homes].sum(axis=1).max())
+        lapse_w = int(leases.lapse_range_w[:, homes].sum(axis=1).max())
         if is_material_change(lapse_w, 0, len(self.due_s)):
             self.due_s[homes] = due_s = self._offline_until_s[homes].max() + _DELAY_S
             context.call_later(due_s - now_s + 1e-6, request_round)
