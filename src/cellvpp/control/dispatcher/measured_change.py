@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
+from cellvpp.control.estimation.meters import MAX_UNMETERED_FRACTION
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.numerics.arrays import Float64Array
@@ -21,6 +21,7 @@ TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
 _SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sample a second
 _FEW_HOME_COUNT: Final = 50  # whose samples may all have one phase
 _BASELINE_ERROR_W: Final = 200  # three standard deviations of one home's error in its baseline
+_HOME_STEP_W: Final = 7400  # the largest that one device makes: a charger of 32 A
 # Rows of a shard's spans.
 _START, _END, _UNKNOWN_COUNT, _STALE_COUNT, _MEAN, _LOW, _HIGH = range(7)
 
@@ -82,7 +83,7 @@ class MeasuredChange:
         ]
         total = Measurement(*np.reshape(parts, (-1, len(Measurement._fields))).sum(0).tolist())
         # An estimate's span holds a sum of many homes, but not the unseen step of a single one.
-        step_w = HOME_BOUND_W * any(self._has_estimates.values())
+        step_w = _HOME_STEP_W * any(self._has_estimates.values())
         low_w, high_w = total.mean_w - step_w, total.mean_w + step_w
         earlier_fraction = min(max((self._started_s - start_s) / (end_s - start_s), 0), 1)
         return total._replace(
