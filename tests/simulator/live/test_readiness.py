@@ -22,7 +22,7 @@ class ScriptedClient:
         node = SimpleNamespace(id=0, state="up" if state == "healthy" else "catching_up")
         return SimpleNamespace(nodes=[node], groups=[SimpleNamespace(id=0, state=state)])
 
-    async def get_capacity(self):
+    async def get_capacity(self, resource):
         return SimpleNamespace(home_count=1, leased_home_count=1)
 
     async def connect_to_head(self):
