@@ -62,7 +62,10 @@ def test_range_holds_as_homes_return_whose_lapses_the_plant_could_not_offset(ret
     records = play_scenario(create_scenario({0: -0.2}, 48, event, timing=SHORT_LEASES))
     before, series = compute_series(records, 24, 28), compute_series(records, from_s=20)
     assert before["true_overshoot_mw"] > 0.5
-    assert before["range_high_mw"] < 0.5 * before["true_mw"]
+    # The report at 28 s precedes the return, so its interval must end with every lapse in force.
+    unaware = compute_series(records, 28, 32)
+    assert unaware["expected_error_mw"] < 0.1
+    assert unaware["range_high_mw"] < -0.15  # the target, which growing offers may meet
     assert series["covered"].all()
     assert series["on_target"][-1]
 
