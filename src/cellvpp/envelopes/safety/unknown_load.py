@@ -66,4 +66,7 @@ class UnknownLoad(NamedTuple):
 
 
 def _compute_usage(trees: Trees, load_w: Float32Array) -> Float32Array:
-    return compute_usage(trees, np.stack([np.zeros_like(load_w), load_w]))
+    """Each voltage row takes the worse of unity power factor and the planned one."""
+    usage = compute_usage(trees, np.stack([np.zeros_like(load_w), load_w]))
+    np.maximum(usage[VOLTAGE], bound_load_effect(trees, load_w, False)[VOLTAGE], out=usage[VOLTAGE])
+    return usage
