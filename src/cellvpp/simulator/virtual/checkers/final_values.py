@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.audit.records import StepSample
+from cellvpp.audit.records import IntervalSample, StepSample
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.true_power import compute_tolerance_w, select_step_w
 from cellvpp.numerics.arrays import Float64Array
@@ -25,7 +25,11 @@ def _check_resource(records: RunRecords, origin_unix_s: float) -> Iterator[str]:
     steps_by_shard: dict[int, list[tuple[float, int]]] = defaultdict(list)
     for step in records.list_field_records(StepSample):
         steps_by_shard[step.shard].append((step.time_s, select_step_w(step, records.resource)[0]))
-    series = [np.array(steps).T for steps in steps_by_shard.values()]
+    # A target can start after one step and end before the next. Only these samples show it.
+    for sample in records.list_field_records(IntervalSample):
+        true_w = records.select_sample(sample, 0).tracking.true_w
+        steps_by_shard[sample.shard].append((sample.time_s, true_w))
+    series = [np.array(sorted(steps)).T for steps in steps_by_shard.values()]
     reports = [each for each in records.stored_reports or () if each.resource == records.resource]
     for report, next_report in pairwise(reports):
         if report.final_mw is None or report.final_range_mw is None:
