@@ -226,6 +226,7 @@ def test_new_head_does_not_date_a_series_by_telemetry_that_was_sent_to_its_prede
     assert abs(final_mw - true_mw).max() < 0.01
 
 
-def test_homes_that_a_model_change_takes_from_a_resource_stay_in_its_open_intervals():
-    """One of its gateways loses all of its homes there, so no series of the resource has them."""
-    assert run_seed(61000248, has_blocks=True, has_resources=True).failures == []
+@pytest.mark.parametrize("seed", [61000248, 61000329])
+def test_range_holds_if_a_model_change_moves_homes_between_resources_before_it_is_final(seed):
+    """In these seeds a resource loses, and gains, all the homes of a gateway."""
+    assert run_seed(seed, has_blocks=True, has_resources=True).failures == []

@@ -55,8 +55,8 @@ class FinalValues:
         self._open: deque[_Interval] = deque()
         self._newest: Report | None = None
         self._inherit_reports()
-        if self._open and state.reported_plan:
-            self.change.record_departures(state.reported_plan.home_count)
+        if self._open and state.reported_plan and state.reported_plan.home_count:
+            self.change.record_moves(state.reported_plan.home_count)
 
     def handle_report(self, sequence: int) -> None:
         """Open the interval of a report that has just been committed."""

@@ -48,16 +48,16 @@ class MeasuredChange:
         self._home_counts = dict(enumerate(home_counts))
         self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
         self._has_estimates: dict[int, bool] = {}  # by shard
-        self._departed_count, self._started_s = 0, context.now_s
+        self._moved_count, self._started_s = 0, context.now_s
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
 
-    def record_departures(self, earlier_home_count: int) -> None:
-        """Count the homes that the resource has just lost as unknown in all earlier time.
+    def record_moves(self, earlier_home_count: int) -> None:
+        """Count the homes that the resource has just lost or gained as unknown in earlier time.
 
-        A gateway whose homes have all left is in none of its shards' series.
+        Series cover the past of its present gateways, whichever resource their homes had then.
         """
-        self._departed_count = max(earlier_home_count - self.home_count, 0)
+        self._moved_count = abs(earlier_home_count - self.home_count)
 
     def store_series(self, message: ChangeSeries) -> None:
         """Keep what an earlier message has said, because its estimates were newer at the time."""
@@ -89,7 +89,7 @@ class MeasuredChange:
         return total._replace(
             low_w=min(total.low_w, low_w),
             high_w=max(total.high_w, high_w),
-            unknown_count=total.unknown_count + earlier_fraction * self._departed_count,
+            unknown_count=total.unknown_count + earlier_fraction * self._moved_count,
         )
 
     def _date_message(self, message: ChangeSeries) -> float | None:
