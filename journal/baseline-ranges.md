@@ -47,6 +47,9 @@ an allowed 0.25. It now extends by what limits withhold, which is about 0 there.
 
 **The edge of a cloud.** No reading precedes it, and it can be of any speed, so one or two reports can miss. The sun's available power showed nothing earlier than the baseline did.
 
+**Homes that return after a cut** get new limits, and their baseline steps. One report then misses `baseline_range_mw`, by up to 620 W. Adding the doubt about their change,
+reversed, was too wide for cut cells. Adding it only once no cell is unobserved still missed in both of two fresh runs, so it is not in the product.
+
 **Overstated shortfalls.** The shortfall is the range's end less the precision of 13.3 W, and in a ramp the net export errs by up to 36 W. A third of the reports of
 `dispatch/cloud` are in a ramp. Each design only moves along this curve, for two runs like it on 30,000 homes:
 
@@ -57,6 +60,22 @@ an allowed 0.25. It now extends by what limits withhold, which is about 0 there.
 | **the new terms, with an onset up to the precision** | 98% | 38% | 1.5% |
 | the same, with the whole onset | 99.5% | 96% | 1.5% |
 
+`benchmarks.scorecard dispatch/cloud`, seed 1, agrees: 35% overstated before and 38% now, with 63 and 65% of the intervals on target.
 The goal of 10% needs a faster response to a ramp, not another formula.
 
 **Not built.** A scale learnt from past residuals: the misses are at edges, after minutes of small residuals. The swings are that feedback already, and the sun's is logged with each plan.
+
+## Result
+
+`python -m checks.acceptance`, 6,000 homes, on seeds that nothing was fitted to. The baseline's and the net export's columns omit the reports at a cloud's edge.
+
+| family | seeds | change | baseline | net export | all three, in every report | overstated |
+| --- | --- | --- | --- | --- | --- | --- |
+| absolute-cloud | 2000 to 2004 | 100% | 99.7% | 99.7% | 97.7% | 67% |
+| absolute-polled-cloud | 2000 to 2004 | 99.7% | 100% | 99.7% | 98.7% | 91% |
+| absolute-real | 3000 to 3002 | 100% | 100% | 100% | 100% | 74% |
+| cloud | 2000 to 2004, 3000 to 3002 | 99.6% | 98.9% | | 98.1% | 15% |
+| calm, real, failovers | 3000 to 3002 | 100% | 100% | | 100% | 2% |
+| lossy | 3000 to 3002 | 100% | 99.4% | | 99.4% | 3% |
+| cuts | 3000 to 3002 | 100% | 98.3% | | 98.3% | 34% |
+| reboots | 3000 to 3002 | 98.3% | 100% | | 98.3% | 88% |

@@ -9,12 +9,14 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from checks.acceptance.measures import compute_series
+from checks.acceptance.workloads import draw_scenario
 from tests.acceptance.comparison import (
     History,
     check_equal_messages,
     compute_distance_mw,
     play_history,
 )
+from tests.known_issues import mark_known_issue
 
 GRID = {"homes": 1200, "cells": 6, "feeders": 2}
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
@@ -78,3 +80,10 @@ def test_range_allows_for_a_visible_cloud_to_reach_the_largest_cell():
     cloud = {"kind": "cloud_edge", "at_s": 32.5, "solar_systems": 1400}
     series = play_scenario(64, {"export_change_mw": 0}, cloud, grid=grid)
     assert series["baseline_covered"][9:].all()
+
+
+@mark_known_issue("returning homes get new limits, which step their baseline")
+def test_range_allows_for_the_baseline_of_homes_that_return():
+    scenario = msgspec.convert(draw_scenario("cuts", 3001, 6000), Scenario)
+    cluster = VirtualCluster(replace(scenario, duration_s=112))  # the cut ends at 102 s
+    assert compute_series(VirtualRun(cluster).play_to_end())["baseline_covered"].all()
