@@ -17,13 +17,13 @@ def claim_cells(
     """
     own = logs.get(resource)
     if own is None:
-        donor = max(logs.values(), key=lambda log: _count_shared_cells(log.members, members))
+        donor = max(logs.values(), key=lambda log: count_shared_cells(log.members, members))
         own = replace(donor, shares=None, sequence=0)
     claimed = {resource: _restrict_log(own, members)}
     for name, log in logs.items():
         if name == resource or members is None:
             continue
-        if not _count_shared_cells(log.members, members):
+        if not count_shared_cells(log.members, members):
             claimed[name] = log
         elif (remaining := ~members & (log.members is None or log.members)).any():
             claimed[name] = replace(_restrict_log(log, remaining), shares=None)
@@ -43,7 +43,7 @@ def remap_log(log: DispatchLog, old_cells: Int32Array, old_homes: Int32Array) ->
     )
 
 
-def _count_shared_cells(first: BoolArray | None, second: BoolArray | None) -> int:
+def count_shared_cells(first: BoolArray | None, second: BoolArray | None) -> int:
     return int(np.count_nonzero((first is None or first) & (second is None or second)))
 
 

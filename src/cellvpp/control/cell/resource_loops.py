@@ -55,19 +55,30 @@ class ResourceLoops:
             resource: self._create_loop(resource, log)
             for resource, log in state.dispatch_logs.items()
         }
+        # The highest proposed for each cell. A retry can remove a cell from a loop without a log
+        # entry, so the loops alone do not show which sequences the replicated state rejects.
+        self._cell_sequences = np.zeros(len(telemetry.home_counts), np.int64)
+        for loop in self.loops.values():
+            self._cell_sequences[loop.scope.cells] = loop.proposed_sequence
         self._request_readings()
 
     def handle_shares(self, message: Shares) -> None:
         loop = self.loops.get(message.resource)
+        members = message.members is None or message.members
+        is_new = loop is None or message.sequence > loop.proposed_sequence
+        if is_new and ((self._cell_sequences >= message.sequence) & members).any():
+            return
         if not (loop and loop.scope.has_members(message.members)):
-            members = message.members is None or message.members
             if read_deadlines(self._context, message) is None or any(
                 each.proposed_sequence > message.sequence and (each.scope.cells & members).any()
                 for each in self.loops.values()
             ):
                 return
             self._claim_cells(message.resource, message.members)
-        self.loops[message.resource].handle_shares(message)
+        loop = self.loops[message.resource]
+        loop.handle_shares(message)
+        if is_new and loop.proposed_sequence == message.sequence:
+            self._cell_sequences[loop.scope.cells] = message.sequence
 
     def handle_query(self, message: ShareQuery) -> None:
         if loop := self.find_loop(message.sequence):

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.cell.dispatch_logs import claim_cells, remap_log
+from cellvpp.control.cell.dispatch_logs import claim_cells, count_shared_cells, remap_log
 from cellvpp.control.cell.logged_evidence import HomeTable, LoggedCommands, append_command
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -184,8 +184,7 @@ class CellState:
     def _accept_shares(self, shares: AcceptedShares) -> None:
         sequence, members, resource = shares.sequence, shares.members, shares.resource
         for log in self.dispatch_logs.values():
-            is_shared = members is None or log.members is None or (members & log.members).any()
-            if is_shared and sequence <= log.sequence:
+            if sequence <= log.sequence and count_shared_cells(members, log.members):
                 raise SafetyError(f"dispatch {sequence} logged after {log.sequence}")
         own = self.dispatch_logs.get(resource)
         if own is None or not np.array_equal(np.asarray(own.members), np.asarray(members)):
