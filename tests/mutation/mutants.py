@@ -334,7 +334,7 @@ MUTANTS = {
     ),
     "range-omits-reboots": Mutant(
         "control.cell.evidence.estimator",
-        "may_have_rebooted=status == OFFLINE",
+        "may_have_rebooted=(status == OFFLINE) | is_dependent",
         "may_have_rebooted=status != status",
         "acceptance/test_cases.py::test_case_gives_its_expected_values[mass-reboot:bounds]",
     ),
