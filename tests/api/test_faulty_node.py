@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cellvpp.api import operation_recorder, session
+from cellvpp.api import operation_recorder
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.protocol.requests import Refusal
@@ -95,14 +95,13 @@ async def test_damaged_record_is_kept_and_does_not_stop_the_node(tmp_path, caplo
 
 
 @run_async
-async def test_upload_to_a_node_that_stops_reading_times_out(monkeypatch):
-    monkeypatch.setattr(session, "TRANSFER_TIMEOUT_S", 0.2)
+async def test_upload_to_a_node_that_stops_reading_times_out():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         config = ClientConfig([f"http://127.0.0.1:{listener.getsockname()[1]}"], "token")
         async with Client(config) as client, asyncio.timeout(20):
             with pytest.raises(ApiError, match="stalled"):
                 await client._session.send_in_turn(
-                    "/v1/model/files", memoryview(bytes(64 << 20)), 1
+                    "/v1/model/files", memoryview(bytes(64 << 20)), 1, timeout_s=0.2
                 )
 
 
