@@ -1,0 +1,34 @@
+"""Reports and dispatches in the interval in which a model change activates."""
+
+from cellvpp.audit.false_report import list_outcomes
+from cellvpp.simulator.virtual.run import VirtualRun
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
+from tests.known_issues import mark_known_issue
+
+
+@mark_known_issue("a report does not allow for a model that activates within its interval")
+def test_range_holds_while_a_model_activates(monkeypatch):
+    """The seed itself passes, because only one report misses."""
+    seed, runs, play_to_end = 61000391, [], VirtualRun.play_to_end
+
+    def record_run(run):
+        runs.append(play_to_end(run))
+        return runs[-1]
+
+    monkeypatch.setattr(VirtualRun, "play_to_end", record_run)
+    run_seed(seed, has_blocks=True)
+
+    (records,) = runs
+    first_index = draw_trial(seed).repair_at_s / records.interval_s + 1
+    sequences = {
+        post.report.sequence for post in records.desk if post.report and post.index >= first_index
+    }
+    outcomes = [each for each in list_outcomes(records) if each.report.sequence in sequences]
+    assert [each.inaccuracy for each in outcomes if each.inaccuracy] == []
+
+
+@mark_known_issue("the new shard does not know the highest sequence of a cell that joins it")
+def test_cell_that_changes_shard_and_resource_applies_dispatches_in_order():
+    failures = run_seed(61000467, has_blocks=True, has_resources=True).failures
+    assert [each for each in failures if each.startswith("dispatch_order")] == []
