@@ -317,6 +317,7 @@ class ActivateModel(Entry, frozen=True, tag=22):
     grant_ledger: bytes  # for a feeder group: its whole new image
     grant_row_count: int = GRANT_ROW_COUNT
     assumed_charges: AssumedCharges | None = None  # for a cell group that has not prepared
+    feeder_moves: tuple[tuple[int, int], ...] = ()  # for the dispatcher: see `list_feeder_moves`
 
 
 class RenumberModel(Entry, frozen=True, tag=25):
@@ -530,6 +531,7 @@ class ResourceSnapshot(msgspec.Struct, frozen=True):
     unmetered_sequences: list[int] | None  # None from 0.4.0 and earlier
     first_sequence: int = 0  # earlier dispatches had other feeders
     settled: Settled | None = None  # its recent samples. With them, the last part has its rows
+    min_resend_sequence: int = 0
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

@@ -27,6 +27,7 @@ from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.limits.identity import describe_lost_derate, list_replaced_feeders
 from cellvpp.control.model_change.assumed_arrivals import assume_arrivals
+from cellvpp.control.model_change.feeder_moves import list_feeder_moves
 from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import GridIds
@@ -320,6 +321,7 @@ class ModelActivator:
             grant_ledger,
             LEASED_ROW_COUNT,
             assumed_charges,
+            list_feeder_moves(old, new) if group == DISPATCHER_GROUP else (),
         )
 
     def _send_inherited_grants(self, group: int) -> None:

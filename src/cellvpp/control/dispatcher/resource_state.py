@@ -19,6 +19,8 @@ class ResourceState:
         self.open_plan: Plan | None = None
         self.reported_plan: Plan | None = None  # the newest
         self.first_sequence = 0  # earlier dispatches had other feeders
+        # Homes that came from another resource may have applied it, so no lower one is sent again.
+        self.min_resend_sequence = 0
         self._last_post = ("", 0)  # the client and the sequence of the newest reported post
         self._previous_client_sequence = 0  # the newest post of another client
         self.client_sequences = ClientSequences({}, [])
@@ -78,6 +80,7 @@ class ResourceState:
             unmetered_sequences=sorted(self.unmetered_sequences),
             first_sequence=self.first_sequence,
             settled=self.settlement.recent,
+            min_resend_sequence=self.min_resend_sequence,
         )
         return header, parts
 
@@ -85,6 +88,7 @@ class ResourceState:
         self.open_plan, self.reported_plan = header.open_plan, header.reported_plan
         self.first_sequence, self._last_post = header.first_sequence, header.last_post or ("", 0)
         self._previous_client_sequence = header.previous_client_sequence
+        self.min_resend_sequence = header.min_resend_sequence
         if header.last_post is None and (plan := header.reported_plan):
             self._last_post = plan.request.client_id, plan.sequence
         if header.settled:

@@ -5,7 +5,8 @@
 `TargetCombiner` adds the running block to each, and says when a target is due without a post.
 
 A new head corrects the newest reported plan until it expires. It sends the shares of a plan without
-a report again only if the desk retries. Otherwise it reports them as unconfirmed.
+a report again only if the desk retries. Otherwise it reports them as unconfirmed. It sends
+nothing of a plan whose resource has gained homes that may have applied a higher sequence.
 
 A conflict follows from committed entries, and no later entry ends it. So every copy of a refused
 target is refused too, at any node and by any later head.
@@ -146,11 +147,14 @@ class Sequencer:
         if not self._is_busy:
             self._starter.release_slot(name)
         plan = self._state.reported_plan
-        is_current = plan and plan.sequence >= self._state.first_sequence
-        if plan and is_current and self.is_idle and not self.corrector:
+        if plan and self._may_resend(plan) and self.is_idle and not self.corrector:
             self.corrector = resume_corrections(
                 self._context, self._market, self._select_rows(plan)
             )
+
+    def _may_resend(self, plan: Plan) -> bool:
+        """Return whether a retry or correction of `plan` keeps every home's sequences in order."""
+        return plan.sequence >= max(self._state.first_sequence, self._state.min_resend_sequence)
 
     def _schedule_start(self) -> None:
         self._context.call_later(0, self.start_next)
@@ -245,7 +249,7 @@ class Sequencer:
         expiry_s = now_s + self._context.timing.target_validity_s
         self._market.offers.record_shares(slice(None), plan.share_w.astype(int), expiry_s, now_s)
         retry = self._targets.get(plan.request.request_id)
-        if retry and not self._is_expired(retry):
+        if retry and not self._is_expired(retry) and self._may_resend(plan):
             self._execute_plan(plan, retry)
         else:
             origin = plan.get_origin()

@@ -106,6 +106,7 @@ class DispatcherState:
                 self.model = apply_model_entry(self.model, entry)
                 if isinstance(entry, ActivateModel):
                     self._remap_arrays(entry)
+                    self._raise_resend_sequences(entry)
 
     def find_resource(self, sequence: int) -> ResourceState | None:
         """Return the resource that has the report `sequence`."""
@@ -209,6 +210,15 @@ class DispatcherState:
                 resource.archive.set_final(entry)
             else:
                 resource.add_metered(entry)
+
+    def _raise_resend_sequences(self, entry: ActivateModel) -> None:
+        """Set `min_resend_sequence` of each resource that gains homes from another one."""
+        changes = self.resource_changes.values()
+        names = {feeder_id: each.name for each in changes for feeder_id in each.feeder_ids or ()}
+        for feeder_ids in entry.feeder_moves:
+            old_name, new_name = (names.get(each, DEFAULT_RESOURCE) for each in feeder_ids)
+            if old_name != new_name:
+                self.resources[new_name].min_resend_sequence = self.last_sequence
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids.feeders, entry.ids.feeders
