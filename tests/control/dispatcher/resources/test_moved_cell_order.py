@@ -10,6 +10,8 @@ from cellvpp.audit.records import Violation
 from cellvpp.control.cell.resource_loops import ResourceLoops
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.model_change.feeder_moves import list_feeder_moves
+from cellvpp.model.compiler import load_whole_grid
+from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity, Report
@@ -26,6 +28,7 @@ from tests.control.model_change.support import (
     start_change,
     wait_for_stage,
 )
+from tests.known_issues import mark_known_issue
 
 
 def prepare_cell_move(cluster):
@@ -112,3 +115,23 @@ def test_feeder_moves_equal_a_comparison_of_every_home():
     assert len(expected) > 1
     assert list_feeder_moves(old, new) == expected
     assert list_feeder_moves(old, old) == ()
+
+
+@mark_known_issue("a new cell head resumes its logged dispatch at a home from another resource")
+def test_home_that_moves_without_its_cell_applies_sequences_in_order():
+    cluster = start_cluster(resources={"north": [0, 1]})
+    homes = tabulate_grid(load_whole_grid(cluster.topology.index, cluster.settings.store)).homes
+    is_moved = pl.col("name") == homes.filter(cell="cell-7")["name"][-1]
+    values = {"cell": "cell-0", "bus": homes.filter(cell="cell-0")["bus"][0]}
+    columns = [
+        pl.when(is_moved).then(pl.lit(value)).otherwise(name).alias(name)
+        for name, value in values.items()
+    ]
+    index = compile_tables(cluster, homes=columns)
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    post_targets(cluster, gap_s=0.1, north=-0.05, default=-0.1)
+    start_change(cluster, index, activation="at_once")
+    wait_for_stage(cluster, "active")
+    cluster.run_for(8)
+    assert list_faults(cluster, Violation) == []
