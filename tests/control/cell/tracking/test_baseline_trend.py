@@ -70,13 +70,19 @@ def test_alternating_noise_is_not_extrapolated():
 
 
 @pytest.mark.parametrize(
-    ("available_w", "expected_w"),
-    [([900, 900, 890], [0, 120]), ([900, 890, 880], [0, 0]), ([900, 880, 875], [0, 0])],
+    ("available_kw", "expected_kw"),
+    [
+        ([900, 900, 890], [0, 120]),
+        ([900, 890, 880], [0, 0]),
+        ([900, 880, 875], [0, 0]),
+        ([900, 900, 893], [0, 0]),  # one solar system
+        ([900, 898, 891], [0, 60]),
+    ],
 )
-def test_only_a_steepening_ramp_of_the_sun_is_an_onset(available_w, expected_w):
+def test_only_a_steepening_ramp_of_the_sun_is_an_onset(available_kw, expected_kw):
     trend = BaselineTrend(np.array([1]))
-    for time_s, power_w in enumerate(available_w):
+    for time_s, power_kw in enumerate(available_kw):
         trend.record_reading(
-            create_reading(time_s, np.array([power_w], float)), np.array([True]), 0
+            create_reading(time_s, np.array([1000.0 * power_kw])), np.array([True]), 0
         )
-    assert trend.compute_onset_w(2 + 4) == pytest.approx(expected_w)
+    assert trend.compute_onset_w(2 + 4) / 1000 == pytest.approx(expected_kw)

@@ -34,7 +34,7 @@ class BaselineTrend:
         self._slopes_w_per_s = deque([0.0] * 4, 4)  # limited; oldest first
         self._ramp = Ramp()  # as of `_measured_s`
         self._solar_mean_w, self._solar_slope_w_per_s = self._mean_w, 0.0
-        self._available_mean_w = self._mean_w
+        self._available_mean_w, self._solar_step_w = self._mean_w, 0.0
         self._sun_steps_w = deque([0.0] * 2, 2)  # of all homes' available solar; oldest first
         self._edges_w = deque([(0.0, 0.0)], _EDGE_HISTORY_LENGTH)  # see `describe_edges`
         self._sun_gains = np.zeros(len(home_counts))  # see `PolledEstimator`
@@ -66,7 +66,9 @@ class BaselineTrend:
             # A gateway may omit the kinds' sums. The whole baseline then stands for its solar.
             solar_step_w = solar_mean_w - self._solar_mean_w
             solar_step_w = np.where(np.isnan(solar_step_w), mean_w - self._mean_w, solar_step_w)
-            self._solar_slope_w_per_s = self._sum_homes(solar_step_w) / elapsed_s
+            previous_w, self._solar_step_w = self._solar_step_w, self._sum_homes(solar_step_w)
+            is_ramp = _is_ramp(previous_w, self._solar_step_w)
+            self._solar_slope_w_per_s = is_ramp * self._solar_step_w / elapsed_s
         self._solar_mean_w = solar_mean_w
         self._measured_s, self._mean_w, self._steps_w = reading.time_s - age_s, mean_w, steps_w
 
@@ -108,6 +110,7 @@ class BaselineTrend:
         """
         previous_w, step_w = self._sun_steps_w
         growth_w = (step_w - previous_w) * ((step_w - previous_w) * step_w > 0)
+        growth_w *= _is_ramp(previous_w, step_w)
         lead = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH) / CORRECTION_PERIOD_S
         return split_by_side(_ONSET_GROWTH * growth_w * lead**2 / 2).ravel()
 
@@ -149,3 +152,8 @@ class BaselineTrend:
 
     def _sum_homes(self, mean_w: Float64Array) -> float:
         return float(np.nansum(mean_w * self._home_counts))
+
+
+def _is_ramp(previous_w: float, step_w: float) -> bool:
+    """A step of the sun that one solar system can make counts only if it continues the last."""
+    return abs(step_w) > _SOLAR_SYSTEM_W or previous_w * step_w > 0
