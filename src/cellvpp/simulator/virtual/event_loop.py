@@ -48,6 +48,7 @@ class EventLoop:
             if not events or events[0][0] > end_s:
                 self.now_s = max(self.now_s, end_s)
                 return False
-            self.now_s, _, callback, arguments = heapq.heappop(events)
+            due_s, _, callback, arguments = heapq.heappop(events)
+            self.now_s = float(due_s)  # a NumPy scalar from a delay cannot be encoded
             callback(*arguments)
         return True
