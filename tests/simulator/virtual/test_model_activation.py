@@ -28,7 +28,6 @@ def test_range_holds_while_a_model_activates(monkeypatch):
     assert [each.inaccuracy for each in outcomes if each.inaccuracy] == []
 
 
-@mark_known_issue("the new shard does not know the highest sequence of a cell that joins it")
 def test_cell_that_changes_shard_and_resource_applies_dispatches_in_order():
     failures = run_seed(61000467, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if each.startswith("dispatch_order")] == []
