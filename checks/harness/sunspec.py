@@ -58,6 +58,8 @@ class FaultyHome(SimulatedHome):
 
     async def cycle_power(self):
         self.close()
+        while self._writers:  # a write that was received must not outlast the restart
+            await asyncio.sleep(0.01)
         for inverter in self.inverters.values():
             inverter.restart()
         await self.listen()
