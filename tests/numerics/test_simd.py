@@ -17,6 +17,10 @@ def apply_operations(records, inputs, outputs):
         simd.blend_pairs(first, second),
         simd.swap_pairs(first),
         zeros + simd.repeat_lanes(simd.create_vector((first[0], second[len(second) - 1])))[2],
+        simd.compute_root(simd.compute_absolute(first)),
+        simd.multiply_add(first, second, 3),
+        simd.replace_lane(first, 1, simd.get_largest_lane(second)),
+        simd.repeat_lanes(simd.select_even_lanes(first) - simd.select_odd_lanes(second)),
     )
     for index, result in enumerate(results):
         simd.store_vector(outputs, (index,), result)
@@ -25,7 +29,7 @@ def apply_operations(records, inputs, outputs):
 @pytest.mark.parametrize("lane_count", [2, 6])
 def test_vectors_round_like_numpy_and_write_only_their_own_lanes(lane_count):
     first, second = inputs = np.random.default_rng(1).standard_normal((2, lane_count), np.float32)
-    outputs = np.full((7, 8), 99, np.float32)
+    outputs = np.full((11, 8), 99, np.float32)
     apply_operations(np.zeros(1, [("lanes", np.float32, (lane_count,))]), inputs, outputs)
     expected = [
         (first + second) * first - 0.1 / second,
@@ -35,6 +39,10 @@ def test_vectors_round_like_numpy_and_write_only_their_own_lanes(lane_count):
         np.where(np.arange(lane_count) % 2, second, first),
         first[np.arange(lane_count) ^ 1],
         np.full(lane_count, second[-1]),
+        np.sqrt(abs(first)),
+        np.float32(np.float64(first) * second + 3),
+        np.where(np.arange(lane_count) == 1, second.max(), first),
+        (first[::2] - second[1::2]).repeat(2),
     ]
     np.testing.assert_array_equal(outputs[:, :lane_count], expected)
     assert (outputs[:, lane_count:] == 99).all()

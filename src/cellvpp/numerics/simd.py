@@ -96,7 +96,7 @@ def store_vector(_context: Any, array: Any, index: Any, vector: Any) -> Any:
 def _define_operation(function: Any, emit: Callable[..., Any]) -> None:
     """Compile calls of `function` as `emit(builder, *vectors)`. A scalar fills every lane."""
 
-    def infer_type(first: Any, second: Any, third: Any = None) -> Any:
+    def infer_type(first: Any, second: Any = None, third: Any = None) -> Any:
         return next((t for t in (first, second, third) if isinstance(t, _VectorType)), None)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -148,6 +148,52 @@ def blend_pairs(builder: Any, even: Any, odd: Any) -> Any:
     return _shuffle_lanes(builder, even, odd, [lane + lane % 2 * size for lane in range(size)])
 
 
+def _call_intrinsic(builder: Any, name: str, *vectors: Any) -> Any:
+    vector_type = vectors[0].type
+    name = f"llvm.{name}.v{vector_type.count}{vector_type.element.intrinsic_name}"
+    signature = ir.FunctionType(vector_type, [vector_type] * len(vectors))
+    return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), vectors)
+
+
+@_create_operation
+def multiply_add(builder: Any, first: Any, second: Any, third: Any) -> Any:
+    """Return `first * second + third` with one rounding. `first` must be a vector."""
+    return _call_intrinsic(builder, "fma", first, second, third)
+
+
+@_create_operation
+def compute_root(builder: Any, vector: Any) -> Any:
+    return _call_intrinsic(builder, "sqrt", vector)
+
+
+@_create_operation
+def compute_absolute(builder: Any, vector: Any) -> Any:
+    return _call_intrinsic(builder, "fabs", vector)
+
+
+@_define_intrinsic
+def get_largest_lane(_context: Any, vector: Any) -> Any:
+    """The result is unspecified if a lane is NaN."""
+
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        largest, size = values[0], vector.nitems
+        for level in range((size - 1).bit_length()):
+            indices = [(lane + 2**level) % size for lane in range(size)]
+            rotated = _shuffle_lanes(builder, largest, largest, indices)
+            largest = select_larger(builder, largest, rotated)
+        return builder.extract_element(largest, cgutils.int32_t(0))
+
+    return vector.dtype(vector), generate_code
+
+
+@_define_intrinsic
+def replace_lane(_context: Any, vector: Any, index: Any, _value: Any) -> Any:
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return builder.insert_element(values[0], values[2], values[1])
+
+    return vector(vector, index, vector.dtype), generate_code
+
+
 def _create_permutation(list_indices: Callable[[int], list[int]]) -> Callable[..., Vector]:
     def permute_lanes(_context: Any, vector: Any) -> Any:
         indices = list_indices(vector.nitems)
@@ -162,6 +208,8 @@ def _create_permutation(list_indices: Callable[[int], list[int]]) -> Callable[..
 
 swap_pairs = _create_permutation(lambda size: [lane ^ 1 for lane in range(size)])
 repeat_lanes = _create_permutation(lambda size: [lane // 2 for lane in range(2 * size)])
+select_even_lanes = _create_permutation(lambda size: list(range(0, size, 2)))
+select_odd_lanes = _create_permutation(lambda size: list(range(1, size, 2)))
 
 
 def _define_operators() -> None:
