@@ -2,6 +2,9 @@
 
 Three nodes replicate one uneven shard, which follows a regulation signal under a cloud. The time
 leaves out the transport and the disk. Equal digests show that two checkouts sent the same frames.
+
+`--real` selects three phases, standard curves and polled homes. Its start includes one poll
+interval, so that every polled home has replaced its first lease before the measurement.
 """
 
 import argparse
@@ -12,27 +15,36 @@ import msgspec
 import numpy as np
 import xxhash
 
+from benchmarks.scorecard.real_condition_rows import POLLED_FIELD
 from cellvpp.control.node import ControlNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 
-START_S, DURATION_S = 16, 48
+START_S, DURATION_S, POLL_INTERVAL_S = 16, 48, 300
 HANDLERS = ["receive_from_node", "receive_from_gateway", "submit", "confirm_durable"]
 
 
 def start_cluster(home_count, arguments):
-    cloud = {"kind": "cloud_edge", "at_s": 24, "duration_s": 24, "ramp_s": 20, "irradiance": 0.2}
+    """Return a cluster that has run until the start of the measurement."""
+    field, phase_count, start_s = {"model": arguments.field}, arguments.phases, START_S
+    if arguments.real:
+        field = POLLED_FIELD | field
+        phase_count, start_s = 3, START_S + POLL_INTERVAL_S
+    start_s = arguments.start_s or start_s
+    cloud = {"kind": "cloud_edge", "duration_s": 24, "ramp_s": 20, "irradiance": 0.2}
     scenario = {
         "seed": arguments.seed,
         "start_time": "12:00",
-        "duration_s": START_S + DURATION_S,
-        "grid": {"homes": home_count, "phases": arguments.phases, "size_skew": 1.0},
-        "field": {"model": arguments.field},
+        "duration_s": start_s + DURATION_S,
+        "grid": {"homes": home_count, "phases": phase_count, "size_skew": 1.0},
+        "field": field,
         "desk": {"regulation_mw": home_count / 7500},
-        "events": [cloud | {"solar_systems": home_count * 2 // 15}],
+        "events": [cloud | {"at_s": start_s + 8, "solar_systems": home_count * 2 // 15}],
     }
-    return VirtualRun(VirtualCluster(msgspec.convert(scenario, Scenario), shard_count=1)).cluster
+    cluster = VirtualCluster(msgspec.convert(scenario, Scenario), shard_count=1)
+    VirtualRun(cluster).cluster.run_for(start_s)
+    return cluster
 
 
 class NodeTimer:
@@ -67,11 +79,12 @@ def main():
     parser.add_argument("--phases", type=int, default=1)
     parser.add_argument("--field", default="realistic")
     parser.add_argument("--seed", type=int, default=11)
+    parser.add_argument("--real", action="store_true")
+    parser.add_argument("--start-s", type=int, help="the virtual time before the measurement")
     parser.add_argument("--profile", action="store_true")
     arguments = parser.parse_args()
-    start_cluster(1500, arguments).run_for(START_S + DURATION_S)  # loads the kernels
+    start_cluster(1500, arguments).run_for(DURATION_S)  # loads the kernels
     cluster = start_cluster(arguments.homes, arguments)
-    cluster.run_for(START_S)
     profile = cProfile.Profile() if arguments.profile else None
     timer = NodeTimer(profile)
     cluster.run_for(DURATION_S)
