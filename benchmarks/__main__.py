@@ -17,7 +17,7 @@ commands = [
     ["floor"],
     ["etcd_peer"],
     *(["cluster", case, "--seed", options.seed] for case in options.cases),
-    ["stages", "calm", "--seed", options.seed],
+    ["stages", "--seed", options.seed],
 ]
 for module, *arguments in commands:
     print(f"\n$ python -m benchmarks.{module}", *arguments, flush=True)

@@ -1,56 +1,121 @@
-"""The calls that end each stage of a dispatch. A stage ends when its last shard gets there."""
+"""What `benchmarks.stages` traces: the calls that end each phase, and a process's activities."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from enum import IntEnum
+from typing import Any, NamedTuple
 
-MAX_SEQUENCE = 4096
+import numpy as np
+
+# `code` is an `Activity`, or the index of a point after them. An event at `time_s` 0 is unused.
+EVENT = np.dtype(
+    [("time_s", "f8"), ("cpu_s", "f8"), ("code", "i4"), ("home_count", "i4"), ("key", "i8")]
+)
+MAX_EVENT_COUNT = 1 << 24
+
+
+class Activity(IntEnum):
+    """What the event loop does from an event until the next."""
+
+    IDLE = 0
+    MESSAGES = 1  # handles input and timers
+    BACKGROUND = 2  # runs a slice of a round, a plan or a physics step
+    SOCKETS = 3  # encodes, sends, receives or decodes
+    LOG_WRITE = 4  # on the log's own thread; `cpu_s` is the duration of the write, which just ended
+
+
+ACTIVITY_METHODS = {
+    "runtime.driver.Driver.deliver_input": Activity.MESSAGES,
+    "runtime.driver.Driver._run_step": Activity.MESSAGES,
+    "control.node.ControlNode.run_background": Activity.BACKGROUND,
+    "simulator.fleet.fleet.Fleet.run_background": Activity.BACKGROUND,
+    "runtime.transport.connection.Connection.send_messages": Activity.SOCKETS,
+    "runtime.transport.connection.Connection.buffer_updated": Activity.SOCKETS,
+}
 
 
 class Point(NamedTuple):
-    stage: str
+    """The first call of `method` with a key, on each object, ends that object's `phase`."""
+
+    phase: str
+    awaited: str  # what an idle process waits for in this phase
     method: str
-    get_sequence: Callable[..., int]  # from the method's arguments
+    get_key: Callable[..., int]  # from the method's arguments; 0 for a call that does not count
+    shard_path: str | None = None  # the object's attribute that is its `Shard`
 
 
-POINTS = [
+def _get_sequence(_: Any, message: Any, *__: Any) -> int:
+    return getattr(message, "sequence", 0)
+
+
+def _get_lease_sequence(_: Any, __: Any, frame: Any) -> int:
+    return frame.lease_id.sequence
+
+
+def _get_round_key(loop: Any, *_: Any) -> int:
+    """Return the time at which the running refresh was requested, in microseconds."""
+    return int(1e6 * loop.refresh.requested_s)
+
+
+DISPATCH_POINTS = [
     Point(
-        "clear and commit the plan",
+        "plan logged",
+        "the desk and the replicas",
         "control.dispatcher.sequencer.Sequencer._execute_plan",
-        lambda plan, *_: plan.sequence,
+        _get_sequence,
     ),
     Point(
-        "shares to feeders",
-        "control.feeder.dispatch_loop.DispatchLoop.handle_shares",
-        lambda shares: shares.sequence,
-    ),
-    Point(
-        "shares to cells",
+        "shares received",
+        "the dispatcher",
         "control.cell.dispatch_loop.DispatchLoop.handle_shares",
-        lambda shares: shares.sequence,
+        _get_sequence,
+        "_shard",
     ),
     Point(
-        "commit the shares",
+        "shares logged",
+        "the replicas",
         "control.cell.dispatch_loop.DispatchLoop._start_dispatch",
-        lambda shares, *_: shares.sequence,
+        lambda _, active, __: active.shares.sequence,
+        "_shard",
     ),
     Point(
-        "setpoints to gateways",
+        "setpoints at gateways",
+        "the heads",
         "simulator.fleet.gateway.ShardGateway._receive_setpoints",
-        lambda _, frame: frame.lease_id.sequence,
+        _get_lease_sequence,
     ),
     Point(
-        "clamp and acknowledge",
+        "first answers",
+        "the gateways",
         "control.cell.dispatch_loop.DispatchLoop.handle_acknowledgement",
-        lambda _, frame: frame.lease_id.sequence,
+        _get_lease_sequence,
+        "_shard",
     ),
     Point(
-        "outcomes to the dispatcher",
-        "control.dispatcher.sequencer.Sequencer._commit_report",
-        lambda execution, *_: execution.plan.sequence,
+        "outcomes",
+        "slow homes",
+        "control.feeder.dispatch_loop.DispatchLoop.handle_outcome",
+        _get_sequence,
+        "_shard",
     ),
     Point(
-        "build and commit the report",
+        "report logged",
+        "the last shard and the replicas",
         "control.dispatcher.sequencer._Target.respond",
-        lambda response: getattr(response, "sequence", 0),
+        _get_sequence,
     ),
 ]
+ROUND_POINTS = [
+    Point(
+        phase,
+        awaited,
+        f"control.cell.envelope_loop.EnvelopeLoop.{method}",
+        _get_round_key,
+        "_model.shard",
+    )
+    for phase, awaited, method in [
+        ("state and rows", "a dispatch's pause", "_plan_cells"),
+        ("plan", "a dispatch's pause", "_renew_leases"),
+        ("leases sent", "a pause or the replicas", "_request_grants"),
+    ]
+]
+POINTS = DISPATCH_POINTS + ROUND_POINTS
