@@ -46,3 +46,18 @@ def test_vectors_round_like_numpy_and_write_only_their_own_lanes(lane_count):
     ]
     np.testing.assert_array_equal(outputs[:, :lane_count], expected)
     assert (outputs[:, lane_count:] == 99).all()
+
+
+@numba.njit
+def pad_and_resize(records, inputs, outputs):
+    vector = simd.load_vector(inputs, (0,), records[0].lanes)
+    simd.prefetch_element(records, 10**9)
+    simd.store_vector(outputs, (0,), simd.pad_lanes(vector))
+    simd.store_vector(outputs, (1,), simd.resize_vector(simd.pad_lanes(vector), vector))
+
+
+def test_padding_repeats_the_last_lane_and_resizing_removes_it():
+    outputs = np.zeros((2, 9), np.float32)
+    records = np.zeros(1, [("lanes", np.float32, (6,))])
+    pad_and_resize(records, np.arange(1, 7, dtype=np.float32)[None], outputs)
+    assert outputs.tolist() == [[1, 2, 3, 4, 5, 6, 6, 6, 0], [1, 2, 3, 4, 5, 6, 0, 0, 0]]

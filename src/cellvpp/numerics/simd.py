@@ -208,8 +208,40 @@ def _create_permutation(list_indices: Callable[[int], list[int]]) -> Callable[..
 
 swap_pairs = _create_permutation(lambda size: [lane ^ 1 for lane in range(size)])
 repeat_lanes = _create_permutation(lambda size: [lane // 2 for lane in range(2 * size)])
+# To the next power of two, with copies of the last lane.
+pad_lanes = _create_permutation(
+    lambda size: [min(lane, size - 1) for lane in range(1 << (size - 1).bit_length())]
+)
 select_even_lanes = _create_permutation(lambda size: list(range(0, size, 2)))
 select_odd_lanes = _create_permutation(lambda size: list(range(1, size, 2)))
+
+
+@_define_intrinsic
+def resize_vector(_context: Any, vector: Any, template: Any) -> Any:
+    """Return the first lanes of `vector`, as many as `template` has, which is at most all."""
+    indices = list(range(template.nitems))
+
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return _shuffle_lanes(builder, values[0], values[0], indices)
+
+    result = _VectorType(vector.dtype, len(indices))
+    return (result(vector, template), generate_code) if len(indices) <= vector.nitems else None
+
+
+@_define_intrinsic
+def prefetch_element(_context: Any, array: Any, index: Any) -> Any:
+    """Start to load element `index` of a contiguous `array`. An invalid index has no effect."""
+
+    def generate_code(context: Any, builder: Any, _signature: Any, values: Any) -> None:
+        data = context.make_array(array)(context, builder, values[0]).data
+        pointer = builder.bitcast(builder.gep(data, [values[1]]), cgutils.voidptr_t)
+        function_type = ir.FunctionType(ir.VoidType(), [pointer.type, *[cgutils.int32_t] * 3])
+        function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+        options = list(map(cgutils.int32_t, (0, 2, 1)))  # a read, into the L2 cache
+        for offset in range(0, context.get_abi_sizeof(data.type.pointee), 64):
+            builder.call(function, [builder.gep(pointer, [cgutils.intp_t(offset)]), *options])
+
+    return types.void(array, types.intp), generate_code
 
 
 def _define_operators() -> None:
