@@ -119,6 +119,7 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     command: CommandTerms | None = None  # 0.5.0 stored none
     resource: str = DEFAULT_RESOURCE
     members: BoolArray | None = None  # (cells,) those of `resource`; None for all
+    has_moved_homes: bool = False  # a later model moved homes to a feeder of the shard
 
 
 class AcceptedRevision(Entry, frozen=True, tag=14):
@@ -317,7 +318,7 @@ class ActivateModel(Entry, frozen=True, tag=22):
     grant_ledger: bytes  # for a feeder group: its whole new image
     grant_row_count: int = GRANT_ROW_COUNT
     assumed_charges: AssumedCharges | None = None  # for a cell group that has not prepared
-    feeder_moves: tuple[tuple[int, int], ...] = ()  # for the dispatcher: see `list_feeder_moves`
+    feeder_moves: tuple[tuple[int, int], ...] = ()  # see `list_feeder_moves`
 
 
 class RenumberModel(Entry, frozen=True, tag=25):

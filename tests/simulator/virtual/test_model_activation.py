@@ -4,10 +4,8 @@ from cellvpp.audit.false_report import list_outcomes
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
-from tests.known_issues import mark_known_issue
 
 
-@mark_known_issue("a report does not allow for a model that activates within its interval")
 def test_range_holds_while_a_model_activates(monkeypatch):
     """The seed itself passes, because only one report misses."""
     seed, runs, play_to_end = 61000391, [], VirtualRun.play_to_end

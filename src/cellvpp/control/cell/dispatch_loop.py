@@ -4,6 +4,8 @@
 
 New shares, new offers and an overdue target each lead to a *correction*, by the same path. A new
 head resumes the logged dispatch with its first offers, until the expiry that the log clock proves.
+A home from another feeder may have applied a higher sequence, which only the dispatcher knows. So
+after such a move, only a retry or a correction from the dispatcher resumes the dispatch.
 """
 
 from collections import deque
@@ -196,7 +198,8 @@ class DispatchLoop:
         elif not self.active and (shares := self._log.shares) and shares.command:
             now_s, timing = self._context.now_s, self._context.timing
             left_s = (self._convert_logged_expiry().earliest_s - now_s) / timing.margins.rate_ratio
-            if left_s > timing.retry_s and self._offering.is_offering.any():
+            may_resume = left_s > timing.retry_s and not shares.has_moved_homes
+            if may_resume and self._offering.is_offering.any():
                 started_s = self._context.convert_log_time(shares.command.logged_at).expected_s
                 cutoff_s = now_s + min(timing.report_cutoff_s, left_s)
                 deadlines = create_deadlines(self._context, cutoff_s, now_s + left_s)

@@ -230,6 +230,9 @@ class CellState:
         self.dispatch_logs = {
             resource: remap_log(log, cells, homes) for resource, log in self.dispatch_logs.items()
         }
+        if np.isin([new_id for _, new_id in entry.feeder_moves], entry.ids.feeders).any():
+            for log in self.dispatch_logs.values():
+                log.shares = log.shares and replace(log.shares, has_moved_homes=True)
         if self.blocks and (held := self.blocks.held):
             sums_w = (remap_array(each, cells) for each in (held.change_w, held.committed_w))
             self.blocks = replace(

@@ -321,7 +321,7 @@ class ModelActivator:
             grant_ledger,
             LEASED_ROW_COUNT,
             assumed_charges,
-            list_feeder_moves(old, new) if group == DISPATCHER_GROUP else (),
+            () if get_role(group) == "feeder" else list_feeder_moves(old, new),
         )
 
     def _send_inherited_grants(self, group: int) -> None:

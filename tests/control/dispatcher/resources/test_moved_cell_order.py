@@ -28,7 +28,6 @@ from tests.control.model_change.support import (
     start_change,
     wait_for_stage,
 )
-from tests.known_issues import mark_known_issue
 
 
 def prepare_cell_move(cluster):
@@ -117,11 +116,10 @@ def test_feeder_moves_equal_a_comparison_of_every_home():
     assert list_feeder_moves(old, old) == ()
 
 
-@mark_known_issue("a new cell head resumes its logged dispatch at a home from another resource")
-def test_home_that_moves_without_its_cell_applies_sequences_in_order():
-    cluster = start_cluster(resources={"north": [0, 1]})
+def prepare_home_move(cluster, old_cell):
+    """Prepare a move of the last home of `old_cell` to cell-0, in feeder 0 and shard 0."""
     homes = tabulate_grid(load_whole_grid(cluster.topology.index, cluster.settings.store)).homes
-    is_moved = pl.col("name") == homes.filter(cell="cell-7")["name"][-1]
+    is_moved = pl.col("name") == homes.filter(cell=old_cell)["name"][-1]
     values = {"cell": "cell-0", "bus": homes.filter(cell="cell-0")["bus"][0]}
     columns = [
         pl.when(is_moved).then(pl.lit(value)).otherwise(name).alias(name)
@@ -130,7 +128,33 @@ def test_home_that_moves_without_its_cell_applies_sequences_in_order():
     index = compile_tables(cluster, homes=columns)
     start_change(cluster, index, activation="on_confirmation")
     wait_for_stage(cluster, "prepared")
+    return index
+
+
+@pytest.mark.parametrize(
+    ("old_cell", "feeder_ids"), [("cell-7", [0, 1]), ("cell-3", [0])], ids=["shards", "one shard"]
+)
+def test_home_that_moves_without_its_cell_applies_sequences_in_order(old_cell, feeder_ids):
+    cluster = start_cluster(resources={"north": feeder_ids})
+    index = prepare_home_move(cluster, old_cell)
     post_targets(cluster, gap_s=0.1, north=-0.05, default=-0.1)
+    start_change(cluster, index, activation="at_once")
+    wait_for_stage(cluster, "active")
+    assert_next_target_is_delivered_in_order(cluster)
+
+
+def test_moved_home_does_not_get_the_older_dispatch_of_a_shard_that_missed_one(monkeypatch):
+    cluster = start_cluster(resources={})
+    index, handle_shares = prepare_home_move(cluster, "cell-7"), ResourceLoops.handle_shares
+    post_targets(cluster, default=-0.05)
+
+    def drop_old_model_shares(loops, message):
+        is_addressed = message.group == cluster.topology.shards[0].cell_group
+        if not is_addressed or message.model_version == index.version:
+            handle_shares(loops, message)
+
+    monkeypatch.setattr(ResourceLoops, "handle_shares", drop_old_model_shares)
+    post_targets(cluster, default=-0.1)
     start_change(cluster, index, activation="at_once")
     wait_for_stage(cluster, "active")
     cluster.run_for(8)
