@@ -97,7 +97,8 @@ def assemble_arrays(
     Unless `has_margins`, the coupling of phases has none, so the arrays are for checks only.
     """
     withholding = NO_WITHHOLDING
-    arrays, checks = _build_arrays(grid, planning, withholding, None, has_margins)
+    builder = _ArrayBuilder(grid, planning, has_margins)
+    arrays, checks = builder.build_arrays(withholding, None)
     while checks:  # margins that are fitted after a relaxation can expose further violations
         violations = list_violations(checks, grid)
         is_bounded = all(each.excess.max() < _MAX_EXCESS for each in checks)
@@ -107,40 +108,45 @@ def assemble_arrays(
         withholding = withhold_capacity(withholding, violations, mv, lv)
         for check in checks:
             relax_constraints(check)
-        arrays, checks = _build_arrays(grid, planning, withholding, arrays, has_margins)
+        arrays, checks = builder.build_arrays(withholding, arrays[0].network)
     return arrays, withholding
 
 
-def _build_arrays(
-    grid: Grid,
-    planning: Planning,
-    withholding: Withholding,
-    relaxed: ModelArrays | None,
-    has_margins: bool,
-) -> tuple[ModelArrays, list[TreeCheck]]:
-    """Build and check arrays that have the relaxations and waivers of `relaxed`."""
-    source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
-    ratio = grid.lv.voltage_ratio.astype(np.float64)
-    no_load_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1) * ratio
-    lv = build_network(grid.lv, None, no_load_pu[IMPORT], planning)
-    if relaxed:
-        lv.branches[_RELAXED_FIELDS] = relaxed[1].network.branches[_RELAXED_FIELDS]
-    limits_w = np.zeros((2, grid.home_count), np.int32)
-    if grid.lv.resistance_pu.shape[1] > 1 and has_margins:
-        ceiling_w = int(2000 * max(planning.default_export_kw, planning.default_import_kw))
-        largest_w, scratch_w = (
-            _compute_usable_w(grid, planning, withholding).clip(0, ceiling_w),
-            0 * limits_w,
-        )
-        for cell, band_pu in enumerate(no_load_pu.T):
-            Calibration(grid.lv, lv, planning, cell, band_pu).fit_margins(largest_w, scratch_w)
-    mv = _build_mv_network(grid, planning, lv, source_pu, no_load_pu, has_margins)
-    if relaxed:
-        mv.branches[_RELAXED_FIELDS] = relaxed[0].network.branches[_RELAXED_FIELDS]
-    grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
-    feeder_arrays = FeederArrays(mv, source_pu**2 * [[-1.0], [1.0]], grants)
-    cell_arrays = CellArrays(lv, ratio**2, limits_w, grants, grants[:BAND])
-    return _reserve_defaults(grid, (feeder_arrays, cell_arrays), limits_w)
+class _ArrayBuilder:
+    """Keeps one LV network, which `relax_constraints` changes in place, through all passes."""
+
+    def __init__(self, grid: Grid, planning: Planning, has_margins: bool) -> None:
+        self._grid, self._planning, self._has_margins = grid, planning, has_margins
+        self._source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
+        self._ratio = grid.lv.voltage_ratio.astype(np.float64)
+        cell_counts = np.diff(grid.mv.connection_start)
+        self._no_load_pu = np.repeat(self._source_pu, cell_counts, axis=1) * self._ratio
+        self._lv = build_network(grid.lv, None, self._no_load_pu[IMPORT], planning)
+        self._calibrations = [
+            Calibration(grid.lv, self._lv, planning, cell, band_pu)
+            for cell, band_pu in enumerate(self._no_load_pu.T)
+            if grid.lv.resistance_pu.shape[1] > 1 and has_margins
+        ]
+
+    def build_arrays(
+        self, withholding: Withholding, relaxed_mv: Network | None
+    ) -> tuple[ModelArrays, list[TreeCheck]]:
+        """Build and check arrays whose MV network has the relaxations of `relaxed_mv`."""
+        grid, planning, lv, source_pu = self._grid, self._planning, self._lv, self._source_pu
+        limits_w = np.zeros((2, grid.home_count), np.int32)
+        if self._calibrations:
+            ceiling_w = int(2000 * max(planning.default_export_kw, planning.default_import_kw))
+            largest_w = _compute_usable_w(grid, planning, withholding).clip(0, ceiling_w)
+            scratch_w = np.zeros_like(limits_w)
+            for calibration in self._calibrations:
+                calibration.fit_margins(largest_w, scratch_w)
+        mv = _build_mv_network(grid, planning, lv, source_pu, self._no_load_pu, self._has_margins)
+        if relaxed_mv:
+            mv.branches[_RELAXED_FIELDS] = relaxed_mv.branches[_RELAXED_FIELDS]
+        grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
+        feeder_arrays = FeederArrays(mv, source_pu**2 * [[-1.0], [1.0]], grants)
+        cell_arrays = CellArrays(lv, self._ratio**2, limits_w, grants, grants[:BAND])
+        return _reserve_defaults(grid, (feeder_arrays, cell_arrays), limits_w)
 
 
 def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:
