@@ -25,7 +25,7 @@ async def test_node_that_an_isolated_node_calls_down_is_still_read(monkeypatch):
         for node in cluster.nodes:
             monkeypatch.setattr(node, "get_status", lambda: replace(status, nodes=nodes))
 
-        await download._download_history(client, files=None)
+        await download._download_history(client, copier=None)
 
     assert read_urls == [node.url for node in cluster.nodes]
 

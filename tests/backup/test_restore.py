@@ -3,6 +3,7 @@
 import shutil
 import time
 
+from cellvpp.backup.layout import BackupDirectory
 from cellvpp.control.cell.state import CellState
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.model.bundle import load_grid
@@ -63,6 +64,10 @@ def test_restored_cluster_has_the_records_and_reuses_no_number(tmp_path):
         assert cluster.run_command("backup", "--output", backup_path) == 0
         cluster.stop_host(NODE_HOSTS[0])
         assert cluster.run_command("backup", "--output", tmp_path / "without-drained-host") == 0
+        options = "--output", tmp_path / "incremental", "--base", backup_path
+        assert cluster.run_command("backup", *options) == 0
+        BackupDirectory(tmp_path / "incremental").verify_files()
+        assert {path.stat().st_nlink for path in backup_path.glob("operator/model/*")} == {2}
         samples &= list_samples(cluster.operator.path)  # the others have been summed meanwhile
         last_sequence, old_groups = post_target(cluster).sequence, cluster.get_status().groups
         for name in (*NODE_HOSTS[1:], "field"):

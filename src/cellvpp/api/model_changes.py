@@ -5,7 +5,7 @@ import math
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Final
+from typing import Final, TypeVar
 
 from msgspec.structs import replace
 
@@ -15,25 +15,29 @@ from cellvpp.model.index import ModelIndex, load_index, save_index
 from cellvpp.model.store import ModelStore
 from cellvpp.protocol.model_change import ChangeOptions, ChangeView, ModelView
 
+_Item = TypeVar("_Item")
+
 POLL_INTERVAL_S: Final = 0.25
 OUTAGE_TIMEOUT_S: Final = 60.0
 # Each file goes to a random node. One connection between lossy sites carries only about 12 MB/s.
 CONCURRENT_TRANSFER_COUNT: Final = 8
 
 
-async def _transfer_files(
-    digests: Iterable[str], transfer_file: Callable[[str], Awaitable[None]]
+async def transfer_concurrently(
+    items: Iterable[_Item],
+    transfer_item: Callable[[_Item], Awaitable[None]],
+    task_count: int = CONCURRENT_TRANSFER_COUNT,
 ) -> None:
     """The first error cancels the other transfers, and is raised."""
-    remaining = iter(digests)
+    remaining = iter(items)
 
     async def transfer_remaining() -> None:
-        for digest in remaining:
-            await transfer_file(digest)
+        for item in remaining:
+            await transfer_item(item)
 
     try:
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(CONCURRENT_TRANSFER_COUNT):
+            for _ in range(task_count):
                 tasks.create_task(transfer_remaining())
     except ExceptionGroup as group:
         raise group.exceptions[0] from None
@@ -43,7 +47,7 @@ async def fetch_files(client: Client, digests: Iterable[str], store: ModelStore)
     async def fetch_file(digest: str) -> None:
         await asyncio.to_thread(store.put, await client.get_model_file(digest))
 
-    await _transfer_files({digest for digest in digests if digest not in store}, fetch_file)
+    await transfer_concurrently({digest for digest in digests if digest not in store}, fetch_file)
 
 
 async def fetch_index(client: Client, digest: str, store: ModelStore) -> ModelIndex:
@@ -67,7 +71,7 @@ async def start_change(
         await client.store_model_file(await asyncio.to_thread(store.read, digest))
 
     new_digests = set(index.list_digests()) - set(active.list_digests())
-    await _transfer_files([*new_digests, save_index(store, index)], upload_file)
+    await transfer_concurrently([*new_digests, save_index(store, index)], upload_file)
     return await client.start_model_change(index.digest, secrets.token_hex(16), options)
 
 

@@ -1,8 +1,11 @@
 """Copies a running cluster through its API."""
 
 import asyncio
+import random
 import shutil
+import time
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from datetime import UTC, datetime
 from functools import partial
@@ -16,42 +19,66 @@ from msgspec.structs import replace
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.api.failover import HEDGE_DELAY_S, TIMEOUT_S
-from cellvpp.api.model_changes import fetch_files, fetch_index
+from cellvpp.api.model_changes import transfer_concurrently
 from cellvpp.api.session import ClusterSession
+from cellvpp.backup.copier import CONCURRENT_FILE_COUNT, FileCopier
 from cellvpp.backup.layout import BackupDirectory, create_output_directory
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.provisioning import read_authority
 from cellvpp.history.files import HistoryFiles
+from cellvpp.model.index import load_index
 from cellvpp.model.topology import get_role
+from cellvpp.runtime.transport.rate_limiter import RateLimiter
 
 _Result = TypeVar("_Result")
 _ATTEMPT_COUNT: Final = 10
 _RETRY_INTERVAL_S: Final = 2.0
+_TRANSFERS_PER_NODE: Final = 4
+_REQUESTS_PER_S: Final = 100  # to one node: half of the rate limit of the operate token
 _ROLE_ORDER: Final = ("cell", "dispatcher", "feeder")
 
 
-async def download_backup(client: Client, operator: ClusterDirectory, output_path: Path) -> None:
-    """Write a backup to the new directory `output_path`."""
+async def download_backup(
+    client: Client, operator: ClusterDirectory, output_path: Path, base_path: Path | None = None
+) -> None:
+    """Write a backup to the new directory `output_path`, reusing the files of `base_path`."""
     config = operator.load_config()
     if config.tls:
         read_authority(operator)  # a restore issues certificates, so a host's directory cannot do
-    with create_output_directory(output_path) as staging_path:
+    with (
+        create_output_directory(output_path) as staging_path,
+        ThreadPoolExecutor(CONCURRENT_FILE_COUNT) as executor,
+    ):
         backup = BackupDirectory(staging_path)
+        copier = FileCopier(backup, BackupDirectory(base_path) if base_path else None, executor)
         shutil.copytree(operator.tokens_file.parent, backup.operator.tokens_file.parent)
         for file in filter(Path.is_file, operator.path.iterdir()):
             if file != operator.client_file:
                 shutil.copy(file, backup.operator.path)
-        history_files = HistoryFiles(backup.history)
-        node_ids = await _retry_step(partial(_download_history, client, history_files))
+        node_ids = await _retry_step(partial(_download_history, client, copier))
         created_at = datetime.now(UTC)
         active_digest = await _retry_step(partial(_download_checkpoints, client, backup))
         _check_history_sources(backup, node_ids)
-        for digest in (config.model_digest, *operator.load_index().list_digests()):
-            backup.operator.store.put(bytes(operator.store.read(digest)))
-        index = await fetch_index(client, active_digest, backup.operator.store)
-        await fetch_files(client, index.list_digests(), backup.operator.store)
-        backup.write_manifest(created_at)
+
+        async def read_model_file(digest: str) -> bytes:
+            return await asyncio.to_thread(lambda: bytes(operator.store.read(digest)))
+
+        await _copy_model(config.model_digest, read_model_file, copier)
+        await _copy_model(active_digest, client.get_model_file, copier)
+        backup.write_manifest(created_at, copier.verified_digests)
+
+
+async def _copy_model(
+    index_digest: str, fetch_file: Callable[[str], Awaitable[bytes]], copier: FileCopier
+) -> None:
+    store = copier.backup.operator.store
+
+    async def copy_file(digest: str) -> None:
+        await copier.copy_file(store.get_path(digest), partial(fetch_file, digest), store.put)
+
+    await copy_file(index_digest)
+    await transfer_concurrently(load_index(store, index_digest).list_digests(), copy_file)
 
 
 async def _retry_step(run_step: Callable[[], Awaitable[_Result]]) -> _Result:
@@ -74,9 +101,14 @@ async def _download_checkpoints(client: Client, backup: BackupDirectory) -> str:
     """
     digest = await _fetch_active_digest(client)
     groups = range(len(backup.operator.load_config().placement))
-    for group in sorted(groups, key=lambda group: _ROLE_ORDER.index(get_role(group))):
+
+    async def download_checkpoint(group: int) -> None:
         content = await client.get_checkpoint(group)
         write_file_atomically(backup.get_checkpoint_file(group), content)
+
+    for role in _ROLE_ORDER:
+        role_groups = [group for group in groups if get_role(group) == role]
+        await transfer_concurrently(role_groups, download_checkpoint, _TRANSFERS_PER_NODE)
     if digest != await _fetch_active_digest(client):
         raise ApiError("conflict", "the model keeps being changed while the cluster is copied")
     return digest
@@ -89,7 +121,7 @@ async def _fetch_active_digest(client: Client) -> str:
     return model.digest
 
 
-async def _download_history(client: Client, files: HistoryFiles) -> set[int]:
+async def _download_history(client: Client, copier: FileCopier) -> set[int]:
     """Copy the files of every node that answers, and return the ids of those nodes.
 
     A node that the status calls down may only be cut off from the one that gave the status.
@@ -102,12 +134,14 @@ async def _download_history(client: Client, files: HistoryFiles) -> set[int]:
         ]
         for session in sessions:
             stack.push_async_callback(session.close)
-        answers, node_ids = await asyncio.gather(*map(_probe_node, sessions)), set()
-        for node, session in compress(zip(nodes, sessions, strict=True), answers):
-            while not await _download_new_files(session, files):
+        answers = await asyncio.gather(*map(_probe_node, sessions))
+
+        async def download_node_files(session: ClusterSession) -> None:
+            while not await _download_new_files(session, copier):
                 await asyncio.sleep(_RETRY_INTERVAL_S)
-            node_ids.add(node.id)
-    return node_ids
+
+        await transfer_concurrently(compress(sessions, answers), download_node_files)
+    return {node.id for node in compress(nodes, answers)}
 
 
 async def _probe_node(session: ClusterSession) -> bool:
@@ -132,17 +166,28 @@ def _check_history_sources(backup: BackupDirectory, node_ids: set[int]) -> None:
                 )
 
 
-async def _download_new_files(session: ClusterSession, files: HistoryFiles) -> bool:
+async def _download_new_files(session: ClusterSession, copier: FileCopier) -> bool:
     """Return False if a listed file has since been merged into one that was not listed."""
-    is_complete = True
+    files, missing_paths = HistoryFiles(copier.backup.history), []
+    limiter = RateLimiter(_REQUESTS_PER_S, time.monotonic)
+
+    async def fetch_file(path: str) -> bytes:
+        await asyncio.sleep(limiter.reserve_tokens(1))
+        return await _retry_step(
+            partial(session.send_in_turn, f"/v1/history/files/{path}", None, 1)
+        )
+
+    async def download_file(path: str) -> None:
+        try:
+            store_file = partial(files.store_file, path)
+            await copier.copy_file(files.root / path, partial(fetch_file, path), store_file)
+        except ApiError as error:
+            if error.reason != "not_found":
+                raise
+            missing_paths.append(path)
+
     listing = await session.send_in_turn("/v1/history/files", None, node_count=1)
-    for path in msgspec.json.decode(listing)["paths"]:
-        if not (files.root / path).exists():
-            download_file = partial(session.send_in_turn, f"/v1/history/files/{path}", None, 1)
-            try:
-                files.store_file(path, await _retry_step(download_file))
-            except ApiError as error:
-                if error.reason != "not_found":
-                    raise
-                is_complete = False
-    return is_complete
+    paths = msgspec.json.decode(listing)["paths"]
+    random.shuffle(paths)  # or else the replicas of a shard would all wait for the same file
+    await transfer_concurrently(paths, download_file, _TRANSFERS_PER_NODE)
+    return not missing_paths

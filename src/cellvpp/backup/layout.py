@@ -5,13 +5,15 @@ operator/        the operator's files and secrets, and the model
 groups/ID.wal    each group's checkpoint and the drain flags, as frames of the log
 history/         the union of the nodes' history files
 
-Nothing writes to a complete backup. The `latest/` in a backup of 0.5.0 is ignored.
+Nothing writes to a complete backup, so backups may share files as hard links.
+The `latest/` in a backup of 0.5.0 is ignored.
 """
 
 import hashlib
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
@@ -55,18 +57,33 @@ class BackupDirectory:
                 state.replay_record(record)
         return state
 
-    def write_manifest(self, created_at: datetime) -> None:
-        files = sorted(filter(Path.is_file, self.path.rglob("*")))
-        digests = {str(file.relative_to(self.path)): _compute_digest(file) for file in files}
-        write_file_atomically(self._manifest_file, encode_toml(Manifest(1, created_at, digests)))
+    def read_manifest(self) -> Manifest:
+        return read_toml_file(self._manifest_file, Manifest)
+
+    def write_manifest(
+        self, created_at: datetime, known_digests: Mapping[str, str] | None = None
+    ) -> None:
+        """The files in `known_digests`, by relative path, are not read."""
+        files = filter(Path.is_file, self.path.rglob("*"))
+        names, digests = {str(file.relative_to(self.path)) for file in files}, known_digests or {}
+        digests = {**digests, **self._compute_digests(list(names.difference(digests)))}
+        manifest = Manifest(1, created_at, dict(sorted(digests.items())))
+        write_file_atomically(self._manifest_file, encode_toml(manifest))
 
     def verify_files(self) -> Manifest:
         """Return the manifest. Raises `InputError` if a file is missing or has changed."""
-        manifest = read_toml_file(self._manifest_file, Manifest)
+        manifest = self.read_manifest()
+        names = [name for name in manifest.digests if (self.path / name).is_file()]
+        digests = self._compute_digests(names)
         for name, digest in manifest.digests.items():
-            if not (self.path / name).is_file() or _compute_digest(self.path / name) != digest:
+            if digests.get(name) != digest:
                 raise InputError(f"{self.path / name} is missing or damaged")
         return manifest
+
+    def _compute_digests(self, names: list[str]) -> dict[str, str]:
+        with ThreadPoolExecutor() as executor:
+            digests = executor.map(compute_file_digest, (self.path / name for name in names))
+            return dict(zip(names, digests, strict=True))
 
 
 @contextmanager
@@ -97,6 +114,6 @@ def create_output_directory(path: Path) -> Iterator[Path]:
                 os.sync()
 
 
-def _compute_digest(path: Path) -> str:
+def compute_file_digest(path: Path) -> str:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()

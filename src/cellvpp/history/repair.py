@@ -26,14 +26,14 @@ def list_paths(files: HistoryFiles, request: ListFiles) -> list[str]:
     return paths
 
 
-def read_chunk(files: HistoryFiles, request: ReadChunk) -> bytes | None:
+def read_chunk(files: HistoryFiles, request: ReadChunk, length: int = CHUNK_BYTES) -> bytes | None:
     file = parse_path(request.path)
     if file is None or not (request.offset or files.read_file(file)):
         return None
     try:
         with (files.root / file.path).open("rb") as stream:
             stream.seek(request.offset)
-            return stream.read(CHUNK_BYTES)
+            return stream.read(length)
     except FileNotFoundError:
         return None
 

@@ -20,11 +20,14 @@ from cellvpp.history.calls import (
     GetRepairAge,
     ListFailedPeriods,
     Query,
+    ReadChunk,
     RenderExportService,
     RenderView,
     create_reply,
 )
+from cellvpp.history.files import HistoryFiles
 from cellvpp.history.pipe import HistoryPipe
+from cellvpp.history.repair import read_chunk
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.history import (
     HistoryAddress,
@@ -115,6 +118,11 @@ class HistoryService:
         if body is None:
             raise CallError("too few replicas of this history have answered in time")
         return body
+
+    async def read_chunk(self, path: str, offset: int, length: int) -> bytes | None:
+        """Read on a thread. Through the writer's pipe, every 200 kB would wait for a step."""
+        files, request = HistoryFiles(self._host.history_directory), ReadChunk(path, offset)
+        return await asyncio.to_thread(read_chunk, files, request, length)
 
     async def fetch_repair_status(self) -> RepairStatus:
         groups = [group for group in self._host.get_status().groups if group.role == "cell"]

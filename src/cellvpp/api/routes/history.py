@@ -24,7 +24,7 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import IdParameters, Input, Timestamp
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES, Axis
-from cellvpp.history.calls import CHUNK_BYTES, CallError, ListFiles, Query, ReadChunk
+from cellvpp.history.calls import CHUNK_BYTES, CallError, ListFiles, Query
 from cellvpp.history.service import MAX_OPEN_READ_COUNT, HistoryService
 from cellvpp.protocol.history import (
     PERIOD_S,
@@ -35,6 +35,7 @@ from cellvpp.protocol.history import (
 )
 
 _DEFAULT_SPAN_S: Final = 86_400
+_FILE_CHUNK_BYTES: Final = 2 << 20  # TLS encrypts this in about 2 ms
 _SEND_TIMEOUT_S: Final = 120.0
 
 ResultT = TypeVar("ResultT")
@@ -93,17 +94,17 @@ async def get_history_file(call: Call[FileParameters, None]) -> Response:
     history, path = call.services.history, "/".join(msgspec.structs.astuple(call.parameters))
 
     async def fetch_chunk(offset: int) -> bytes:
-        chunk = await await_call(history.caller.call_node(history.node_id, ReadChunk(path, offset)))
+        chunk = await history.read_chunk(path, offset, _FILE_CHUNK_BYTES)
         if chunk is None:
             raise ApiError("not_found", f"this node has no intact history file {path!r}")
-        return bytes(chunk)
+        return chunk
 
     async def iterate_chunks(chunk: bytes) -> AsyncIterator[bytes]:
         """An error aborts the response, so that it cannot pass for a whole file."""
         offset = 0
-        while len(chunk) == CHUNK_BYTES:
+        while len(chunk) == _FILE_CHUNK_BYTES:
             yield chunk
-            chunk = await fetch_chunk(offset := offset + CHUNK_BYTES)
+            chunk = await fetch_chunk(offset := offset + _FILE_CHUNK_BYTES)
         yield chunk
 
     return StreamingResponse(iterate_chunks(await fetch_chunk(0)), media_type=BINARY_MEDIA_TYPE)
