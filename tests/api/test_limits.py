@@ -7,7 +7,7 @@ from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
-from cellvpp.protocol.requests import GetCapacity, GetHome, GetModel, ListLimits
+from cellvpp.protocol.requests import GetCapacity, GetHome, GetModel, ListAnomalies, ListLimits
 from checks.harness.api import TOKENS, start_fake_cluster
 from checks.harness.processes import run_async
 
@@ -107,6 +107,18 @@ async def test_model_and_limits_are_read_while_the_queue_of_views_is_full(monkey
     responses = await asyncio.gather(*map(ReadThrottle(backend).submit, reads))
     assert responses[3].reason == "overloaded"
     assert responses[4:] == [b"{}", b"{}"]
+
+
+@run_async
+async def test_views_of_shards_queue_by_the_node_of_their_head(monkeypatch):
+    monkeypatch.setattr("cellvpp.api.read_throttle.MAX_QUEUED_READ_COUNT", 1)
+    heads = enumerate([0, 0, 0, 1])
+    groups = [mock.Mock(id=2 + 2 * shard, role="cell", head=head) for shard, head in heads]
+    backend = mock.Mock(submit=mock.AsyncMock(return_value=b"{}"))
+    backend.get_status.return_value.groups = groups
+    reads = [ListAnomalies(1, shard) for shard in range(4)]
+    responses = await asyncio.gather(*map(ReadThrottle(backend).submit, reads))
+    assert [response == b"{}" for response in responses] == [True, True, False, True]
 
 
 @run_async

@@ -13,9 +13,11 @@ from starlette.responses import Response
 from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ApiMetrics
+from cellvpp.api.recent_result import RecentResult
 from cellvpp.api.schemas import Input
 from cellvpp.history.service import HistoryService
 from cellvpp.protocol.operator_log import OperationKind
+from cellvpp.protocol.rankings import Ranking
 from cellvpp.protocol.requests import Request
 from cellvpp.runtime.tokens import Caller, Permission
 
@@ -37,6 +39,7 @@ class Services:
     stream_cache: Backend
     history: HistoryService
     metrics: ApiMetrics
+    metric_totals: RecentResult[Ranking]
     inject_event: EventInjector | None
     name_scans: asyncio.Semaphore
 

@@ -19,6 +19,7 @@ from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
+from cellvpp.api.recent_result import RecentResult
 from cellvpp.api.report_stream import POLL_INTERVAL_S
 from cellvpp.api.routes.names import MAX_SCAN_COUNT
 from cellvpp.history.service import HistoryService
@@ -31,6 +32,8 @@ from cellvpp.runtime.transport.acceptor import (
 
 KEEP_ALIVE_TIMEOUT_S: Final = 75
 SHUTDOWN_TIMEOUT_S: Final = 0.5
+_MAX_TOTALS_AGE_S: Final = 90.0  # above the default scrape interval of Prometheus
+_TOTALS_REFRESH_TIMEOUT_S: Final = 0.15
 CONSOLE_CACHE_AGE_S: Final = 1.0
 DEFAULT_LIMITS: Final = ApiLimits()
 
@@ -79,6 +82,7 @@ async def serve_api(
         stream_cache=ReadCache(ReadThrottle(backend), POLL_INTERVAL_S / 2),
         history=HistoryService(backend),
         metrics=ApiMetrics(backend.registry),
+        metric_totals=RecentResult(_MAX_TOTALS_AGE_S, _TOTALS_REFRESH_TIMEOUT_S),
         inject_event=inject_event,
         name_scans=asyncio.Semaphore(MAX_SCAN_COUNT),
     )

@@ -40,6 +40,16 @@ def test_urgent_task_runs_first_for_half_a_second():
     assert groups == [2, 2, 1, 2]
 
 
+def test_reads_alternate_with_a_plan_while_there_is_spare_capacity():
+    scheduler, slices = Scheduler(0.0), []
+    scheduler.start_task(1, map(slices.append, ["plan"] * 3), Priority.REPLANNING)
+    scheduler.start_task(
+        None, map(slices.append, ["read"]), Priority.HISTORY_AND_VIEWS, Stage.INPUT
+    )
+    scheduler.finish_tasks()
+    assert slices == ["read", "plan", "plan", "plan"]
+
+
 def test_tasks_run_in_the_order_of_their_priorities():
     scheduler, slices = Scheduler(0.0), []
     for priority in reversed(Priority):

@@ -113,10 +113,12 @@ async def check_readiness(call: Call[Input, None]) -> Response:
 
 
 async def _fetch_totals(call: Call[Input, None]) -> Ranking | None:
-    with suppress(TimeoutError, ApiError):
-        async with asyncio.timeout(TOTALS_TIMEOUT_S):
+    async def read_totals() -> Ranking | None:
+        with suppress(ApiError):
             return await fetch_ranking(call, "feeders", "curtailment", 1)
-    return None
+        return None
+
+    return await call.services.metric_totals.fetch_result(read_totals, TOTALS_TIMEOUT_S)
 
 
 async def get_metrics(call: Call[Input, None]) -> Response:

@@ -49,6 +49,10 @@ class _QueuedTask(NamedTuple):
     number: int  # in the order of starting
 
 
+def _is_read(queued: _QueuedTask) -> bool:
+    return queued.priority == Priority.HISTORY_AND_VIEWS and queued.stage == Stage.INPUT
+
+
 class _Round(NamedTuple):
     sent_s: float
     expiry_s: float  # of its shortest lease
@@ -71,6 +75,7 @@ class Scheduler:
         self._numbers = itertools.count()  # of timers and tasks
         self._slice_numbers = itertools.count(1)
         self._tasks: list[_QueuedTask] = []
+        self._was_read = False  # the previous slice
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
@@ -203,6 +208,11 @@ class Scheduler:
     def _choose_task(self) -> _QueuedTask:
         if self.load.has_spare_capacity:
             first = min(self._tasks, key=lambda each: (each.priority, each.stage))
+            # A read takes one slice, so it alternates with a plan and need not wait for its end.
+            may_read = first.priority >= Priority.REPLANNING and not self._was_read
+            read = next(filter(_is_read, self._tasks), None) if may_read else None
+            self._was_read = read is not None
+            first = read or first
         else:
             first = min(self._tasks, key=self._rank_task)
         if next(self._slice_numbers) % _FAIR_SLICE_PERIOD or self._is_lease_at_risk():
