@@ -8,7 +8,7 @@ from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
-from cellvpp.model.bundle import load_bundle
+from cellvpp.model.bundle import Bundle, decode_bundle
 from cellvpp.model.index import ModelIndex, Shard
 from cellvpp.model.possible_load import compute_possible_load_va
 from cellvpp.model.register import Register, get_register
@@ -33,7 +33,14 @@ class ShardModel(NamedTuple):
 
 def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> ShardModel:
     shard = index.shards[shard_id]
-    bundle = load_bundle(store, shard.bundle_digest)
+    model = store.read_derived(
+        shard.bundle_digest,
+        lambda content: _build_model(shard, decode_bundle(content, shard.bundle_digest), index),
+    )
+    return model._replace(shard=shard)
+
+
+def _build_model(shard: Shard, bundle: Bundle, index: ModelIndex) -> ShardModel:
     grid, homes = bundle.grid, bundle.grid.homes
     devices = build_device_table(
         grid.lv.connection_start, homes.battery_w, homes.ev_charger_w, homes.solar_w

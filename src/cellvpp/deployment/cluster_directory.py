@@ -9,6 +9,7 @@ node-ID/                a node's log, and identity.toml that says whose it is
 gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
 model/                  indexes, bundles and name directories, by digest
 mapped-model/           on a host, copies of the model files that its processes have mapped
+derived-model/          a cache of the tables that nodes derive from the model files
 history/node-ID/        Parquet files of the 5-minute history
 before-migration/       copies of the cluster file and the logs of an earlier release
 records/, logs/, locks/
@@ -71,7 +72,7 @@ class ClusterDirectory:
         self.records = path / "records"
         self.logs = path / "logs"
         mapped_path = path / "mapped-model" if self.host_file.exists() else None
-        self.store = DirectoryStore(path / "model", mapped_path)
+        self.store = DirectoryStore(path / "model", mapped_path, path / "derived-model")
 
     def get_node_directory(self, node_id: int) -> Path:
         return self.path / f"node-{node_id}"

@@ -8,6 +8,7 @@ from typing import Final
 
 import msgspec
 
+from cellvpp.deployment.derived_cache import get_cache_name
 from cellvpp.deployment.model_store import DirectoryStore
 from cellvpp.model.index import load_index
 from cellvpp.model.store import MissingObjectError
@@ -48,8 +49,9 @@ def delete_unused_files(store: DirectoryStore, index_digests: set[str]) -> None:
             while digest and digest not in kept:
                 kept.add(digest)
                 digest = load_index(store, digest).previous_digest
-    copy_paths = store.mapped_path.glob("*") if store.mapped_path else ()
-    for path in [*store.path.iterdir(), *copy_paths]:
+    kept |= set(map(get_cache_name, kept))
+    directories = filter(None, (store.path, store.mapped_path, store.derived_path))
+    for path in [path for directory in directories for path in directory.glob("*")]:
         with suppress(OSError):  # another node of this host may have deleted it
             if path.name not in kept and path.stat().st_mtime < time.time() - MIN_AGE_S:
                 path.unlink()

@@ -1,20 +1,23 @@
 """The model files of a data directory."""
 
+import hashlib
 import mmap
 import re
 import secrets
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeVar
 
+from cellvpp.deployment.derived_cache import get_cache_name, load_cached
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.model.store import MissingObjectError, compute_digest
 from cellvpp.runtime.wal.file_system import LocalFileSystem
 
 MIN_SHARED_BYTES: Final = 1 << 20  # a smaller file, such as an index, is not worth a copy on disk
 
+_Derived = TypeVar("_Derived")
 _DIGEST: Final = re.compile("[0-9a-f]{64}")
 
 
@@ -22,12 +25,16 @@ class DirectoryStore:
     """A `ModelStore` whose files have mode 0600, because they name the homes.
 
     `cp` truncates a file that it overwrites, which kills each process that has mapped it. A store
-    that may be copied over therefore maps its own copies, in `mapped_path`.
+    that may be copied over therefore maps its own copies, in `mapped_path`. `derived_path` has
+    the cache of `read_derived`.
     """
 
-    def __init__(self, path: Path, mapped_path: Path | None = None) -> None:
+    def __init__(
+        self, path: Path, mapped_path: Path | None = None, derived_path: Path | None = None
+    ) -> None:
         self.path = path
         self.mapped_path = mapped_path
+        self.derived_path = derived_path
 
     def __contains__(self, digest: str) -> bool:
         return self.get_path(digest).exists()
@@ -57,6 +64,12 @@ class DirectoryStore:
             _write_copy(copy_path, content)
             return _load_file(copy_path, is_mapped=True)
         return content
+
+    def read_derived(self, digest: str, derive: Callable[[memoryview], _Derived]) -> _Derived:
+        content = self.read(digest)
+        if self.derived_path is None or len(content) < MIN_SHARED_BYTES:
+            return derive(content)
+        return load_cached(self.derived_path / get_cache_name(digest), content, derive)
 
     def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
         path = self.get_path(digest)
@@ -90,12 +103,15 @@ def _load_file(path: Path, is_mapped: bool) -> memoryview:
         with path.open("rb") as file:
             if is_mapped:
                 content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+                # Reading through the map would make every page resident, and most are never used.
+                digest = hashlib.file_digest(file, "sha256").hexdigest()
             else:
                 content = memoryview(mmap.mmap(-1, path.stat().st_size, access=mmap.ACCESS_COPY))
                 file.readinto(content)
+                digest = compute_digest(content)
     except (OSError, ValueError) as error:  # an empty file cannot be mapped
         raise MissingObjectError(f"cannot read model file {path}: {error}") from error
-    if compute_digest(content) != path.name:
+    if digest != path.name:
         raise MissingObjectError(f"model file {path} is damaged; copy it from another host")
     return content
 

@@ -29,7 +29,7 @@ from cellvpp.model.topology import Topology
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
 from cellvpp.runtime.process.node_runtime import NodeRuntime
-from cellvpp.runtime.process.tuning import tune_interpreter
+from cellvpp.runtime.process.tuning import trim_heap, tune_interpreter
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.tokens import Tokens
 from cellvpp.runtime.transport.handshake import Peer
@@ -119,6 +119,7 @@ async def _serve_node(
         ]
         runtime.handle_stop_signals()
         tune_interpreter()
+        trim_heap()  # of the temporary arrays with which the shards were loaded
         _logger.info("started", extra={"url": endpoint.hello.url, "pid": settings.pid})
         try:
             with closing(runtime):

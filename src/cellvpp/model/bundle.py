@@ -57,8 +57,11 @@ def build_bundle(grid: Grid, planning: Planning) -> Bundle:
 
 
 def load_bundle(store: ModelStore, digest: str) -> Bundle:
+    return decode_bundle(store.read(digest), digest)
+
+
+def decode_bundle(content: memoryview, digest: str) -> Bundle:
     """A bundle of an earlier compiler is compiled again in memory. Its file does not change."""
-    content = store.read(digest)
     source = decode_container(content, BundleSource)
     if source.compiler_version < COMPILER_VERSION:
         return build_bundle(source.grid, source.planning)

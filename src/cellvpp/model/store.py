@@ -1,6 +1,7 @@
 """Content-addressed storage of a model's files. A file's name is the SHA-256 of its content."""
 
 import hashlib
+from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 from cellvpp.errors import InputError
@@ -21,6 +22,9 @@ class ModelStore(Protocol):
 
     def read(self, digest: str) -> memoryview:
         """Return a verified, private and writable view, or raise `MissingObjectError`."""
+
+    def read_derived(self, digest: str, derive: Callable[[memoryview], _Record]) -> _Record:
+        """Return `derive(self.read(digest))`. A store may cache it, so a file has one `derive`."""
 
     def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
         """Return unverified bytes of a file, and its size, or raise `MissingObjectError`."""
@@ -44,6 +48,9 @@ class MemoryStore:
         if digest not in self.contents:
             raise MissingObjectError(f"there is no model file {digest}")
         return memoryview(bytearray(self.contents[digest]))
+
+    def read_derived(self, digest: str, derive: Callable[[memoryview], _Record]) -> _Record:
+        return derive(self.read(digest))
 
     def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
         content = self.read(digest)

@@ -8,6 +8,7 @@ that was cut off during a change, or that has lost its entries since.
 """
 
 import itertools
+import random
 from collections.abc import Callable
 from typing import Final
 
@@ -111,7 +112,10 @@ class ModelActivator:
         """Block a starting node until it has loaded the index, and then the shards, on its disk."""
         for _ in range(2):
             self._update_newest()
-            for group in self._role_replicas:
+            # The nodes of one host share derived tables, so each builds them in another order.
+            groups = list(self._role_replicas)
+            random.Random(self._outbox.node_id).shuffle(groups)
+            for group in groups:
                 self.poll_group(self.newest, group)
             self._catalog.wait_for_loads()
 
