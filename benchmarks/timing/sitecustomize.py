@@ -46,14 +46,22 @@ class Tracer:
     def trace_point(self, method, point):
         code, last_keys = len(Activity) + POINTS.index(point), {}
 
-        def call_method(owner, *arguments):
+        def record_call(owner, *arguments):
             if (key := point.get_key(owner, *arguments)) > last_keys.get(id(owner), 0):
                 last_keys[id(owner)] = key
                 homes = attrgetter(point.shard_path)(owner).homes if point.shard_path else ()
                 self.record_event(code, home_count=len(homes), key=key)
-            return method(owner, *arguments)
 
-        return call_method
+        def call_method(*arguments):
+            record_call(*arguments)
+            return method(*arguments)
+
+        def run_task(*arguments):
+            result = yield from method(*arguments)
+            record_call(*arguments)
+            return result
+
+        return run_task if point.is_task_end else call_method
 
     def trace_log_writes(self, create_writer):
         def call_method(writer, write_batch, *callbacks):

@@ -41,6 +41,7 @@ class Point(NamedTuple):
     method: str
     get_key: Callable[..., int]  # from the method's arguments; 0 for a call that does not count
     shard_path: str | None = None  # the object's attribute that is its `Shard`
+    is_task_end: bool = False  # `method` is a generator, and the phase ends when that does
 
 
 def _get_sequence(_: Any, message: Any, *__: Any) -> int:
@@ -111,10 +112,11 @@ ROUND_POINTS = [
         f"control.cell.envelope_loop.EnvelopeLoop.{method}",
         _get_round_key,
         "_model.shard",
+        is_task_end=method == "_take_sample",
     )
     for phase, awaited, method in [
-        ("state and rows", "a dispatch's pause", "_plan_cells"),
-        ("plan", "a dispatch's pause", "_renew_leases"),
+        ("state and rows", "a dispatch's pause", "_take_sample"),
+        ("plan, or its timeout", "a dispatch's pause", "_renew_leases"),
         ("leases sent", "a pause or the replicas", "_request_grants"),
     ]
 ]
