@@ -8,8 +8,10 @@ import pytest
 from cellvpp.envelopes.safety.box import limit_growth, reduce_to_fit
 from cellvpp.envelopes.safety.rows import NO_POWER_W
 from cellvpp.envelopes.safety.sweeps import compute_usage
+from cellvpp.envelopes.safety.tiers import add_absorption
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
+from tests.envelopes.safety.box_oracle import BoxOracle
 
 TOLERANCES = np.array([1e-5, 2]).reshape(2, 1, 1, 1)  # in pu and W
 
@@ -43,6 +45,36 @@ def test_round_fits_alone_and_worsens_no_row_that_the_charges_exceed(phase_count
         limits_w = limit_growth(rows.trees, room, rows.reach, held_w, fitted_w, is_gradual=False)
         live = compute_box_usage(rows, np.maximum(charges_w, limits_w))
         assert (live <= np.maximum(room, compute_box_usage(rows, charges_w)) + TOLERANCES).all()
+
+
+@pytest.mark.parametrize("phase_count", [1, 3])
+def test_kernels_give_the_limits_of_the_numpy_oracle(phase_count):
+    (rows, full_room), generator = create_rows(phase_count), np.random.default_rng(2)
+    base_w = generator.choice(np.float32([500, 3000, np.inf]), 120)
+    trees, reach = add_absorption(rows.trees, base_w), rows.reach
+    oracle, lowered_counts = BoxOracle(trees, reach), np.zeros(2)
+    for index, scale_w in enumerate(generator.integers(1000, 12_000, 40)):
+        room = full_room * generator.uniform(0.3, 2, full_room.shape).astype(np.float32)
+        charges_w, target_w = generator.integers(scale_w, size=(2, 2, 120), dtype=np.int32)
+        previous_w, is_gradual = charges_w - 300, bool(index % 2)
+        floors_w = [previous_w, np.full_like(target_w, 500), NO_POWER_W]
+        fitted_w = reduce_to_fit(trees, room, reach, floors_w, target_w)
+        assert np.array_equal(fitted_w, oracle.reduce_to_fit(room, floors_w, target_w))
+        held_w = charges_w, previous_w
+        grown_w = limit_growth(trees, room, reach, held_w, target_w, is_gradual=is_gradual)
+        assert np.array_equal(grown_w, oracle.limit_growth(room, *held_w, target_w, is_gradual))
+        lowered_counts += (fitted_w < target_w).any(), (grown_w < target_w).any()
+    assert (lowered_counts > 20).all()
+
+
+def test_trees_outside_the_selection_keep_their_limits():
+    rows, room = create_rows(3)
+    target_w, is_selected = np.full((2, 120), 9000, np.int32), np.array([False, True, False])
+    arguments = rows.trees, room, rows.reach, [NO_POWER_W], target_w
+    expected_w = reduce_to_fit(*arguments)
+    assert (rows.sum_limits(expected_w) < rows.sum_limits(target_w)).any(axis=0).all()
+    expected_w = np.where(rows.trees.expand_to_connections(is_selected), expected_w, target_w)
+    assert np.array_equal(reduce_to_fit(*arguments, np.int32([1])), expected_w)
 
 
 def test_exceeded_export_row_does_not_stop_the_growth_of_import():

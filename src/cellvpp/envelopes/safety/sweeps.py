@@ -20,14 +20,20 @@ from cellvpp.envelopes.safety.trees import (
     Trees,
 )
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
-from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.compiler import allocating_kernel, inline_kernel, inner_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
     create_vector,
     create_zeros,
+    get_largest_lane,
     load_vector,
+    pad_lanes,
+    prefetch_element,
     repeat_lanes,
+    resize_vector,
+    select_by_sign,
+    select_smaller,
     store_vector,
 )
 from cellvpp.numerics.vectorisation import get_span
@@ -35,7 +41,9 @@ from cellvpp.numerics.vectorisation import get_span
 VOLTAGE: Final = 0
 FLOW: Final = 1
 NO_COLUMNS: Final = (np.float32(0),) * COLUMN_COUNT
-
+_ONES: Final = (np.float32(1),) * COLUMN_COUNT
+# A sweep descends through its slots, so the processor does not prefetch those of the next trees.
+_PREFETCH_SLOT_COUNT: Final = 512
 
 Box = NDArray[Any]  # the largest powers or, together with a `Reach`, the limits
 
@@ -52,6 +60,17 @@ class Reach(NamedTuple):
 
     def compute_power_w(self, limits_w: Int32Array) -> Float32Array:
         return _compute_reach(self, limits_w)
+
+
+class Scratch(NamedTuple):
+    """Space for any one tree, indexed from its first slot, bus or connection.
+
+    A bus's lanes are padded to a power of two, so that one instruction moves them.
+    """
+
+    slot_w: Float32Array  # (slots, columns) zero between sweeps
+    effects: Float32Array  # (3, buses, lanes)
+    slot_minima: Float32Array  # (slots, columns)
 
 
 @inline_kernel
@@ -73,34 +92,62 @@ def count_largest_span(starts: Int32Array, selected: Int32Array) -> int:
     return largest
 
 
+@allocating_kernel
+def create_scratch(trees: Trees, selected: Int32Array) -> Scratch:
+    slot_count = count_largest_span(trees.slot_start, selected)
+    bus_count = count_largest_span(trees.bus_start, selected)
+    return Scratch(
+        np.zeros((slot_count, COLUMN_COUNT), np.float32),
+        np.empty((3, bus_count, len(pad_lanes(create_bus_zeros(trees)))), np.float32),
+        np.empty((slot_count, COLUMN_COUNT), np.float32),
+    )
+
+
 @inner_kernel
 def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
     """Write one tree's `effects` from `slot_w`, by slot and column, and move it to the root slots.
 
     Both arrays count from the tree's first slot or bus.
     """
-    slots, zeros = trees.slots, create_bus_zeros(trees)
-    first_slot, first_bus = trees.slot_start[tree], trees.bus_start[tree]
-    bus_count, no_power_w = trees.bus_start[tree + 1] - first_bus, create_vector(NO_COLUMNS)
+    _sweep_lanes(trees, tree, slot_w, effects, create_bus_zeros(trees), False)
+
+
+@inline_kernel
+def _sweep_lanes(
+    trees: Trees,
+    tree: int,
+    slot_w: Float32Array,
+    effects: Float32Array,
+    zeros: Vector,
+    is_streaming: bool,
+) -> None:
+    """`effects` has the lanes of `zeros`. Padding lanes read the next field, and mean nothing."""
+    slots, no_power_w = trees.slots, create_vector(NO_COLUMNS)
+    first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
+    bus_count = trees.bus_start[tree + 1] - first_bus
     for bus in range(bus_count):
         for kind in range(3):
             store_vector(effects, (kind, bus), zeros)
     for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
-        slot = slots[np.uint32(first_slot + index)]
+        if is_streaming:
+            prefetch_element(slots, trees.slot_start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
+        slot, own = slots[np.uint64(first_slot + index)], np.uint64(index)
         own_bus, power_w = slot.bus - first_bus, load_vector(slot_w, (index,), no_power_w)
+        plain_w, import_w = slot_w[own, EXPORT], slot_w[own, IMPORT]
+        absorbing_w, either_w = slot_w[own, ABSORBING], slot_w[own, EITHER]
         store_vector(slot_w, (index,), no_power_w)
         add_vector(slot_w, (slot.parent - first_slot,), power_w)
-        by_import = load_vector(slot.effect, (IMPORT,), zeros) * power_w[IMPORT]
-        by_export = load_vector(slot.effect, (EXPORT,), zeros) * power_w[EXPORT]
-        by_export += load_vector(slot.effect, (ABSORBING,), zeros) * power_w[ABSORBING]
-        by_export += load_vector(slot.effect, (EITHER,), zeros) * power_w[EITHER]
-        share = repeat_lanes(load_vector(slot.share, (0,), slot.share))
-        export_w = share * (power_w[EXPORT] + power_w[ABSORBING] + power_w[EITHER])
+        by_import = load_vector(slot.effect, (IMPORT,), zeros) * import_w
+        by_export = load_vector(slot.effect, (EXPORT,), zeros) * plain_w
+        by_export += load_vector(slot.effect, (ABSORBING,), zeros) * absorbing_w
+        by_export += load_vector(slot.effect, (EITHER,), zeros) * either_w
+        share = resize_vector(repeat_lanes(load_vector(slot.share, (0,), zeros)), zeros)
+        flow_w = blend_pairs(zeros + plain_w + absorbing_w + either_w, zeros + import_w)
         add_vector(effects, (ALIGNED, own_bus), blend_pairs(by_export, by_import))
         add_vector(effects, (OPPOSED, own_bus), blend_pairs(by_import, by_export))
-        add_vector(effects, (THROUGH, own_bus), blend_pairs(export_w, share * power_w[IMPORT]))
+        add_vector(effects, (THROUGH, own_bus), share * flow_w)
     for bus in range(1, bus_count):
-        parent = trees.branches[np.uint32(first_bus + bus)].parent - first_bus
+        parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
         for kind in range(THROUGH if parent != bus else 0):
             add_vector(effects, (kind, bus), load_vector(effects, (kind, parent), zeros))
 
@@ -123,32 +170,10 @@ def _compute_reach(reach: Reach, limits_w: Int32Array) -> Float32Array:
     return power_w
 
 
-def compute_effects(
-    trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
-) -> Float32Array:
-    """Return the worst effects of any powers in the box, or zero outside `selected` trees."""
-    return _sweep_trees(trees, box_w, reach, trees.list_trees() if selected is None else selected)
-
-
-@kernel
-def _sweep_trees(
-    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array
-) -> Float32Array:
-    phase_count = len(trees.slots[0].load_effect)
-    effects = np.zeros((3, len(trees.branches), phase_count, 2), np.float32)
-    slot_w = np.zeros((count_largest_span(trees.slot_start, selected), COLUMN_COUNT), np.float32)
-    for tree in selected:
-        _sum_slots(trees, tree + 0, box_w, reach, slot_w)
-        sweep_effects(trees, tree + 0, slot_w, effects[:, trees.bus_start[tree] :])
-        slot_w[: 2**phase_count] = 0
-    return effects
-
-
 @inner_kernel
-def _sum_slots(
-    trees: Trees, tree: int, box_w: Box, reach: Reach | None, slot_w: Float32Array
-) -> None:
-    first_slot, zero_w = trees.slot_start[tree], np.float32(0)
+def sweep_box(trees: Trees, tree: int, box_w: Box, reach: Reach | None, scratch: Scratch) -> None:
+    """Write the effects of one tree's box to `scratch.effects`."""
+    first_slot, zero_w, slot_w = trees.slot_start[tree], np.float32(0), scratch.slot_w
     for connection in get_span(trees.connection_start, tree):
         export_w = get_power_w(box_w, reach, EXPORT, connection)
         import_w = get_power_w(box_w, reach, IMPORT, connection)
@@ -158,19 +183,58 @@ def _sum_slots(
             columns_w = zero_w, import_w, export_w - base_w, base_w
         slot = trees.connection_slot[connection] - first_slot
         add_vector(slot_w, (slot,), create_vector(columns_w))
+    _sweep_lanes(trees, tree, slot_w, scratch.effects, pad_lanes(create_bus_zeros(trees)), True)
+    for slot in range(min(2 ** len(trees.slots[0].share), len(slot_w))):
+        store_vector(slot_w, (slot,), create_vector(NO_COLUMNS))
 
 
-def merge_effects(effects: Float32Array) -> Float32Array:
-    """Return the rows of a box, as a view of `effects`. That overwrites its opposed kind."""
-    effects[OPPOSED] += effects[ALIGNED]
-    return effects[OPPOSED:]
+@inline_kernel
+def load_usage(scratch: Scratch, row: int, bus: int, zeros: Vector) -> Vector:
+    """Return what the last swept box uses of the `VOLTAGE` or `FLOW` rows of one bus."""
+    if row == FLOW:
+        return load_vector(scratch.effects, (THROUGH, bus), zeros)
+    aligned = load_vector(scratch.effects, (ALIGNED, bus), zeros)
+    return aligned + load_vector(scratch.effects, (OPPOSED, bus), zeros)
+
+
+def compute_effects(
+    trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
+) -> Float32Array:
+    """Return the worst effects of any powers in the box, or zero outside `selected` trees."""
+    return _sweep_trees(
+        trees, box_w, reach, trees.list_trees() if selected is None else selected, 3
+    )
 
 
 def compute_usage(
     trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
 ) -> Float32Array:
-    """Return how much of each row the box uses."""
-    return merge_effects(compute_effects(trees, box_w, selected, reach))
+    """Return how much of each row the box uses, or zero outside `selected` trees."""
+    return _sweep_trees(
+        trees, box_w, reach, trees.list_trees() if selected is None else selected, 2
+    )
+
+
+@kernel
+def _sweep_trees(
+    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array, kind_count: int
+) -> Float32Array:
+    """Return effects if `kind_count` is 3, and rows if it is 2."""
+    scratch, zeros = create_scratch(trees, selected), create_bus_zeros(trees)
+    result = np.empty((kind_count, len(trees.branches), len(zeros) // 2, 2), np.float32)
+    if len(selected) < len(trees.bus_start) - 1:
+        result.fill(0)
+    for tree in selected:
+        sweep_box(trees, tree + 0, box_w, reach, scratch)
+        for index, bus in enumerate(get_span(trees.bus_start, tree)):
+            if kind_count == 2:
+                for row in (VOLTAGE, FLOW):
+                    store_vector(result, (row, bus), load_usage(scratch, row, index, zeros))
+            else:
+                for kind in range(3):
+                    effect = load_vector(scratch.effects, (kind, index), zeros)
+                    store_vector(result, (kind, bus), effect)
+    return result
 
 
 def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:
@@ -181,36 +245,73 @@ def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:
     return np.flatnonzero(has_mark).astype(np.int32)
 
 
+@inner_kernel
+def minimise_slots(trees: Trees, tree: int, scratch: Scratch) -> None:
+    """Set `scratch.slot_minima` to the least value, up to 1, of the rows that a column worsens.
+
+    `scratch.effects` has the values of the `VOLTAGE` and `FLOW` rows, and is overwritten.
+    """
+    values, minima, zeros = scratch.effects, scratch.slot_minima, create_bus_zeros(trees)
+    first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
+    for bus in range(trees.bus_start[tree + 1] - first_bus - 1, 0, -1):
+        parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
+        above, own = (
+            load_vector(values, (VOLTAGE, parent), zeros),
+            load_vector(values, (VOLTAGE, bus), zeros),
+        )
+        store_vector(values, (VOLTAGE, parent), select_smaller(own, above))
+    ones = create_vector(_ONES)
+    for index in range(trees.slot_start[tree + 1] - first_slot):
+        slot = trees.slots[np.uint64(first_slot + index)]
+        bus, parent = slot.bus - first_bus, slot.parent - first_slot
+        least = ones if parent == index else load_vector(minima, (parent,), ones)
+        voltage = load_vector(values, (VOLTAGE, bus), zeros)
+        flow = load_vector(values, (FLOW, bus), zeros)
+        if get_largest_lane(1 - select_smaller(voltage, flow)) > 0:
+            for phase in range(len(zeros) // 2):
+                if slot.share[phase]:
+                    export, imported = flow[2 * phase + EXPORT], flow[2 * phase + IMPORT]
+                    least = select_smaller(create_vector((export, imported, export, export)), least)
+                for side in range(2):
+                    value, harms = voltage[2 * phase + side], slot.is_harmful[:, phase, side]
+                    if value < 1:
+                        signs = create_vector(
+                            (
+                                np.float32(harms[EXPORT]),
+                                np.float32(harms[IMPORT]),
+                                np.float32(harms[ABSORBING]),
+                                np.float32(harms[EITHER]),
+                            )
+                        )
+                        least = select_smaller(select_by_sign(signs, value, ones), least)
+        store_vector(minima, (index,), least)
+
+
+@inline_kernel
+def get_minimum(trees: Trees, tree: int, scratch: Scratch, direction: int, connection: int) -> Any:
+    """Return a connection's value after `minimise_slots`."""
+    slot = np.uint64(trees.connection_slot[connection] - trees.slot_start[tree])
+    column = np.uint8(IMPORT) if direction == IMPORT else trees.base_column[connection]
+    return scratch.slot_minima[slot, column]
+
+
 @kernel
 def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array) -> Float32Array:
     """Return, by direction and connection, the least of `values` over the rows that it worsens.
 
-    The result is at most 1. This overwrites `values`, which has the shape of rows.
+    The result is at most 1. `values` has the shape of rows.
     """
-    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
-    by_slot = np.ones((len(slots), COLUMN_COUNT), np.float32)
+    scratch, zeros = create_scratch(trees, selected), create_bus_zeros(trees)
     result = np.ones((2, len(trees.connection_slot)), np.float32)
     for tree in selected:
-        for bus in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
-            for phase in range(phase_count):
-                for side in range(2):
-                    above = VOLTAGE, trees.branches[bus].parent, phase, side
-                    values[above] = min(values[above], values[VOLTAGE, bus, phase, side])
-        for index in get_span(trees.slot_start, tree):
-            slot = slots[index]
-            for column in range(COLUMN_COUNT):
-                least = by_slot[slot.parent, column]
-                for phase in range(phase_count):
-                    flow = values[FLOW, slot.bus, phase, int(column == IMPORT)]
-                    least = min(least, flow if slot.share[phase] else least)
-                    for side in range(2):
-                        value = values[VOLTAGE, slot.bus, phase, side]
-                        least = min(least, value if slot.is_harmful[column, phase, side] else least)
-                by_slot[index, column] = least
-        for connection in get_span(trees.connection_start, tree):
-            own = np.uint32(trees.connection_slot[connection])
-            result[EXPORT, connection] = by_slot[own, trees.base_column[connection]]
-            result[IMPORT, connection] = by_slot[own, IMPORT]
+        for index, bus in enumerate(get_span(trees.bus_start, tree)):
+            for row in (VOLTAGE, FLOW):
+                store_vector(scratch.effects, (row, index), load_vector(values, (row, bus), zeros))
+        minimise_slots(trees, tree + 0, scratch)
+        for direction in range(2):
+            for connection in get_span(trees.connection_start, tree):
+                least = get_minimum(trees, tree + 0, scratch, direction, connection)
+                result[direction, connection] = least
     return result
 
 
