@@ -97,7 +97,9 @@ def limit_growth(
     caller has it.
     """
     charges_w, previous_w = held_w
-    charges_w, previous_w = (np.require(each, np.int32, "CW") for each in (charges_w, previous_w))
+    charges_w, previous_w = (
+        np.require(each, np.int32, ["C", "W"]) for each in (charges_w, previous_w)
+    )
     limits_w = limits_w.copy()
     if charged is None:
         charged = compute_usage(trees, charges_w, reach=reach)
