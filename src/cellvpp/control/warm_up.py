@@ -7,21 +7,17 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control.cell.tracking.compliance import (
-    ComplianceMonitor,
-    DeviceReadings,
-    compile_transfer_kernel,
-)
+from cellvpp.control.cell.tracking.division import divide_pulse
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
+from cellvpp.grid.source import PolledGrid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
 from cellvpp.numerics.arrays import KIND_COUNT
-from cellvpp.numerics.least_squares import solve_interval_least_squares
 from cellvpp.numerics.narrowing import compile_narrowing_kernels
 from cellvpp.protocol import gateway_frames as protocol
 from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
@@ -30,15 +26,19 @@ from cellvpp.protocol.timing import Timing
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
 _FAULTS_FROM_S: Final = 4.5  # after both targets; overvoltage and offline homes have own kernels
+_POLLED_FRACTION: Final = 0.4
+_LATE_ANSWERS_FROM_S: Final = 3.0  # for the second target, which starts the closed loop
 _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
 
 
-def create_node(phase_count: int) -> ControlNode:
+def create_node(phase_count: int, polled_fraction: float = 0.0) -> ControlNode:
     """Return the only node of a one-cell cluster. This needs the kernels that build models."""
-    index, store = compile_in_memory(MinimalGrid(phase_count), Planning(), Timing())
+    grid = PolledGrid(MinimalGrid(phase_count), (polled_fraction, polled_fraction))
+    index, store = compile_in_memory(grid, Planning(), Timing())
     topology = Topology(index)
     placement = dict.fromkeys(range(topology.group_count), (0,))
-    settings = NodeSettings(0, 1, 0, [NodeInfo(0, "", "", "")], placement, topology, store)
+    nodes = [NodeInfo(0, "", "", "")]
+    settings = NodeSettings(0, 1, 0, nodes, placement, topology, store, timing=index.timing)
     return ControlNode(settings, RecoveredState(), 0.0)
 
 
@@ -46,7 +46,7 @@ def create_node(phase_count: int) -> ControlNode:
 def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
     compile_narrowing_kernels()
-    node, now_s = create_node(phase_count), 0.0
+    node, now_s = create_node(phase_count, _POLLED_FRACTION), 0.0
     (shard,) = node.settings.topology.shards
     # One of the two is still open when new offers arrive, which needs another kernel.
     first_target, second_target = (
@@ -65,13 +65,14 @@ def compile_kernels(phase_count: int) -> None:
                     node.receive_from_gateway(gateway_id, answer, now_s)
             if output.has_background_work:
                 node.run_background(now_s)
-    # Only the closed loop compares device readings with setpoints, and shapes pulses.
+    _compile_pulse_kernels()
+
+
+def _compile_pulse_kernels() -> None:
+    """The warm-up's homes follow no pulses."""
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
-    no_homes, table = np.zeros(0, np.bool_), DeviceTable(start, start, empty)
-    readings = DeviceReadings(empty, empty, empty, empty, no_homes, no_homes)
-    ComplianceMonitor(table).record_readings(readings, np.zeros(KIND_COUNT, np.bool_))
-    compile_transfer_kernel()
-    solve_interval_least_squares(np.ones((1, 1)), np.ones(1), np.ones(1), np.zeros(1))
+    table, band_w = DeviceTable(start, start, empty), np.zeros((0, KIND_COUNT), np.int32)
+    divide_pulse(table, band_w, empty, np.zeros((2, 0), np.int32), np.zeros(0, np.bool_))
 
 
 def _answer_frame(
@@ -80,7 +81,9 @@ def _answer_frame(
     home_count, header = len(shard.homes), (frame.gateway, frame.shard, frame.model_version)
     zeros = np.zeros(home_count, np.int32)
     if isinstance(frame, protocol.Setpoints):
-        return protocol.Acknowledgement(*header, frame.lease_id, True, zeros)
+        is_final = now_s < _LATE_ANSWERS_FROM_S
+        confirmed_w = zeros if is_final else zeros + protocol.NO_ANSWER
+        return protocol.Acknowledgement(*header, frame.lease_id, is_final, confirmed_w)
     if isinstance(frame, protocol.Envelopes):
         return None
     status = np.full(home_count, protocol.LEASED, np.uint8)
@@ -103,4 +106,5 @@ def _answer_frame(
         stored_wh=np.zeros(1, np.int32),
         storable_wh=np.zeros(1, np.int32),
         net_export_w=zeros,
+        fetch_age_ms=zeros,
     )

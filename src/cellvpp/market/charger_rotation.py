@@ -1,5 +1,6 @@
 """An EV charger draws nothing below 6 A, so chargers that would get less pool their power."""
 
+from functools import lru_cache
 from typing import Final
 
 import numpy as np
@@ -20,17 +21,23 @@ def rotate_setpoints(
 
     Additional charging goes to as few chargers as possible, each at its full offer.
     """
-    is_charger_band = np.arange(len(table.band_start) - 1) % KIND_COUNT == EV_CHARGER
-    is_charger = np.repeat(is_charger_band, np.diff(table.band_start))
-    baseline_w = flexibility.device_baseline_w
-    demand_w, power_w = -baseline_w * is_charger, -(baseline_w + setpoints_w)
-    chargers = np.flatnonzero(is_charger & (setpoints_w < 0))
-    chargers = chargers[_compute_priorities(chargers, now_s).argsort()]
-    totals_w = flexibility.device_w[DOWN, chargers].cumsum().clip(max=-setpoints_w[chargers].sum())
-    power_w[chargers] = demand_w[chargers] + np.diff(totals_w, prepend=0)
-    return -baseline_w - pool_charging_power(
-        power_w, np.zeros_like(power_w), demand_w, table.band_start, now_s
-    )
+    starts, stops = (table.band_start[EV_CHARGER + end :: KIND_COUNT] for end in (0, 1))
+    cells = np.arange(len(starts)).repeat(counts := stops - starts)
+    devices = np.arange(len(cells)) + (stops - counts.cumsum())[cells]
+    priorities = _draw_priorities(abs(int(now_s // ROTATION_PERIOD_S)), len(setpoints_w))
+    demand_w, change_w = -flexibility.device_baseline_w[devices], setpoints_w[devices]
+    power_w, raised = demand_w - change_w, np.flatnonzero(change_w < 0)
+    raised = raised[priorities[devices[raised]].argsort()]
+    totals_w = flexibility.device_w[DOWN, devices[raised]].cumsum()
+    totals_w = totals_w.clip(max=-change_w[raised].sum())
+    power_w[raised] = demand_w[raised] + np.diff(totals_w, prepend=0)
+    is_below_minimum = (power_w > 0) & (power_w < MINIMUM_CHARGING_W)
+    if len(pooled := np.flatnonzero(is_below_minimum & (demand_w >= MINIMUM_CHARGING_W))):
+        pooled = pooled[np.lexsort((priorities[devices[pooled]], cells[pooled]))]
+        power_w[pooled] = _pool_charging_power(power_w[pooled], demand_w[pooled], cells[pooled])
+    rotated_w = setpoints_w.copy()
+    rotated_w[devices] = demand_w - power_w
+    return rotated_w
 
 
 def locate_charging(table: DeviceTable, band_w: Int32Array, setpoints_w: Int32Array) -> Int32Array:
@@ -45,38 +52,20 @@ def locate_charging(table: DeviceTable, band_w: Int32Array, setpoints_w: Int32Ar
     return located_w
 
 
-def pool_charging_power(
-    power_w: Int32Array,
-    floor_w: Int32Array,
-    demand_w: Int32Array,
-    group_start: Int32Array,
-    now_s: float,
-) -> Int32Array:
-    """Raise as many chargers to 6 A as each group's pool allows, and lower the rest to `floor_w`.
+def _pool_charging_power(
+    power_w: Int32Array, demand_w: Int32Array, cells: Int64Array
+) -> Float64Array:
+    """Raise as many chargers to 6 A as each cell's pool allows, and lower the rest to 0.
 
-    No group's sum grows. The order is drawn once per `ROTATION_PERIOD_S`, so between draws a
-    change of the pool switches only the chargers at its margin.
+    No cell's sum grows. The chargers are sorted by cell and priority, so between two draws of the
+    priorities a change of the pool switches only the chargers at its margin.
     """
-    is_below_minimum = (power_w > floor_w) & (power_w < MINIMUM_CHARGING_W)
-    chargers = np.flatnonzero(is_below_minimum & (demand_w >= MINIMUM_CHARGING_W))
-    if not len(chargers):
-        return power_w
-    groups = np.searchsorted(group_start, chargers, side="right") - 1
-    chargers = chargers[np.lexsort((_compute_priorities(chargers, now_s), groups))]
-    pool_w = np.bincount(groups, power_w[chargers] - floor_w[chargers])
-    cost_w = MINIMUM_CHARGING_W - floor_w[chargers]
-    cumulative_w = np.cumsum(cost_w)
-    cumulative_w -= (cumulative_w - cost_w)[np.searchsorted(groups, groups)]
-    is_charging = cumulative_w <= pool_w[groups]
-    surplus_w = pool_w - np.bincount(groups, cost_w * is_charging)
-    level_w = MINIMUM_CHARGING_W + surplus_w // np.bincount(groups, is_charging).clip(1)
-    result_w = power_w.copy()
-    result_w[chargers] = np.where(
-        is_charging, np.minimum(level_w[groups], demand_w[chargers]), floor_w[chargers]
-    )
-    return result_w
+    pool_w, ranks = np.bincount(cells, power_w), np.arange(len(cells)) - cells.searchsorted(cells)
+    is_charging = (ranks + 1) * MINIMUM_CHARGING_W <= pool_w[cells]
+    level_w = pool_w // np.bincount(cells, is_charging).clip(1)
+    return np.asarray(np.minimum(level_w[cells], demand_w) * is_charging)
 
 
-def _compute_priorities(chargers: Int64Array, now_s: float) -> Float64Array:
-    generator = np.random.default_rng(abs(int(now_s // ROTATION_PERIOD_S)))
-    return np.asarray(generator.random(chargers.max(initial=0) + 1)[chargers])
+@lru_cache(maxsize=4)  # for the shards of one node
+def _draw_priorities(period_index: int, device_count: int) -> Float64Array:
+    return np.random.default_rng(period_index).random(device_count)

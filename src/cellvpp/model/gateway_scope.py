@@ -56,7 +56,7 @@ def locate_gateways(
         }
         scopes[gateway_id] = scope_type(
             (gateway_id, shard_id, model_version),
-            **{axis: _create_selection(values) for axis, values in indices.items()},
+            **{axis: create_selection(values) for axis, values in indices.items()},
             lengths={axis: len(values) for axis, values in indices.items()},
             home_indices=homes,
             home_start=np.unique(starts).astype(np.int32),
@@ -77,7 +77,8 @@ def _group_indices(keys: Int32Array) -> dict[int, Int64Array]:
     return {int(keys[group[0]]): group for group in groups if len(group)}
 
 
-def _create_selection(indices: Int64Array) -> Selection:
+def create_selection(indices: Int64Array) -> Selection:
+    """Return the ascending `indices` as a slice, if they have no gap."""
     if len(indices) and indices[-1] - indices[0] + 1 == len(indices):
         return slice(int(indices[0]), int(indices[-1]) + 1)
     return indices

@@ -16,10 +16,12 @@ from cellvpp.numerics.arrays import (
     MAX_HOME_POWER_W,
     SOLAR,
     UNKNOWN,
+    BoolArray,
     Int32Array,
     Selection,
     UInt8Array,
 )
+from cellvpp.numerics.compiler import kernel
 
 # Measurement error explains this much beyond a rating: a fraction, plus watts or watt-hours a home.
 RELATIVE_TOLERANCE: Final = 0.1
@@ -40,11 +42,11 @@ class ValidRange(NamedTuple):
         return ValidRange(*(bounds[rows] for bounds in self))
 
     def find_faults(self, values: NDArray[Any]) -> NDArray[np.intp]:
-        return _find_outside(values, self.low_threshold, self.high_threshold)
+        return find_outside(values, self.low_threshold, self.high_threshold)
 
 
 class RatedRange(NamedTuple):
-    """A `ValidRange` per home or device. It computes thresholds only for the values outside it."""
+    """A `ValidRange` per home or device. It computes its thresholds, and stores none."""
 
     minimum: Int32Array
     maximum: Int32Array
@@ -55,11 +57,10 @@ class RatedRange(NamedTuple):
         return RatedRange(self.minimum[rows], self.maximum[rows], load_w)
 
     def find_faults(self, values: NDArray[Any]) -> NDArray[np.intp]:
-        if not len(outside := _find_outside(values, self.minimum, self.maximum)):
-            return outside
-        minimum, maximum, load_w = self.select_rows(outside)
-        scale = None if load_w is None else maximum - minimum - load_w
-        return outside[_create_range(minimum, maximum, scale=scale).find_faults(values[outside])]
+        minimum, load_w = _compact_bounds(self.minimum), self.load_w
+        loads_w = np.zeros(0, np.int32) if load_w is None else load_w
+        values = np.ascontiguousarray(values, np.int32)
+        return np.flatnonzero(_mark_beyond_tolerance(values, minimum, self.maximum, loads_w))
 
 
 FieldRange = ValidRange | RatedRange
@@ -156,20 +157,45 @@ def create_exact_range(
     return ValidRange(*np.broadcast_arrays(lowest, highest, lowest - low_tolerance, highest))
 
 
-def is_inside(values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]) -> bool:
-    if lowest.ndim:
-        return not ((values < lowest).any() or (values > highest).any())
-    return bool(lowest <= values.min() and values.max() <= highest)
-
-
-def _find_outside(
+def find_outside(
     values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]
 ) -> NDArray[np.intp]:
     """Return the indices of the known `values` below `lowest` or above `highest`."""
-    if is_inside(values, lowest, highest):
-        return np.zeros(0, np.intp)
-    outside = np.flatnonzero((values < lowest) | (values > highest))
-    return outside.compress(values[outside] != UNKNOWN)
+    low, high = _compact_bounds(lowest), _compact_bounds(highest)
+    return np.flatnonzero(_mark_outside(np.ascontiguousarray(values, np.int32), low, high))
+
+
+def _compact_bounds(bounds: NDArray[Any]) -> Int32Array:
+    """Return a scalar or a broadcast array as one element."""
+    return np.asarray(bounds if all(bounds.strides or [0]) else bounds.flat[:1], np.int32)
+
+
+@kernel
+def _mark_outside(values: Int32Array, lowest: Int32Array, highest: Int32Array) -> BoolArray:
+    """A bound of length 1 applies to all `values`. LLVM vectorises each such case apart."""
+    is_outside = np.empty(len(values), np.bool_)
+    for index in range(len(values)):
+        value = values[index]
+        low = lowest[0] if len(lowest) == 1 else lowest[index]
+        high = highest[0] if len(highest) == 1 else highest[index]
+        is_outside[index] = ((value < low) & (value != UNKNOWN)) | (value > high)
+    return is_outside
+
+
+@kernel
+def _mark_beyond_tolerance(
+    values: Int32Array, minimum: Int32Array, maximum: Int32Array, load_w: Int32Array
+) -> BoolArray:
+    """Apply the thresholds of `_create_range`. `minimum` may have length 1, and `load_w` 0."""
+    is_outside = np.empty(len(values), np.bool_)
+    for index in range(len(values)):
+        value, high = values[index], float(maximum[index])
+        low = float(minimum[0] if len(minimum) == 1 else minimum[index])
+        scale = high - low - load_w[index] if len(load_w) else max(-low, high)
+        tolerance = RELATIVE_TOLERANCE * scale + ABSOLUTE_TOLERANCE
+        is_low = (value < low - tolerance) & (value != UNKNOWN)
+        is_outside[index] = is_low | (value > high + tolerance)
+    return is_outside
 
 
 def _create_range(

@@ -73,12 +73,19 @@ def _search_line(
     products: Float64Array, changes: Float64Array, low: Float64Array, high: Float64Array
 ) -> float:
     """Return the length in [0, 1] at which the cost of `products + length * changes` is least."""
+    rows, row_count = np.empty((len(products), 4)), 0
+    for row in range(len(products)):  # one that stays inside its interval has no cost
+        ends = products[row], products[row] + changes[row]
+        if min(ends) < low[row] or max(ends) > high[row]:
+            rows[row_count, 0], rows[row_count, 1] = products[row], changes[row]
+            rows[row_count, 2], rows[row_count, 3] = low[row], high[row]
+            row_count += 1
     shortest, longest, length = 0.0, 1.0, 1.0
     for _ in range(_BISECTION_COUNT):
         slope = 0.0
-        for row in range(len(products)):
-            product = products[row] + length * changes[row]
-            slope += changes[row] * (product - min(max(product, low[row]), high[row]))
+        for row in range(row_count):
+            product = rows[row, 0] + length * rows[row, 1]
+            slope += rows[row, 1] * (product - min(max(product, rows[row, 2]), rows[row, 3]))
         shortest, longest = (length, longest) if slope <= 0 else (shortest, length)
         if shortest == 1:
             break

@@ -53,17 +53,25 @@ class HomeTable:
     def __init__(self) -> None:
         self.entry: HomeEvidence | None = None
         self.ids = np.zeros(0, np.int32)
-        self.columns: Float32Array = np.zeros((HOME_COLUMN_COUNT, 0), np.float32)
+        self._rows: Float32Array = np.zeros((0, HOME_COLUMN_COUNT), np.float32)
+
+    @property
+    def columns(self) -> Float32Array:
+        return self._rows.T
 
     def apply_entry(self, entry: HomeEvidence) -> None:
         """A head's first entry replaces the table, so all times are on one clock."""
-        is_kept = np.zeros(len(self.ids), np.bool_)
+        kept = np.zeros(0, np.intp)
         if self.entry and entry.returned_ids is not None:
-            is_kept = ~np.isin(self.ids, np.concatenate([entry.home_ids, entry.returned_ids]))
-            self.columns[:HOME_TIME_COUNT] -= entry.logged_at.time_s - self.entry.logged_at.time_s
-        columns = unpack_columns(entry.home_columns, HOME_COLUMN_COUNT)
-        self.entry, self.ids = entry, np.concatenate([self.ids[is_kept], entry.home_ids])
-        self.columns = np.hstack([self.columns[:, is_kept], columns])
+            changed_ids = np.concatenate([entry.home_ids, entry.returned_ids])
+            kept = np.flatnonzero(np.isin(self.ids, changed_ids, invert=True))
+            for times_s in self.columns[:HOME_TIME_COUNT]:
+                times_s -= entry.logged_at.time_s - self.entry.logged_at.time_s
+        rows = np.empty((len(kept) + len(entry.home_ids), HOME_COLUMN_COUNT), np.float32)
+        self._rows.take(kept, axis=0, out=rows[: len(kept)], mode="clip")
+        rows[len(kept) :] = unpack_columns(entry.home_columns, HOME_COLUMN_COUNT).T
+        self.entry, self._rows = entry, rows
+        self.ids = np.concatenate([self.ids[kept], entry.home_ids])
 
     def create_entry(self) -> HomeEvidence | None:
         """Return the entry that restores this table."""

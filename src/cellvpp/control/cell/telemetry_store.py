@@ -18,6 +18,9 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
+from cellvpp.numerics.masks import count_marked, get_contiguous_start, get_selected_index
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.energisation import merge_flags
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
@@ -144,16 +147,18 @@ class TelemetryStore:
             return
         gateway.record_token(frame.token, now_s)
         gateway.needs_defaults, gateway.setpoints_id = frame.needs_defaults, frame.setpoints_id
-        homes, settled_id = gateway.homes, frame.pack_settled_ids()
+        homes = gateway.homes
         self.status[homes] = frame.status
-        self.settled_id[homes] = settled_id
-        self.is_settled[homes] = settled_id >= max(frame.lease_id.pack(), 1)
+        _store_derived_values(
+            gateway.home_indices,
+            (frame.settled_epoch, frame.settled_sequence, frame.load_w),
+            max(frame.lease_id.pack(), 1),
+            *(self.settled_id, self.is_settled, self.load_w, self.has_load_reading),
+        )
         self.default_w[EXPORT, homes] = merge_flags(
             frame.default_export_w, frame.default_is_energised
         )
         self.default_w[IMPORT, homes] = frame.default_import_w
-        self.load_w[homes] = frame.load_w.clip(0)
-        self.has_load_reading[homes] = frame.load_w != UNKNOWN
         self.voltage_mpu[homes] = frame.voltage_mpu
         self.powers.preferred_w[gateway.devices] = frame.preferred_w
         self.powers.minimum_w[gateway.devices] = frame.minimum_w
@@ -167,11 +172,11 @@ class TelemetryStore:
 
     def compute_reading_times_s(self) -> Float64Array:
         """Return the time of each home's measurements, or NaN if it is unknown."""
-        received_s = np.full(len(self.status), np.nan)
-        for gateway, request in self.list_requests():
-            received_s[gateway.homes] = request.received_s
-        age_ms = self.reading_age_ms
-        return np.where(age_ms == UNKNOWN, np.nan, received_s - age_ms / 1000)
+        read_s = np.empty(len(self.status))
+        for gateway in self.gateways.values():
+            received_s = float(gateway.request.received_s) if gateway.request else np.nan
+            _store_reading_times(gateway.home_indices, self.reading_age_ms, received_s, read_s)
+        return read_s
 
     def discard_older(self, oldest_s: float) -> None:
         """Treat the homes whose telemetry arrived before `oldest_s` as offline."""
@@ -186,8 +191,7 @@ class TelemetryStore:
 
     def count_homes(self, is_counted: BoolArray) -> Int32Array:
         """Return each cell's number of marked homes."""
-        homes = np.flatnonzero(is_counted)
-        return np.diff(np.searchsorted(homes, self.table.home_start)).astype(np.int32)
+        return count_marked(is_counted, self.table.home_start)
 
     def find_cells(self, homes: Int64Array) -> Int64Array:
         """Return the cell of each of `homes`, which must be sorted."""
@@ -201,32 +205,27 @@ class TelemetryStore:
         self, gateway: Gateway, frame: Telemetry, age_ms: Int32Array, now_s: float
     ) -> None:
         """A home whose fetch is unknown, as after a restart of its gateway, keeps its values."""
-        known = np.flatnonzero(age_ms != UNKNOWN)
-        homes = gateway.home_indices[known]
-        duration_ms, *terms_w = (
-            np.full(len(known), UNKNOWN) if values is None else values[known]
-            for values in (
-                frame.fetched_duration_ms,
-                *(frame.export_limit_w, frame.import_limit_w),
-            )
+        duration_ms, export_w, import_w = (
+            np.full_like(age_ms, UNKNOWN) if values is None else values
+            for values in (frame.fetched_duration_ms, frame.export_limit_w, frame.import_limit_w)
         )
-        self.fetched_s[homes] = fetched_s = now_s - age_ms[known] / 1000
-        # A duration of 0 is a poll that found no lease, so the home had lapsed by then.
-        expiry_s = fetched_s + duration_ms.clip(0) / 1000
-        self.fetched_expiry_s[homes] = np.where(
-            duration_ms != 0, expiry_s, np.minimum(self.fetched_expiry_s[homes], expiry_s)
+        _store_fetched_leases(
+            gateway.home_indices,
+            (age_ms, duration_ms, export_w, import_w),
+            float(now_s),
+            *(self.fetched_s, self.fetched_expiry_s, self.fetched_limits_w),
         )
-        self.fetched_limits_w[:, homes] = terms_w
-        self._store_blocks(frame, known, homes, now_s)
+        self._store_blocks(gateway, frame, age_ms, now_s)
 
     def _store_blocks(
-        self, frame: Telemetry, known: Int64Array, homes: Int64Array, now_s: float
+        self, gateway: Gateway, frame: Telemetry, age_ms: Int32Array, now_s: float
     ) -> None:
-        """Store the elements `known` of `frame`, which belong to `homes`."""
         if self.fetched_blocks is None:
             if frame.block_end_ms is None and frame.next_block_end_ms is None:
                 return
             self.fetched_blocks = np.full((*np.shape(BLOCK_FIELDS), len(self.status)), np.nan)
+        known = np.flatnonzero(age_ms != UNKNOWN)
+        homes = gateway.home_indices[known]
         for rows, names in zip(self.fetched_blocks, BLOCK_FIELDS, strict=True):
             for row, name in zip(rows, names, strict=True):
                 values = UNKNOWN if (array := getattr(frame, name)) is None else array[known]
@@ -242,3 +241,62 @@ class TelemetryStore:
             elif key in self._present_readings:
                 getattr(self, name)[rows] = absent_value
                 self._present_readings.remove(key)
+
+
+@inline_kernel
+def pack_lease_id(epoch: int, sequence: int) -> int:
+    """`LeaseId.pack` for kernels."""
+    return int(np.int64(epoch) << 32 | sequence)
+
+
+@noalias_kernel
+def _store_derived_values(
+    homes: Int64Array,
+    reported: tuple[Int32Array, Int32Array, Int32Array],
+    round_id: int,
+    settled_id: Int64Array,
+    is_settled: BoolArray,
+    load_w: Int32Array,
+    has_load_reading: BoolArray,
+) -> None:
+    """`reported` has the settled epoch, the settled sequence and the load of `homes`."""
+    epoch, sequence, reported_w = reported
+    first_home = get_contiguous_start(homes)
+    for index in range(len(homes)):
+        home = get_selected_index(homes, first_home, index)
+        settled_id[home] = lease_id = pack_lease_id(epoch[index], sequence[index])
+        is_settled[home] = lease_id >= round_id
+        load_w[home] = max(reported_w[index], narrow_int32(0))
+        has_load_reading[home] = reported_w[index] != UNKNOWN
+
+
+@noalias_kernel
+def _store_fetched_leases(
+    homes: Int64Array,
+    reported: tuple[Int32Array, Int32Array, Int32Array, Int32Array],
+    now_s: float,
+    fetched_s: Float64Array,
+    expiry_s: Float64Array,
+    limits_w: Int32Array,
+) -> None:
+    """`reported` has the age, the duration and the two limits of the last fetch of `homes`."""
+    age_ms, duration_ms, export_w, import_w = reported
+    first_home = get_contiguous_start(homes)
+    for index in range(len(homes)):
+        home = get_selected_index(homes, first_home, index)
+        if age_ms[index] != UNKNOWN:
+            fetched_s[home] = time_s = now_s - age_ms[index] / 1000
+            end_s = time_s + max(duration_ms[index], 0) / 1000
+            # A duration of 0 is a poll that found no lease, so the home had lapsed by then.
+            expiry_s[home] = end_s if duration_ms[index] else min(expiry_s[home], end_s)
+            limits_w[EXPORT, home], limits_w[IMPORT, home] = export_w[index], import_w[index]
+
+
+@noalias_kernel
+def _store_reading_times(
+    homes: Int64Array, age_ms: Int32Array, received_s: float, read_s: Float64Array
+) -> None:
+    first_home = get_contiguous_start(homes)
+    for index in range(len(homes)):
+        home = get_selected_index(homes, first_home, index)
+        read_s[home] = np.nan if age_ms[home] == UNKNOWN else received_s - age_ms[home] / 1000

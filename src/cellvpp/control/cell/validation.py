@@ -16,7 +16,6 @@ An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that o
 
 import math
 from collections.abc import Callable, Iterator, Mapping
-from itertools import pairwise
 from typing import Any, Final
 
 import numpy as np
@@ -24,7 +23,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cellvpp.control.cell.alarms import AlarmTable
-from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, pack_lease_id
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
@@ -34,10 +33,9 @@ from cellvpp.model.valid_ranges import (
     ABSOLUTE_TOLERANCE,
     FieldRange,
     RatedRange,
-    ValidRange,
     ValidRanges,
     create_exact_range,
-    is_inside,
+    find_outside,
 )
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
@@ -49,6 +47,7 @@ from cellvpp.numerics.arrays import (
     UInt8Array,
 )
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.masks import select_known
 from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.checksums import list_false_ids
 from cellvpp.protocol.gateway_frames import (
@@ -150,18 +149,14 @@ class FrameValidator:
         if frame.faults is not None:
             self._report_home_faults(gateway, frame.faults * is_online)
         energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
-        possible_w = self._ranges.home_load_w.select_rows(gateway.homes)
-        load_w = self._clip_values(gateway, frame, "load_w", possible_w, is_online)
-        if load_w is not frame.load_w:  # a clipped load would release or take capacity
-            load_w = np.where(load_w == frame.load_w, load_w, UNKNOWN)
+        load_w = self._validate_load(gateway, frame, is_online)
         return replace(
             frame,
             status=status,
             **self._validate_releases(gateway, frame, is_online),
             **self._validate_readings(gateway, frame, is_online),
             **{
-                name: self._clip_values(gateway, frame, name, valid, is_online)
-                * (is_online & (getattr(frame, name) != UNKNOWN))
+                name: self._validate_default(gateway, frame, name, valid, is_online)
                 for name, valid in _select_ranges(gateway, frame, self._default_ranges)
             },
             load_w=load_w,
@@ -174,6 +169,26 @@ class FrameValidator:
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),
         )
+
+    def _validate_load(
+        self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
+    ) -> Int32Array:
+        """An impossible load is unknown, because a clipped one would release or take capacity."""
+        possible_w, load_w = self._ranges.home_load_w.select_rows(gateway.homes), frame.load_w
+        if len(outside := find_outside(load_w, possible_w.minimum, possible_w.maximum)):
+            self._report_faults(gateway, frame, "load_w", possible_w, is_online)
+            load_w = load_w.copy()
+            load_w[outside] = UNKNOWN
+        return load_w
+
+    def _validate_default(
+        self, gateway: Gateway, frame: Telemetry, name: str, valid: FieldRange, is_online: BoolArray
+    ) -> Int32Array:
+        """The range `valid` has no tolerance, so only faults need clipping."""
+        default_w = select_known(getattr(frame, name), is_online)
+        if len(faults := self._report_faults(gateway, frame, name, valid, is_online)):
+            default_w[faults] = _clip_to_range(default_w[faults], valid.select_rows(faults))
+        return default_w
 
     def _validate_change_series(
         self, gateway: Gateway, frame: Telemetry, points: list[ChangePoint]
@@ -203,10 +218,12 @@ class FrameValidator:
     def _validate_releases(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> dict[str, Any]:
-        newest_id, settled_ids = self._get_lease_id(), frame.pack_settled_ids()
-        # As unsigned, the id of a negative epoch or sequence exceeds every issued one.
-        is_issued = settled_ids.view(np.uint64) <= newest_id.pack()
-        epoch, sequence = frame.settled_epoch, frame.settled_sequence
+        newest_id, epoch, sequence = (
+            self._get_lease_id(),
+            frame.settled_epoch,
+            frame.settled_sequence,
+        )
+        is_issued = _mark_issued(epoch, sequence, newest_id.pack())
         for name in list_false_ids(frame, newest_id.epoch):
             text = f"reports {name} = {list(getattr(frame, name))}, which was never issued"
             self._alarms.set_gateway_alarm(gateway, name, text)
@@ -228,7 +245,10 @@ class FrameValidator:
         is_valid = is_issued & is_online
         if is_valid.all():
             return {}
-        return {"settled_epoch": epoch * is_valid, "settled_sequence": sequence * is_valid}
+        return {
+            "settled_epoch": select_known(epoch, is_valid),
+            "settled_sequence": select_known(sequence, is_valid),
+        }
 
     def _validate_readings(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
@@ -259,18 +279,14 @@ class FrameValidator:
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> DeviceRanges:
         rated_w = self._ranges.device_w.select_rows(gateway.devices)
-        powers_w = frame.minimum_w, frame.preferred_w, frame.maximum_w
-        if all((low <= high).all() for low, high in pairwise((rated_w[0], *powers_w, rated_w[1]))):
-            return DeviceRanges(frame.preferred_w, frame.minimum_w, frame.maximum_w)
-        frame = _replace_unknown_powers(frame)
-        offered_w = ValidRange(frame.minimum_w, frame.maximum_w, frame.minimum_w, frame.maximum_w)
-        self._report_faults(gateway, frame, "preferred_w", offered_w, is_online)
-        preferred_w = _clip_to_range(frame.preferred_w, rated_w)
-        minimum_w = self._clip_values(gateway, frame, "minimum_w", rated_w, is_online)
-        maximum_w = self._clip_values(gateway, frame, "maximum_w", rated_w, is_online)
-        return DeviceRanges(
-            preferred_w, np.minimum(minimum_w, preferred_w), np.maximum(maximum_w, preferred_w)
-        )
+        if _count_disordered(frame.preferred_w, frame.minimum_w, frame.maximum_w):
+            frame = _replace_unknown_powers(frame)
+            offered_w = create_exact_range(frame.minimum_w, frame.maximum_w)
+            self._report_faults(gateway, frame, "preferred_w", offered_w, is_online)
+        for name in ("minimum_w", "maximum_w"):
+            self._report_faults(gateway, frame, name, rated_w, is_online)
+        powers = DeviceRanges(frame.preferred_w, frame.minimum_w, frame.maximum_w)
+        return DeviceRanges(*_clip_powers(powers, rated_w.minimum, rated_w.maximum))
 
     def _validate_acknowledgement(
         self, gateway: Gateway, frame: Acknowledgement
@@ -324,16 +340,9 @@ class FrameValidator:
         return values
 
     def _clip_values(
-        self,
-        gateway: Gateway,
-        frame: FieldFrame,
-        name: str,
-        valid: FieldRange,
-        is_reporting: BoolArray | None = None,
+        self, gateway: Gateway, frame: FieldFrame, name: str, valid: FieldRange
     ) -> NDArray[Any]:
-        if is_inside(values := getattr(frame, name), valid.minimum, valid.maximum):
-            return np.asarray(values)
-        self._report_faults(gateway, frame, name, valid, is_reporting)
+        self._report_faults(gateway, frame, name, valid)
         return _clip_to_range(getattr(frame, name), valid)
 
     def _report_faults(
@@ -415,6 +424,39 @@ def _count_larger(values: Int32Array, bounds: Int32Array) -> int:
         value, bound = values[index], bounds[index]
         count += (value > bound) | ((value < narrow_int32(-bound)) & (value != UNKNOWN))
     return count
+
+
+@kernel
+def _count_disordered(preferred_w: Int32Array, minimum_w: Int32Array, maximum_w: Int32Array) -> int:
+    """Count the devices that violate `UNKNOWN` < minimum <= preferred <= maximum."""
+    count = narrow_int32(0)
+    for index, power_w in enumerate(preferred_w):
+        is_outside = (power_w < minimum_w[index]) | (power_w > maximum_w[index])
+        count = narrow_int32(count + (is_outside | (minimum_w[index] == UNKNOWN)))
+    return count
+
+
+@kernel
+def _clip_powers(powers: DeviceRanges, lowest_w: Int32Array, highest_w: Int32Array) -> Int32Array:
+    """Return the rows of `powers` inside the ratings, with ranges around the preferred power."""
+    clipped_w = np.empty((3, len(lowest_w)), np.int32)
+    preferred_w, minimum_w, maximum_w = clipped_w[0], clipped_w[1], clipped_w[2]
+    for index in range(len(lowest_w)):
+        low_w, high_w = lowest_w[index], highest_w[index]
+        preferred_w[index] = power_w = min(max(powers.preferred_w[index], low_w), high_w)
+        minimum_w[index] = min(max(powers.minimum_w[index], low_w), power_w)
+        maximum_w[index] = max(min(powers.maximum_w[index], high_w), power_w)
+    return clipped_w
+
+
+@kernel
+def _mark_issued(epoch: Int32Array, sequence: Int32Array, newest_id: int) -> BoolArray:
+    """Mark the lease ids up to the packed `newest_id`. One with a negative part packs below 0."""
+    is_issued = np.empty(len(epoch), np.bool_)
+    for home in range(len(epoch)):
+        lease_id = pack_lease_id(epoch[home], sequence[home])
+        is_issued[home] = (lease_id >= 0) & (lease_id <= newest_id)
+    return is_issued
 
 
 def _clip_to_range(values: NDArray[Any], valid: FieldRange) -> NDArray[Any]:

@@ -28,7 +28,7 @@ def test_home_that_lapses_between_polls_returns_one_poll_after_its_last_fetch():
     head, homes = create_head_with_lapsed_homes()
     list(head.envelopes._publish_offers())
     is_polled, now_s = head.model.register.is_polled, head.context.now_s
-    holders, _ = head.envelopes.offering.estimator._list_holders(is_polled, ~is_polled, now_s)
+    holders, _ = head.envelopes.offering.estimator._list_holders(homes, ~is_polled, now_s)
     assert len(homes)
     np.testing.assert_allclose(holders.return_s - head.telemetry.fetched_s[homes], 60)
 

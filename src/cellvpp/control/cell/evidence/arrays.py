@@ -13,6 +13,7 @@ from cellvpp.numerics.arrays import (
     IMPORT,
     KIND_COUNT,
     SOLAR,
+    UNKNOWN,
     BoolArray,
     Float32Array,
     Float64Array,
@@ -21,7 +22,8 @@ from cellvpp.numerics.arrays import (
     UInt8Array,
 )
 from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, noalias_kernel
-from cellvpp.numerics.vectorisation import get_span
+from cellvpp.numerics.masks import get_contiguous_start, get_selected_index
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE
 
 # Values of `Commands.state`, for the newest setpoints that were sent to the home's cell.
@@ -83,6 +85,15 @@ class Round(NamedTuple):
     charger_rating_w: Int32Array
 
 
+class Fetches(NamedTuple):
+    """What gateways have reported of the leases that their polled homes fetched last."""
+
+    is_polled: BoolArray  # (homes,)
+    limits_w: Int32Array  # (2, homes)
+    expiry_s: Float64Array
+    default_w: Int32Array
+
+
 class RoundTimes(NamedTuple):
     now_s: float
     status_delay_s: float  # the most by which slow links delay the news that a home is offline
@@ -125,7 +136,7 @@ def store_readings(
                     readings.battery_range_w[DOWN, home] = power_w - powers.minimum_w[device]
 
 
-@borrowing_kernel
+@noalias_kernel
 def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
     """An online home holds its previous lease or reports a lapse, and may be sent a new one."""
     leases, readings, limits = evidence.leases, evidence.readings, state.limits
@@ -133,32 +144,45 @@ def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
         readings.status[home] = status = state.status[home]
         if status == OFFLINE:
             continue
-        is_offering, previous_s = limits.is_offering[home], leases.latest_expiry_s[home]
+        has_limits = state.has_limits[home]
         is_remembered = leases.expected_expiry_s[home] + times.baseline_memory_s > times.now_s
         readings.load_w[home] = limits.load_w[home]
-        has_default = state.has_limits[home] or status == LAPSED or not is_remembered
-        for side in range(2 * has_default):
-            default_w = limits.default_limits_w[side, home]
-            held_w = readings.default_w[side, home] + leases.margin_w[side, home]
-            held_w = held_w if is_remembered else default_w
-            held_w = limits.limits_w[side, home] if state.has_limits[home] else held_w
-            readings.default_w[side, home] = default_w = min(default_w, held_w)
-            leases.margin_w[side, home] = held_w - default_w
-        if is_offering or state.has_limits[home]:
-            _store_lapse_range(state, evidence, home, is_remembered and not state.has_limits[home])
-        if is_offering:
-            leases.latest_expiry_s[home] = state.expiry_s[home]
-        if status == LEASED and is_offering:
-            confirmed_s = min(max(previous_s, times.now_s), state.expiry_s[home])
-            leases.earliest_expiry_s[home] = confirmed_s - times.status_delay_s
-            leases.expected_expiry_s[home] = state.expiry_s[home] - times.usual_delay_s
-        elif status == LAPSED:
-            if leases.earliest_expiry_s[home] > times.now_s:  # a reboot, which needs no settling
-                leases.earliest_expiry_s[home] = times.now_s - times.settle_s
-            if leases.expected_expiry_s[home] > times.now_s:
-                leases.expected_expiry_s[home] = leases.earliest_expiry_s[home]
-            if not is_offering:
-                leases.latest_expiry_s[home] = min(previous_s, times.now_s)
+        if has_limits | (status == LAPSED) | (not is_remembered):
+            _store_limit(state, evidence, EXPORT, home, is_remembered)
+            _store_limit(state, evidence, IMPORT, home, is_remembered)
+        if limits.is_offering[home] | has_limits:
+            _store_lapse_range(state, evidence, home, is_remembered & (not has_limits))
+        _store_expiries(state, times, leases, home)
+
+
+@inline_kernel
+def _store_limit(
+    state: Round, evidence: Evidence, side: int, home: int, is_remembered: bool
+) -> None:
+    stored_w, margin_w = evidence.readings.default_w, evidence.leases.margin_w
+    default_w, sent_w = state.limits.default_limits_w[side, home], state.limits.limits_w[side, home]
+    held_w = narrow_int32(stored_w[side, home] + margin_w[side, home])
+    held_w = sent_w if state.has_limits[home] else held_w if is_remembered else default_w
+    stored_w[side, home] = default_w = min(default_w, held_w)
+    margin_w[side, home] = held_w - default_w
+
+
+@inline_kernel
+def _store_expiries(state: Round, times: RoundTimes, leases: Leases, home: int) -> None:
+    status, is_offering = state.status[home], state.limits.is_offering[home]
+    earliest_s, expected_s = leases.earliest_expiry_s[home], leases.expected_expiry_s[home]
+    latest_s, sent_s = leases.latest_expiry_s[home], state.expiry_s[home]
+    if (status == LEASED) & is_offering:
+        earliest_s = min(max(latest_s, times.now_s), sent_s) - times.status_delay_s
+        expected_s = sent_s - times.usual_delay_s
+    elif status == LAPSED:
+        if earliest_s > times.now_s:  # a reboot, which needs no settling
+            earliest_s = times.now_s - times.settle_s
+        if expected_s > times.now_s:
+            expected_s = earliest_s
+        latest_s = min(latest_s, times.now_s)
+    leases.earliest_expiry_s[home], leases.expected_expiry_s[home] = earliest_s, expected_s
+    leases.latest_expiry_s[home] = sent_s if is_offering else latest_s
 
 
 @inline_kernel
@@ -174,6 +198,43 @@ def _store_lapse_range(state: Round, evidence: Evidence, home: int, keeps_range:
     down_w = min(min(export_w, limits_w[EXPORT, home]) - default_w[EXPORT, home], export_w)
     range_w[UP, home] = max(up_w, range_w[UP, home] * keeps_range)
     range_w[DOWN, home] = max(down_w, range_w[DOWN, home] * keeps_range)
+
+
+@noalias_kernel
+def apply_fetches(
+    sent: Round, fetches: Fetches, now_s: float, held: HomeLimits, has_limits: BoolArray
+) -> None:
+    """Fill `held`, except for its load, and `has_limits`."""
+    for home in range(len(sent.status)):
+        is_polled = fetches.is_polled[home]
+        is_lapsed = is_polled & (sent.status[home] == LAPSED)
+        has_fetched = is_polled & (fetches.limits_w[EXPORT, home] != UNKNOWN)
+        has_ended = is_lapsed | (has_fetched & (fetches.expiry_s[home] <= now_s))
+        held.is_offering[home] = sent.limits.is_offering[home] & (not has_ended)
+        has_limits[home] = sent.has_limits[home] | has_fetched
+    for side in range(2):
+        for home in range(len(sent.status)):
+            fetched_w, limit_w = fetches.limits_w[side, home], sent.limits.limits_w[side, home]
+            is_polled, default_w = fetches.is_polled[home], sent.limits.default_limits_w[side, home]
+            held.limits_w[side, home] = fetched_w if is_polled & (fetched_w != UNKNOWN) else limit_w
+            if is_polled & (sent.status[home] == LAPSED):  # it may lack the newest default
+                default_w = fetches.default_w[side, home]
+            held.default_limits_w[side, home] = default_w
+
+
+@noalias_kernel
+def store_polled_expiries(
+    is_dated: BoolArray,
+    is_offering: BoolArray,
+    fetched_expiry_s: Float64Array,
+    sent_expiry_s: Float64Array,
+    leases: Leases,
+) -> None:
+    for home in range(len(is_dated)):
+        if is_dated[home] & (fetched_expiry_s[home] > -np.inf):
+            expiry_s = sent_expiry_s[home] if is_offering[home] else fetched_expiry_s[home]
+            leases.earliest_expiry_s[home] = min(fetched_expiry_s[home], expiry_s)
+            leases.expected_expiry_s[home] = leases.latest_expiry_s[home] = expiry_s
 
 
 @noalias_kernel
@@ -218,10 +279,9 @@ def store_answers(
     commands: Commands,
 ) -> None:
     """Record one gateway's acknowledgement. `may_answer` has shape (homes of the shard,)."""
-    first_home = homes[0]
-    is_contiguous = homes[-1] - first_home == len(homes) - 1  # LLVM vectorises this case apart
+    first_home = get_contiguous_start(homes)
     for index in range(len(homes)):
-        home = np.uint64(first_home + index if is_contiguous else homes[index])
+        home = get_selected_index(homes, first_home, index)
         answer_w = confirmed_w[index]
         if answer_w == NO_ANSWER:
             commands.state[home] = UNACKNOWLEDGED if may_answer[home] else TIMED_OUT

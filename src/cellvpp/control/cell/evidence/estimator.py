@@ -5,8 +5,17 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, TIMED_OUT, UNACKNOWLEDGED, Commands
+from cellvpp.control.cell.evidence.holders import (
+    HomeStates,
+    create_holders,
+    fill_holders,
+    mark_expiring_fetches,
+    mark_late_leases,
+    sum_lapse_ranges,
+)
 from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import DEFAULT_EXPORT
+from cellvpp.control.cell.poll_prediction import create_poll_times
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.market.offers import (
@@ -15,7 +24,6 @@ from cellvpp.market.offers import (
     UP,
     Offers,
     compute_baseline_range_w,
-    sum_spans,
 )
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import borrowing_kernel
@@ -51,6 +59,7 @@ class HomeEstimator:
     ) -> None:
         self._record, self._telemetry = record, telemetry
         self._is_polled, self._timing = is_polled, timing
+        self._has_polled_homes = bool(is_polled.any())
 
     def complete_offers(self, offers: Offers, now_s: float) -> Forecast:
         """Add the unreachable homes to `offers`, which cover the others.
@@ -61,9 +70,8 @@ class HomeEstimator:
         telemetry, leases = self._telemetry, self._record.evidence.leases
         weather = self._record.weather
         cell_count, leased_counts = len(telemetry.home_counts), offers.leased_home_count
-        holders, own_w = self._list_holders(
-            ~self._record.is_offering, self._record.is_offering, now_s
-        )
+        homes = self._list_recent(~self._record.is_offering, now_s)
+        holders, own_w = self._list_holders(homes, self._record.is_offering, now_s)
         times_s = now_s + compute_leads_s(self._timing)
         # Link delays differ between homes, so no plan assumes that all leases end that early.
         earliest_s = holders.earliest_expiry_s + self._record.compute_status_delay_s()
@@ -80,7 +88,7 @@ class HomeEstimator:
         sums_w = (offers.baseline_w + offers.lapse_change_w) * is_sample
         mean.update_values(sums_w, leased_counts * is_sample, outside_w)
         if leased_counts.any() or len(holders.rows):
-            excess_w = np.nan_to_num(own_w - mean.values[holders.rows])
+            excess_w = (own_w - mean.values[holders.rows]) * self._record.has_reading[homes]
             export_w = unreachable_counts * mean.values + np.bincount(
                 holders.rows, excess_w, cell_count
             )
@@ -93,11 +101,8 @@ class HomeEstimator:
         offers.unreachable_lapse_change_w[:] = change_w - offers.fallback_w
         offers.lapse_change_w[:] += offers.unreachable_lapse_change_w
         self._bin_pending_lapses(offers, holders, now_s)
-        is_recent = self._find_recent(now_s)
-        for side, range_w in enumerate(leases.lapse_range_w):
-            offers.lapse_range_w[:, side] = sum_spans(
-                range_w * is_recent, telemetry.table.home_start
-            )
+        oldest_s = float(now_s - self._timing.baseline_memory_s)
+        sum_lapse_ranges(telemetry.table.home_start, leases, oldest_s, offers.lapse_range_w)
         offers.sun_range_w[:] = weather.compute_sun_range_w(self._record.evidence.readings)
         is_unobserved = (self._record.observer_counts == 0)[:, None]
         offers.unobserved_range_w[:] = offers.sun_range_w * is_unobserved
@@ -119,14 +124,14 @@ class HomeEstimator:
         cells, expiry_s = telemetry.find_cells(homes), self._record.evidence.leases.latest_expiry_s
         ranks = np.arange(len(homes)) - cells.searchsorted(cells)
         is_listed[homes[np.lexsort((expiry_s[homes], cells))]] = ranks < max_counts[cells]
-        holders, _ = self._list_holders(is_listed, is_offering, now_s)
+        holders, _ = self._list_holders(self._list_recent(is_listed, now_s), is_offering, now_s)
         forecast = forecast_holders(holders, cell_count, self._timing, np.array([now_s]))
         change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count)
         return np.asarray(forecast.fallback_w[:, 0] - change_w)
 
     def estimate_homes(self, is_listed: BoolArray, now_s: float) -> Estimate:
         """Return the present change of the homes `is_listed`, as if all were unreachable."""
-        holders, _ = self._list_holders(is_listed, ~is_listed, now_s)
+        holders, _ = self._list_holders(self._list_recent(is_listed, now_s), ~is_listed, now_s)
         return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, now_s)
 
     def sum_answers(self, is_addressed: BoolArray) -> Answers:
@@ -150,12 +155,15 @@ class HomeEstimator:
         """A reachable home may lapse too, if it reports so or its leases arrive too late."""
         record, is_reachable = self._record, answers.is_reachable
         may_lapse = self._find_late_leases() | (record.evidence.readings.status == LAPSED)
-        may_lapse |= self._find_expiring_before_poll(is_reachable, now_s, end_s)
-        is_listed = (~is_reachable | may_lapse) & self._find_recent(now_s) & members
-        holders, _ = self._list_holders(is_listed, is_reachable, now_s)
+        if self._has_polled_homes:
+            fetches_s = self._telemetry.fetched_s, self._telemetry.fetched_expiry_s
+            times, is_polled = create_poll_times(self._timing, now_s), self._is_polled
+            may_lapse |= mark_expiring_fetches(is_polled, *fetches_s, times, float(end_s))
+        homes = self._list_recent((~is_reachable | may_lapse) & members, now_s)
+        holders, _ = self._list_holders(homes, is_reachable, now_s)
         # A home that has timed out is offline, although no telemetry has said so yet.
-        has_timed_out = record.evidence.commands.state[is_listed] == TIMED_OUT
-        has_timed_out &= record.is_offering[is_listed] & answers.is_addressed[holders.rows]
+        has_timed_out = record.evidence.commands.state[homes] == TIMED_OUT
+        has_timed_out &= record.is_offering[homes] & answers.is_addressed[holders.rows]
         holders.may_have_rebooted[has_timed_out] = True
         # After its expected lapse, only its own link's delay can keep a home on its lease.
         settled_s = end_s - holders.expected_expiry_s - self._timing.margins.settle_s
@@ -165,10 +173,8 @@ class HomeEstimator:
         # A load moves the baseline of a lapsed home, but not the export that its default limits.
         is_limited = (holders.lapse_change_w < 0) & (holders.common_weather < 1)
         is_limited &= holders.is_common & holders.may_have_rebooted
-        is_limited |= (
-            record.find_gateway_dependents(np.flatnonzero(is_listed)) & holders.may_have_rebooted
-        )
-        load_w = record.evidence.readings.load_w[is_listed] * is_limited
+        is_limited |= record.find_gateway_dependents(homes) & holders.may_have_rebooted
+        load_w = record.evidence.readings.load_w[homes] * is_limited
         sums_w = np.bincount(holders.rows, load_w, len(estimate.common_w))
         estimate.common_w[:] += _COMMON_LOAD_ERROR * sums_w[:, None]
         estimate.expected_w[:] += (unreported_w := self._estimate_unreported_w(now_s))
@@ -183,20 +189,20 @@ class HomeEstimator:
 
     def _find_late_leases(self) -> BoolArray:
         """Mark the homes whose lease may end before the next one arrives."""
-        record = self._record
-        due_s: Float64Array | float = record.round_s + self._timing.renewal_s
-        if record.link_delay_s:  # a home's round trip is at most twice the age of its reading
-            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) * ~self._is_polled / 500
-        return np.asarray(record.evidence.leases.latest_expiry_s < due_s)
+        record, age_ms = self._record, self._telemetry.reading_age_ms
+        expiry_s = record.evidence.leases.latest_expiry_s
+        if record.link_delay_s:
+            return mark_late_leases(expiry_s, age_ms, self._is_polled, float(record.round_s))
+        return np.asarray(expiry_s < record.round_s + self._timing.renewal_s)
 
     def _add_slow_homes(self, forecast: Forecast, now_s: float) -> None:
         """Add the lapses that no status shows. A plan also allows for late leases."""
         unreported_w = self._estimate_unreported_w(now_s)
         for steps_w in (forecast.fallback_w, forecast.low_w, forecast.high_w):
             steps_w += unreported_w[:, None]
-        is_late = self._record.is_offering & self._find_late_leases()
-        if self._record.link_delay_s and is_late.any():
-            holders, _ = self._list_holders(is_late, is_late, now_s)
+        if self._record.link_delay_s:
+            is_late = self._record.is_offering & self._find_late_leases()
+            holders, _ = self._list_holders(self._list_recent(is_late, now_s), is_late, now_s)
             change_w = np.bincount(holders.rows, holders.lapse_change_w, len(unreported_w))[:, None]
             forecast.low_w[:] += change_w.clip(max=0)
             forecast.high_w[:] += change_w.clip(min=0)
@@ -216,18 +222,6 @@ class HomeEstimator:
             stale_w = self._record.weather.estimate_stale_power_w()
             offers.unread_range_w[:] += stale_w.astype(np.int64)[:, None]
 
-    def _find_expiring_before_poll(
-        self, is_reachable: BoolArray, now_s: float, end_s: float
-    ) -> BoolArray:
-        """Mark the reachable polled homes whose leases end before `end_s` and their next poll."""
-        telemetry, is_expiring = self._telemetry, is_reachable & self._is_polled
-        if len(homes := np.flatnonzero(is_expiring)):
-            fetched_s, expiry_s = telemetry.fetched_s[homes], telemetry.fetched_expiry_s[homes]
-            due_s = np.minimum(self._timing.predict_polls_s(fetched_s, now_s), end_s)
-            # A fetch of unknown time or duration has `expiry_s == fetched_s`.
-            is_expiring[homes] = (fetched_s < expiry_s) & (expiry_s < due_s)
-        return is_expiring
-
     def _bin_pending_lapses(self, offers: Offers, holders: Holders, now_s: float) -> None:
         """The first bin also has the rest of lapses in progress. A longer polled lease has none."""
         bin_s = self._timing.longest_envelope_lease_s / EXPIRY_BIN_COUNT
@@ -237,60 +231,32 @@ class HomeEstimator:
         change_w[:, 0] -= offers.fallback_w
         offers.pending_lapse_w[:] = change_w[:, :-1]
 
-    def _find_recent(self, now_s: float) -> BoolArray:
-        """Mark the homes whose baseline may still differ from their default."""
-        expiry_s = self._record.evidence.leases.latest_expiry_s
-        return expiry_s > now_s - self._timing.baseline_memory_s
+    def _list_recent(self, is_listed: BoolArray, now_s: float) -> Int64Array:
+        """Return the listed homes whose baseline may still differ from their default."""
+        homes, expiry_s = np.flatnonzero(is_listed), self._record.evidence.leases.latest_expiry_s
+        return homes.compress(expiry_s.take(homes) > now_s - self._timing.baseline_memory_s)
 
     def _list_holders(
-        self, is_listed: BoolArray, is_reachable: BoolArray, now_s: float
+        self, homes: Int64Array, is_reachable: BoolArray, now_s: float
     ) -> tuple[Holders, Float64Array]:
-        """Also return each holder's export on its defaults, or NaN if it has no reading.
+        """Also return each holder's export on its defaults, which is valid if it has a reading.
 
         The setpoints of a reachable home are left to the tracker.
         """
         record, telemetry, timing = self._record, self._telemetry, self._timing
-        commands, leases, readings, is_common = evidence = record.evidence
-        homes = np.flatnonzero(is_listed & self._find_recent(now_s))
-        cells, status = telemetry.find_cells(homes), readings.status[homes]
-        is_offering, weights = record.is_offering[homes], 1.0 - is_reachable[homes]
-        online_counts = self._record.observer_counts
-        # An online home can accept a lease at any time, even if it has refused the last one.
-        return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
-        if len(polled := np.flatnonzero(self._is_polled[homes])):
-            return_s[polled] = timing.predict_polls_s(telemetry.fetched_s[homes[polled]], now_s)
-        is_deferred = record.returns.due_s[homes] > -np.inf
-        is_lapsed = (status == LAPSED) | (telemetry.status[homes] == LAPSED)
-        is_awaiting = (status == LAPSED) & ~is_offering & ~self._is_polled[homes]
-        is_awaiting &= ~(record.series.is_failing[homes] | is_deferred)
-        return_s[is_deferred] = record.returns.due_s[homes[is_deferred]]
-        leased_w, default_w = record.weather.estimate_powers_w(evidence, homes, cells)
-        # These may all have lost their gateway, which ends their leases at once.
-        is_dependent = record.find_gateway_dependents(homes) & ~is_reachable[homes]
-        is_dependent &= (status == OFFLINE) | is_offering
-        holders = Holders(
-            rows=cells,
-            setpoint_w=commands.held_w[homes] * weights,
-            setpoint_expiry_s=commands.held_expiry_s[homes],
-            low_w=commands.low_w[homes] * weights,
-            high_w=commands.high_w[homes] * weights,
-            range_expiry_s=commands.sent_expiry_s[homes],
-            lapse_change_w=default_w - leased_w,
-            lapse_low_w=-leases.lapse_range_w[DOWN, homes].astype(np.float64),
-            lapse_high_w=leases.lapse_range_w[UP, homes].astype(np.float64),
-            earliest_expiry_s=np.minimum(
-                leases.earliest_expiry_s[homes], np.where(weights, np.inf, now_s)
-            ),
-            expected_expiry_s=leases.expected_expiry_s[homes],
-            latest_expiry_s=leases.latest_expiry_s[homes],
-            return_s=np.where(is_lapsed | is_reachable[homes], return_s, np.inf),
-            # The rule of succession: the chance of weather that none of its neighbours has.
-            common_weather=np.where(is_dependent, 1, 1 / (1 + online_counts[cells])),
-            is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
-            may_have_rebooted=(status == OFFLINE) | is_dependent,
-            is_awaiting_lease=is_awaiting,
+        cells = telemetry.find_cells(homes)
+        holders = create_holders(cells)
+        states = HomeStates(
+            *(is_reachable, record.is_offering, self._is_polled, record.series.is_failing),
+            *(telemetry.status, telemetry.capabilities),
+            telemetry.fetched_s if self._has_polled_homes else np.zeros(0),
+            *(record.returns.due_s, record.observer_counts),
         )
-        return holders, np.where(record.has_reading[homes], default_w, np.nan)
+        times, memory_s = create_poll_times(timing, now_s), float(timing.baseline_memory_s)
+        fill_holders(homes, record.evidence, states, times, memory_s, holders)
+        leased_w, default_w = record.weather.estimate_powers_w(record.evidence, homes, cells)
+        np.subtract(default_w, leased_w, out=holders.lapse_change_w)
+        return holders, default_w
 
 
 @borrowing_kernel

@@ -5,24 +5,33 @@ one that reports a lapse counts as lapsed until it reports a lease. On slow link
 between two polls, so the meters give the ratio of the true lapses to the reported ones.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.numerics.arrays import BoolArray, Float64Array, UInt8Array
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, UInt8Array
+from cellvpp.numerics.compiler import noalias_kernel
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 
 _MAX_GAP_ROUNDS: Final = 2.5  # within a series; a slow home often seems offline for two
 _READING_WEIGHT: Final = 1 / 12  # of one meter period, so the ratio covers three rounds
 
 
+class _Series(NamedTuple):
+    """Each home's newest series. Shapes are (homes,)."""
+
+    first_s: Float64Array
+    last_s: Float64Array
+    has_settled: BoolArray  # in any lease since the home's boot
+
+
 class LeaseSeries:
     def __init__(self, telemetry: TelemetryStore, is_polled: BoolArray, renewal_s: float) -> None:
         self._telemetry, self._is_direct, self._renewal_s = telemetry, ~is_polled, renewal_s
-        self._first_s, self._last_s = np.full((2, len(is_polled)), -np.inf)  # of the newest series
-        # `_has_settled` is for any lease since the home's boot.
-        self._has_settled, self.is_failing = np.zeros((2, len(is_polled)), np.bool_)
+        first_s, last_s = np.full((2, len(is_polled)), -np.inf)
+        self._series = _Series(first_s, last_s, np.zeros(len(is_polled), np.bool_))
+        self.is_failing = np.zeros(len(is_polled), np.bool_)
         self._member_counts = np.zeros_like(telemetry.home_counts)  # of the homes in a series
         # The homes in the newest meter reading, and the time of the round before that reading.
         self.metered_counts = np.full(len(self._member_counts), np.inf)
@@ -42,17 +51,12 @@ class LeaseSeries:
 
         A home's `status` shows the leases that were sent before its `shown_s`.
         """
-        is_online, has_settled = status != OFFLINE, self._telemetry.settled_id != 0
-        is_recent = self._last_s > now_s - _MAX_GAP_ROUNDS * self._renewal_s
-        has_restarted = is_online & (self._has_settled > has_settled)
-        np.copyto(self._first_s, now_s, where=has_restarted | ~is_recent)
-        np.copyto(self._has_settled, has_settled, where=is_online)
-        np.copyto(self._last_s, np.where(is_sent, now_s, -np.inf), where=is_online)
-        is_member = np.where(is_online, is_sent, is_recent)
-        is_holding = is_sent & is_online & ((status == LEASED) | (shown_s < self._first_s))
+        is_member, is_holding = np.empty((2, len(status)), np.bool_)
+        times_s = float(now_s), float(now_s - _MAX_GAP_ROUNDS * self._renewal_s)
+        homes = is_sent, status, self._telemetry.settled_id, shown_s
+        _extend_series(homes, times_s, self._series, is_member, is_holding)
         self.is_failing = (is_member > is_holding) & self._is_direct
-        self._member_counts = self._telemetry.home_counts - self._telemetry.count_homes(~is_member)
-        self._round_s = now_s
+        self._member_counts, self._round_s = self._telemetry.count_homes(is_member), now_s
         return np.asarray(is_holding)
 
     def record_reading(
@@ -69,3 +73,27 @@ class LeaseSeries:
         total_w = reported_w[is_used].sum()
         sums_w = np.sign(total_w) * np.array([error_w[is_used].sum() - total_w, total_w])
         self._sums_w += _READING_WEIGHT * (sums_w - self._sums_w)
+
+
+@noalias_kernel
+def _extend_series(
+    homes: tuple[BoolArray, UInt8Array, Int64Array, Float64Array],
+    times_s: tuple[float, float],
+    series: _Series,
+    is_member: BoolArray,
+    is_holding: BoolArray,
+) -> None:
+    """`times_s` has the present, and the time after which a last lease continues its series."""
+    (is_sent, status, settled_id, shown_s), (now_s, recent_s) = homes, times_s
+    for home in range(len(status)):
+        is_online, has_settled = status[home] != OFFLINE, settled_id[home] != 0
+        is_recent, had_settled = series.last_s[home] > recent_s, series.has_settled[home]
+        has_restarted = is_online & had_settled & (not has_settled)
+        if has_restarted | (not is_recent):
+            series.first_s[home] = now_s
+        if is_online:
+            series.has_settled[home] = has_settled
+            series.last_s[home] = now_s if is_sent[home] else -np.inf
+        is_member[home] = is_sent[home] if is_online else is_recent
+        is_presumed = (status[home] == LEASED) | (shown_s[home] < series.first_s[home])
+        is_holding[home] = is_sent[home] & is_online & is_presumed

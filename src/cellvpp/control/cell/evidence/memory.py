@@ -60,7 +60,7 @@ class EvidenceMemory:
         self._group_columns = np.zeros((_GROUP_COLUMN_COUNT, 0))
         self._sent_id, self._started_s = state.sent_id, context.now_s
         self._has_leases = not is_empty(state.ledger)
-        self._logged: tuple[Int64Array, Float64Array] | None = None  # homes, with their columns
+        self._logged: tuple[Int64Array, Float64Array] | None = None  # homes, with their rows
 
     def restore_evidence(self, sent: SentLeases) -> None:
         """Call this before the first round. `sent` has the ledger's limits."""
@@ -102,26 +102,18 @@ class EvidenceMemory:
         """Log the homes whose evidence has changed, if there are any or if `is_forced`."""
         record, now_s = self._record, self._context.now_s
         homes = np.flatnonzero(~record.is_offering | record.has_missed_setpoints)
-        columns = np.array([values[homes] for values in self._list_home_columns()], np.float64)
-        is_new, returned_ids = np.ones(len(homes), np.bool_), None
+        views, returned_ids = self._list_home_columns(), None
+        old_homes, old_rows = self._logged or (homes[:0], np.zeros((0, _COMPARED_COUNT)))
+        rows = np.empty((len(homes), _COMPARED_COUNT))
+        for index, values in enumerate(views[:_COMPARED_COUNT]):
+            rows[:, index] = values.take(homes)
+        is_new, has_returned = _compare_rows(homes, rows, old_homes, old_rows)
         if self._logged:
-            old_homes, old_columns = self._logged
-            _, indices, old_indices = np.intersect1d(homes, old_homes, True, return_indices=True)
-            new, old = (
-                columns[:_COMPARED_COUNT, indices],
-                old_columns[:_COMPARED_COUNT, old_indices],
-            )
-            is_same = np.isclose(new, old, rtol=0, atol=_TIME_TOLERANCE_S).all(axis=0)
-            is_new[indices[is_same]] = False
-            columns[:, indices[is_same]] = old_columns[:, old_indices[is_same]]
-            returned_ids = self._home_ids.select_ids(np.delete(old_homes, old_indices))
+            returned_ids = self._home_ids.select_ids(old_homes[has_returned])
             if not (is_forced or is_new.any() or len(returned_ids)):
                 return
-        self._logged, columns, groups = (
-            (homes, columns),
-            columns[:, is_new],
-            self._group_columns.copy(),
-        )
+        self._logged, new_homes, groups = (homes, rows), homes[is_new], self._group_columns.copy()
+        columns = np.array([values.take(new_homes) for values in views], np.float64)
         columns[:HOME_TIME_COUNT] -= now_s
         groups[[*range(_LAPSE_CHANGE), _RESTART_TIME]] -= now_s
         entry = HomeEvidence(
@@ -129,7 +121,7 @@ class EvidenceMemory:
             self._sent_id,
             self._keys,
             pack_columns(groups.astype(np.float32)),
-            self._home_ids.select_ids(homes[is_new]),
+            self._home_ids.select_ids(new_homes),
             pack_columns(columns.astype(np.float32)),
             returned_ids,
         )
@@ -234,6 +226,30 @@ def _divide_bands(band_w: Float64Array, ratings_w: Int32Array, sets: Int64Array)
     totals_w = np.array([np.bincount(sets, rating_w)[sets] for rating_w in ratings_w])
     fractions = (band_w.T / totals_w.clip(1)).clip(-1, 1)
     return np.asarray(np.rint((fractions * ratings_w).sum(axis=0)), np.int32)
+
+
+@kernel
+def _compare_rows(
+    homes: Int64Array, rows: Float64Array, old_homes: Int64Array, old_rows: Float64Array
+) -> tuple[BoolArray, BoolArray]:
+    """Mark the new or changed `homes`, and the `old_homes` that they lack. Both are ascending.
+
+    An unchanged home gets its old row, so that small changes cannot add up unlogged.
+    """
+    is_new, has_returned = np.ones(len(homes), np.bool_), np.ones(len(old_homes), np.bool_)
+    old_index = 0
+    for index, home in enumerate(homes):
+        while old_index < len(old_homes) and old_homes[old_index] < home:
+            old_index += 1
+        if old_index < len(old_homes) and old_homes[old_index] == home:
+            has_changed = has_returned[old_index] = False
+            for column in range(_COMPARED_COUNT):  # equal infinities have a difference of NaN
+                change = rows[index, column] - old_rows[old_index, column]
+                has_changed |= abs(change) > _TIME_TOLERANCE_S
+            is_new[index] = has_changed
+            for column in range(_COMPARED_COUNT * (not has_changed)):
+                rows[index, column] = old_rows[old_index, column]
+    return is_new, has_returned
 
 
 @kernel

@@ -22,14 +22,13 @@ from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     SOLAR,
-    UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
     Int64Array,
     UInt8Array,
 )
-from cellvpp.protocol.gateway_frames import GATEWAY_DEPENDENCE, LAPSED, LEASED, OFFLINE
+from cellvpp.protocol.gateway_frames import GATEWAY_DEPENDENCE, LEASED, OFFLINE
 
 _USUAL_CHURN: Final = 2e-4  # of the homes per round, until learnt: 3% offline, for 10 minutes each
 _CHURN_WEIGHT: Final = 0.05  # of the newest round in the usual churn
@@ -54,6 +53,7 @@ class EvidenceRecord:
     def __init__(self, context: HeadContext, model: ShardModel, telemetry: TelemetryStore) -> None:
         self._context, self._register, self._telemetry = context, model.register, telemetry
         extension_s = context.topology.index.get_lease_extensions_s(model.shard)
+        self._is_polled = model.register.is_polled
         self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
         self.cell_start = model.grid.mv.connection_start  # (feeders + 1,)
         self.evidence = arrays.create_evidence(model.cells.default_limits_w)
@@ -103,7 +103,7 @@ class EvidenceRecord:
         has_limits = is_fresh & is_offering & (status == LEASED)
         ratings_w = self._register.solar_w, self._register.ev_charger_w
         state = arrays.Round(limits, leases.charges_w, status, has_limits, expiry_s, *ratings_w)
-        if has_polled_homes := self._register.is_polled.any():
+        if has_polled_homes := self._is_polled.any():
             state = self._apply_fetches(state)
         self._record_departures(state)
         if has_polled_homes:
@@ -171,7 +171,7 @@ class EvidenceRecord:
 
         Acknowledgements and meters show it up to two rounds earlier.
         """
-        telemetry, is_direct = self._telemetry, self.is_offering & ~self._register.is_polled
+        telemetry, is_direct = self._telemetry, self.is_offering & ~self._is_polled
         counts = telemetry.count_homes(
             is_direct & (self.evidence.commands.state == arrays.TIMED_OUT)
         )
@@ -217,17 +217,18 @@ class EvidenceRecord:
 
     def _apply_fetches(self, state: arrays.Round) -> arrays.Round:
         """A polled home keeps the lease that it has fetched through many newer rounds."""
-        telemetry, is_polled, limits = self._telemetry, self._register.is_polled, state.limits
-        has_fetched = is_polled & (telemetry.fetched_limits_w != UNKNOWN)
-        is_lapsed = is_polled & (state.status == LAPSED)
-        is_expired = has_fetched[EXPORT] & (telemetry.fetched_expiry_s <= self._context.now_s)
-        limits = limits._replace(
-            is_offering=limits.is_offering & ~(is_lapsed | is_expired),
-            limits_w=np.where(has_fetched, telemetry.fetched_limits_w, limits.limits_w),
-            # A lapsed home may not have fetched the newest default.
-            default_limits_w=np.where(is_lapsed, telemetry.default_w, limits.default_limits_w),
+        telemetry, sent = self._telemetry, state.limits
+        is_offering, has_limits = np.empty((2, len(state.status)), np.bool_)
+        limits_w, default_w = np.empty((2, *sent.limits_w.shape), np.int32)
+        limits = HomeLimits(is_offering, sent.load_w, limits_w, default_w)
+        fetches = arrays.Fetches(
+            self._is_polled,
+            telemetry.fetched_limits_w,
+            telemetry.fetched_expiry_s,
+            telemetry.default_w,
         )
-        return state._replace(limits=limits, has_limits=state.has_limits | has_fetched[EXPORT])
+        arrays.apply_fetches(state, fetches, float(self._context.now_s), limits, has_limits)
+        return state._replace(limits=limits, has_limits=has_limits)
 
     def _record_polled_expiries(self, state: arrays.Round, sent_expiry_s: Float64Array) -> None:
         """A gateway dates each fetch. While it is unreachable, its homes fetch its last round."""
@@ -235,12 +236,9 @@ class EvidenceRecord:
         is_dated = np.zeros_like(self.is_offering)
         for gateway, _ in telemetry.list_requests():
             is_dated[gateway.homes] = gateway.is_responsive
-        is_dated &= self._register.is_polled & np.isfinite(telemetry.fetched_expiry_s)
-        expiry_s = np.where(state.limits.is_offering, sent_expiry_s, telemetry.fetched_expiry_s)
-        earliest_s = np.minimum(telemetry.fetched_expiry_s, expiry_s)
-        np.copyto(leases.earliest_expiry_s, earliest_s, where=is_dated)
-        np.copyto(leases.expected_expiry_s, expiry_s, where=is_dated)
-        np.copyto(leases.latest_expiry_s, expiry_s, where=is_dated)
+        expiries_s = telemetry.fetched_expiry_s, sent_expiry_s
+        is_dated &= self._is_polled
+        arrays.store_polled_expiries(is_dated, state.limits.is_offering, *expiries_s, leases)
 
     def _compute_max_churn(self) -> float:
         """Return the quantile of the homes that leave, or return, independently in one round."""

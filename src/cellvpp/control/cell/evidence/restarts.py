@@ -12,13 +12,22 @@ import numpy as np
 from cellvpp.control.cell.evidence.arrays import Evidence
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.market.offers import sum_spans
-from cellvpp.numerics.arrays import BoolArray, Float64Array, UInt8Array
+from cellvpp.numerics.arrays import (
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.masks import sum_marked
+from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
 from cellvpp.protocol.timing import Timing
 
 # With fewer of its direct homes still leased, a gateway may itself have restarted.
 _MIN_LEASED_FRACTION: Final = 0.1
+_MIN_DIVISOR: Final = float(np.finfo(float).tiny)
 
 
 class RestartEvents:
@@ -30,6 +39,7 @@ class RestartEvents:
         # A poll may be a round late, and telemetry shows it a round later.
         self._missed_after_s = self._interval_s + 2 * timing.renewal_s
         self._homes = np.flatnonzero(is_polled)
+        self._start = self._homes.searchsorted(telemetry.table.home_start).astype(np.int32)
         self.columns = np.zeros((4, len(telemetry.home_counts)))
         # Its time, the fraction of the power that left, and the direct homes that have returned.
         self._event_s, self._fractions, self._return_counts, self._restart_counts = self.columns
@@ -56,9 +66,9 @@ class RestartEvents:
         was_leased = self._is_direct & is_compared & (previous == LEASED)
         has_left = was_leased & (is_lapsed | ((status == OFFLINE) & evidence.is_common))
         if has_left.any():
-            weights = evidence.leases.lapse_range_w.sum(axis=0, dtype=np.int32).clip(1)
+            weights = np.maximum(np.add(*evidence.leases.lapse_range_w), 1)
             left, total = (
-                sum_spans(weights * each, telemetry.table.home_start)
+                sum_marked(weights, each, telemetry.table.home_start)
                 for each in (has_left, was_leased)
             )
             # Each cell also counts one home of the shard's mean.
@@ -73,7 +83,7 @@ class RestartEvents:
             # A home that has only lapsed still reports the last lease in which it settled.
             has_restarted = has_returned & is_lapsed & (telemetry.settled_id == 0)
             for gateway in telemetry.gateways.values():
-                statuses = status[gateway.homes][self._is_direct[gateway.homes]]
+                statuses = status[gateway.homes].compress(self._is_direct[gateway.homes])
                 if np.count_nonzero(statuses == LEASED) < _MIN_LEASED_FRACTION * len(statuses):
                     has_returned[gateway.homes] = has_restarted[gateway.homes] = False
             self._return_counts += telemetry.count_homes(has_returned)
@@ -81,19 +91,14 @@ class RestartEvents:
 
     def compute_probabilities(self, evidence: Evidence, now_s: float) -> Float64Array:
         """Return each polled home's probability of being in an event since its last poll."""
-        fetched_s, cells = (
-            self._telemetry.fetched_s[self._homes],
-            self._telemetry.find_cells(self._homes),
-        )
-        prior = self._fractions[cells] * (fetched_s < self._event_s.max())
-        if not prior.any():
-            return np.asarray(prior)
-        # Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
+        is_churning = (evidence.readings.status != LEASED) & self._is_direct & ~evidence.is_common
         # A model change may have removed the last direct home since the event.
-        is_churning = ((evidence.readings.status != LEASED) & ~evidence.is_common)[self._is_direct]
-        churn = is_churning.sum() / max(len(is_churning), 1)
-        posterior = prior / np.maximum(prior + (1 - prior) * churn, np.finfo(float).tiny)
-        return np.asarray(np.where(now_s > fetched_s + self._missed_after_s, posterior, prior))
+        churn = int(np.count_nonzero(is_churning)) / max(len(is_churning) - len(self._homes), 1)
+        times_s = float(now_s), float(self._event_s.max()), float(self._missed_after_s)
+        fetched_s = self._telemetry.fetched_s
+        return _compute_posteriors(
+            self._start, self._homes, fetched_s, self._fractions, churn, times_s
+        )
 
     def _add_event(self, fractions: Float64Array, now_s: float) -> None:
         """The larger of the new event and the unpolled rest of the previous one dates both."""
@@ -102,3 +107,27 @@ class RestartEvents:
             self.columns[1:] *= remaining
             self._event_s[:] = now_s
         self._fractions += (1 - self._fractions) * fractions
+
+
+@kernel
+def _compute_posteriors(
+    start: Int32Array,
+    homes: Int64Array,
+    fetched_s: Float64Array,
+    priors: Float64Array,
+    churn: float,
+    times_s: tuple[float, float, float],
+) -> Float64Array:
+    """Apply Bayes' rule: a home that has missed its poll was in the event, or is offline by churn.
+
+    `start` divides `homes` by cell. `times_s` has the present, the event's time, and the age of a
+    fetch after which the next has been missed.
+    """
+    (now_s, event_s, missed_after_s), probabilities = times_s, np.empty(len(homes))
+    for cell, prior in enumerate(priors):
+        posterior = prior / max(prior + (1 - prior) * churn, _MIN_DIVISOR)
+        for index in get_span(start, cell):
+            time_s = fetched_s[np.uint64(homes[index])]
+            probability = posterior if now_s > time_s + missed_after_s else prior
+            probabilities[index] = probability * (time_s < event_s)
+    return probabilities

@@ -22,7 +22,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.model.gateway_scope import create_selection
 from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int32Array
+from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.entries import SampleTime
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import OFFLINE
@@ -102,15 +104,13 @@ class HistoryRecorder:
     def _read_counters(self, homes: slice, is_observed: Int32Array, now_s: float) -> Int32Array:
         """Return the `CounterColumn`s of `homes`, with the ages that they have at `now_s`."""
         telemetry = self._telemetry
-        counters = np.zeros((len(CounterColumn), len(is_observed)), np.int32)
-        counters[: CounterColumn.AGE_MS] = np.where(
-            is_observed, telemetry.counters[:, homes], UNKNOWN
+        counters = _select_counters(
+            telemetry.counters, telemetry.reading_age_ms, int(homes.start), is_observed
         )
         ages_ms = counters[CounterColumn.AGE_MS]
-        ages_ms[:] = telemetry.reading_age_ms[homes].clip(0)
         for gateway, request in telemetry.list_requests():
             first, stop = gateway.home_indices.searchsorted([homes.start, homes.stop])
-            indices = gateway.home_indices[first:stop] - homes.start
+            indices = create_selection(gateway.home_indices[first:stop] - homes.start)
             ages_ms[indices] += round(1000 * (now_s - request.received_s))
         return counters
 
@@ -175,3 +175,18 @@ class HistoryRecorder:
         if sent is self._sent:
             self._sent = None
             self._context.commit(sent.entry, schedule_next_sample)
+
+
+@kernel
+def _select_counters(
+    counters: Int32Array, age_ms: Int32Array, first_home: int, is_observed: Int32Array
+) -> Int32Array:
+    """Return the columns of the homes from `first_home` on, with the ages of their telemetry."""
+    values = np.empty((len(counters) + 1, len(is_observed)), np.int32)
+    for column in range(len(counters)):
+        source = counters[column, first_home:]
+        for index in range(len(is_observed)):
+            values[column, index] = source[index] if is_observed[index] else UNKNOWN
+    for index, home_age_ms in enumerate(age_ms[first_home : first_home + len(is_observed)]):
+        values[CounterColumn.AGE_MS.value, index] = max(home_age_ms, 0)
+    return values

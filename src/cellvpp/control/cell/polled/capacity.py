@@ -3,13 +3,21 @@
 A limit is a fraction of the home's envelope or rating, so it depends on no reading that it hides.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.control.cell.polled.terms import PolledPowers
+from cellvpp.market.endurance import BATTERY_EFFICIENCY
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, map_fields
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array, Int32Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.protocol.schedule import LIMIT_LEVEL_COUNT
 
 
@@ -18,11 +26,16 @@ class BlockCapacity(NamedTuple):
     limits_w: Int32Array  # (2, homes) the envelopes that they fetch next
     installed_w: Int32Array  # (2, homes)
     battery_w: Int32Array  # its preferred power
-    energy_ws: Float64Array  # (2, homes) that the battery can deliver and take
+    stored_wh: Int32Array  # or `UNKNOWN`
+    rated_wh: Int32Array
+    usable_fraction: float  # of `rated_wh`, above the owners' mean reserve
 
     def select_homes(self, homes: slice) -> "BlockCapacity":
-        powers = map_fields(lambda values: values[..., homes], self.powers)
-        return BlockCapacity._make([powers, *(values[..., homes] for values in self[1:])])
+        def copy_columns(values: NDArray[Any]) -> NDArray[Any]:
+            return values[..., homes].copy()
+
+        powers = map_fields(copy_columns, self.powers)
+        return BlockCapacity._make([powers, *map(copy_columns, self[1:-1]), self.usable_fraction])
 
     def compute_limits_w(self, side: int, level: Float64Array | float) -> list[Float64Array]:
         """Return the export and the import limit that remove `level` for a change to `side`."""
@@ -37,9 +50,13 @@ class BlockCapacity(NamedTuple):
     def compute_sustained_w(self, side: int, horizon_s: Float64Array | float) -> Float64Array:
         """Return the magnitude of the change that each battery can hold for `horizon_s`."""
         powers, sign = self.powers, 1 if side == UP else -1
-        power_w = self.energy_ws[side] / np.clip(horizon_s, HORIZONS_S[0], None)
+        energy_wh = self.stored_wh.clip(0) * BATTERY_EFFICIENCY
+        if side == DOWN:
+            energy_wh = (self.rated_wh * self.usable_fraction - self.stored_wh).clip(0)
+            energy_wh *= self.stored_wh != UNKNOWN
+        power_w = 3600 * energy_wh / np.clip(horizon_s, HORIZONS_S[0], None)
         # The baseline's own power uses the same energy.
-        power_w = (power_w - sign * self.battery_w).clip(0) * (self.energy_ws[side] > 0)
+        power_w = (power_w - sign * self.battery_w).clip(0) * (energy_wh > 0)
         return sign * (powers.compute_power_w(sign * power_w) - powers.compute_power_w())
 
     def compute_offers_w(self, side: int, horizon_s: float) -> tuple[Float64Array, Float64Array]:

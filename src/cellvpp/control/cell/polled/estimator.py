@@ -14,6 +14,8 @@ import numpy as np
 
 from cellvpp.control.cell.evidence.record import EvidenceRecord
 from cellvpp.control.cell.evidence.weather import IRRADIANCE
+from cellvpp.control.cell.poll_prediction import create_poll_times
+from cellvpp.control.cell.polled import kernels
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.fetched_limits import FetchedLimits
 from cellvpp.control.cell.polled.responses import ResponseMonitor
@@ -33,23 +35,21 @@ from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
-    EXPORT,
     SOLAR,
     BoolArray,
     Float32Array,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
 
-_MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the delay of the telemetry
 # Errors, relative to a home's change. The first of each pair is common to all homes, and the
 # second independent between them. A home is *verified* once a reading has shown its response.
 _VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
 _UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
-_DEVIATION_COUNT: Final = 2.0  # standard errors, for a one-sided confidence of 97.7%
 _BATTERY_RAMP_S: Final = 2.0  # about twice the measured dead time of home batteries
 _SLOWEST_RAMP_FACTOR: Final = 2.0  # `settle_s` bounds only the time to follow a lower limit
 
@@ -70,10 +70,12 @@ class PolledEstimator:
         self._class, self.devices = lease_class, PolledDevices(telemetry, register)
         self.responses = ResponseMonitor(self.devices, lease_class)
         count = len(self.devices.homes)
-        self._no_terms = create_terms(len(BLOCK_FIELDS), count)
-        self._previous_terms = self._held_terms = self._no_terms
+        self.no_terms = BlockTerms(*np.broadcast_to(np.nan, (*np.shape(BLOCK_FIELDS)[::-1], count)))
+        self._previous_terms = self._held_terms = self.no_terms
         self.sent_terms: BlockTerms | None = None  # of this head's newest round
-        self._fetched_s = self._polls_s = np.full(count, -np.inf)
+        self.fetched_s, self._polls_s = np.full((2, count), -np.inf)
+        self._fetch_leads_s = np.zeros((2, count))  # of those two, for `add_movement`
+        self._direct_homes = np.flatnonzero(~register.is_polled)
         self._replaced_s = np.full(count, -np.inf)  # the fetch that ended the previous terms
         self._is_online = np.zeros(count, np.bool_)
         self._lapse_change_w, self._reboot_probabilities, self._expected_reboots = np.zeros(
@@ -106,37 +108,43 @@ class PolledEstimator:
         self._reported = devices.record_readings(limits, flexibility)
         self.powers = devices.apply_weather(self._reported, self._record.weather.values[IRRADIANCE])
         self._update_lagged_limits(now_s)
-        self._is_leased = is_leased = limits.is_offering[homes]
-        shift_w = self.powers.compute_power_w() - self.powers.load_w - flexibility.baseline_w[homes]
-        offers.baseline_w[:] += devices.sum_by_cell(shift_w * is_leased).astype(np.int64)
-        self._update_sun_gains(limits.is_offering)
-        self._lapse_change_w = (flexibility.lapse_change_w[homes] * is_leased).astype(np.float64)
-        offers.polled_lapse_change_w[:] = devices.sum_by_cell(self._lapse_change_w)
-        probabilities = self._record.restarts.compute_probabilities(self._record.evidence, now_s)
-        expected, highest = self._record.restarts.compute_restart_probabilities()
-        self._expected_reboots = probabilities * is_leased * expected
-        self._reboot_probabilities = np.where(is_leased, probabilities * highest, 1)
-        self._record_fetches()
-        is_overdue = self._polls_s > self._fetched_s + 1.5 * self._class.renewal_s
+        self._is_leased = limits.is_offering.take(homes)
+        rating_w = kernels.add_baselines(
+            (devices.start, homes, devices.solar_rating_w, self._is_leased),
+            *(self.powers, flexibility, offers, self._lapse_change_w),
+        )
+        self._update_sun_gains(rating_w, limits.is_offering)
+        restarts, reboots = (
+            self._record.restarts,
+            (self._expected_reboots, self._reboot_probabilities),
+        )
+        probabilities = restarts.compute_probabilities(self._record.evidence, now_s)
+        expected, highest = map(float, restarts.compute_restart_probabilities())
+        kernels.store_reboot_probabilities(
+            probabilities, self._is_leased, expected, highest, *reboots
+        )
+        is_overdue = self._record_fetches()
         self.responses.record_gaps(is_overdue | (self._reboot_probabilities > 0), now_s)
         self.responses.update_gains(1 - unresponsive_count / max(self._direct_device_count, 1))
         if self._telemetry.fetched_blocks is None:
             return
         read_s = self._telemetry.compute_reading_times_s()[homes]
-        held = self._held_terms.clip_period(self._fetched_s, np.inf)
+        held = self._held_terms.clip_period(self.fetched_s, np.inf)
         terms = join_terms(self._previous_terms, held)
         self.responses.record_readings(self._reported, terms, read_s)
         self._update_device_changes()
 
-    def find_block_holders(self) -> BoolArray:
-        """Mark the homes whose fetched terms have not ended, also if they are unreachable."""
-        return np.asarray((self._held_terms.end_s > self._context.now_s).any(axis=0))
+    def find_block_holders(self, homes: slice) -> BoolArray:
+        """Mark the `homes` whose fetched terms have not ended, also if they are unreachable."""
+        return np.asarray((self._held_terms.end_s[:, homes] > self._context.now_s).any(axis=0))
 
     def update_terms(self, planned: BlockTerms, limits_w: Int32Array) -> None:
         """Expect `planned` at the homes that poll after the next round, inside `limits_w`."""
         self._sent_limits_w = limits_w
-        if self._telemetry.fetched_blocks is None and np.isnan(planned.end_s).all():
-            self._terms, self._changes_w = join_terms(planned), self._changes_w[:0]
+        if self._telemetry.fetched_blocks is None and (
+            planned is self.no_terms or np.isnan(planned.end_s).all()
+        ):
+            self._terms, self._changes_w = create_terms(0, len(self.fetched_s)), self._changes_w[:0]
             return
         next_round_s = self._record.round_s + self._context.timing.renewal_s
         sent = self.sent_terms or self._held_terms
@@ -153,10 +161,8 @@ class PolledEstimator:
             times_s = self._context.now_s + compute_leads_s(self._context.timing)
             forecast.polled_w[:] = np.column_stack([*map(self._predict_cells_w, times_s)])
             offers.committed_w[:] = self._compute_committed_w()
-        fetches_s = np.where(self._is_leased, [self._fetched_s, self._polls_s], np.inf)
-        fetches_s -= self._context.now_s
         self._fetched_limits.add_movement(
-            forecast.expired_w, self.powers, self._sent_limits_w, fetches_s
+            forecast.expired_w, self.powers, self._sent_limits_w, self._fetch_leads_s
         )
         early_w = self._fetched_limits.estimate_early_polls_w(
             self.powers, self._sent_limits_w, self._is_leased
@@ -173,6 +179,8 @@ class PolledEstimator:
         A new head needs this before its first offers.
         """
         telemetry, homes, now_s = self._telemetry, self.devices.homes, self._context.now_s
+        if telemetry.fetched_blocks is None:
+            return
         terms = join_terms(self._read_fetched_terms(-np.inf, telemetry.fetched_expiry_s[homes]))
         if len(terms.start_s):
             load_w = telemetry.compute_expected_load_w()[homes]
@@ -207,12 +215,14 @@ class PolledEstimator:
     def add_estimate(self, estimate: Estimate, time_s: float) -> None:
         """Add the change at `time_s`. A start or an end may be one interval early or late."""
         sum_by_cell, change_w = self.devices.sum_by_cell, self._predict_homes_w(time_s)
-        departures = self._record.estimate_departures()[self.devices.cells]
-        reachable = (1 - self._reboot_probabilities) * (1 - departures)
-        # The direct homes are only a sample of an event, so a few of them may understate it.
-        errors = np.sqrt(reachable * (1 - reachable) / max(self._direct_home_count, 1))
-        reachable = (reachable - _DEVIATION_COUNT * errors).clip(0)
-        self._add_reboots(estimate, self._lapse_change_w - change_w, 1 - reachable)
+        record, reachable = self._record, np.empty(len(change_w))
+        reboots = kernels.Reboots(
+            *(self.devices.start, self.devices.homes, self._is_leased),
+            *(self._expected_reboots, self._reboot_probabilities, record.estimate_departures()),
+            *(self._lapse_change_w, change_w, record.evidence.leases.lapse_range_w),
+            record.observer_counts,
+        )
+        kernels.add_reboots(reboots, max(self._direct_home_count, 1), reachable, estimate)
         inherited_w, committed_w = self._compute_inherited_w(time_s)
         estimate.expected_w[:] += inherited_w
         estimate.common_w[:] += _span_outcomes_w(inherited_w, 0 * committed_w, committed_w)
@@ -229,12 +239,14 @@ class PolledEstimator:
         estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
         estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
         # A span is two standard deviations.
-        error_w = np.hypot(common_w.sum(), _DEVIATION_COUNT * np.linalg.norm(independent_w) / 2)
+        error_w = np.hypot(
+            common_w.sum(), kernels.DEVIATION_COUNT * np.linalg.norm(independent_w) / 2
+        )
         cell_error_w = error_w * sum_by_cell(common_w) / max(common_w.sum(), 1)
         slow_w = sum_by_cell(self._predict_homes_w(time_s, _SLOWEST_RAMP_FACTOR))
         estimate.polled_error_w[:] += cell_error_w[:, None] + _span_outcomes_w(expected_w, slow_w)
         # A home that seems offline may still fetch its gateway's last round.
-        sent = join_terms(self.sent_terms or self._no_terms)
+        sent = join_terms(self.sent_terms or self.no_terms)
         sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
         estimate.common_w[:] += self._sum_spans_w((sent_w - change_w) * ~self._is_online)
         variants = self._reported, *self.devices.list_hidden_extremes(self._reported)
@@ -252,10 +264,13 @@ class PolledEstimator:
 
     def _compute_committed_w(self) -> Float64Array:
         """Return `Offers.committed_w`, from the largest change that each home may still make."""
+        _, inherited_w = self._compute_inherited_w(self._context.now_s)
+        if not len(self._changes_w):
+            return np.asarray(inherited_w)
         changes_w = self._changes_w * (self._terms.end_s > self._context.now_s)
         highest_w, lowest_w = changes_w.max(axis=0, initial=0), changes_w.min(axis=0, initial=0)
         committed_w = self.devices.sum_by_cell(np.where(highest_w > -lowest_w, highest_w, lowest_w))
-        return np.asarray(committed_w + self._compute_inherited_w(self._context.now_s)[1])
+        return np.asarray(committed_w + inherited_w)
 
     def _update_device_changes(self) -> None:
         held, indices = join_terms(self._held_terms), self.devices.indices
@@ -271,48 +286,63 @@ class PolledEstimator:
         """Under a block's limit, a new envelope moves the change as slowly as devices settle."""
         settle_s = max(self._context.timing.margins.settle_s, 1e-3)
         fraction = -np.expm1((self._lagged_s - now_s) / settle_s)
-        self._lagged_limits_w += fraction * (self.powers.limits_w - self._lagged_limits_w)
+        kernels.approach_values(
+            self._lagged_limits_w.ravel(), self.powers.limits_w.ravel(), fraction
+        )
         self._lagged_s = now_s
 
-    def _update_sun_gains(self, is_offering: BoolArray) -> None:
-        """The sun moves only the baseline of a leased home that is below its export limit."""
-        devices, powers = self.devices, self.powers
-        is_unlimited = powers.preferred_w < powers.limits_w[EXPORT] + powers.load_w
-        rating_w = devices.sum_by_cell(devices.solar_rating_w * (self._is_leased & is_unlimited))
+    def _update_sun_gains(self, rating_w: Int64Array, is_offering: BoolArray) -> None:
+        """`rating_w` (cells,) is that of the solar systems whose sun moves the baseline."""
         direct_rating_w = self._record.weather.sums[:, IRRADIANCE, 1]
         self.sun_gains = rating_w / np.where(direct_rating_w, direct_rating_w, np.inf)
-        read_s = self._telemetry.compute_reading_times_s()
-        is_dated = is_offering & np.isfinite(read_s)
-        is_dated[devices.homes] = False
-        self.sun_read_s = float(read_s[is_dated].mean()) if is_dated.any() else self._context.now_s
+        read_s = self._telemetry.compute_reading_times_s().take(self._direct_homes)
+        read_s = read_s.compress(is_offering.take(self._direct_homes) & np.isfinite(read_s))
+        self.sun_read_s = float(read_s.mean()) if len(read_s) else self._context.now_s
 
-    def _record_fetches(self) -> None:
-        telemetry, homes, now_s = self._telemetry, self.devices.homes, self._context.now_s
-        status, fetched_s = self._record.evidence.readings.status[homes], telemetry.fetched_s[homes]
-        self._is_online = status != OFFLINE
-        has_fetched = fetched_s > self._fetched_s + _MIN_FETCH_GAP_S
-        gaps_s = fetched_s - np.where(np.isfinite(self._fetched_s), self._fetched_s, np.nan)
+    def _record_fetches(self) -> BoolArray:
+        """Return the homes that have missed a poll, or are offline."""
+        telemetry, status = self._telemetry, self._record.evidence.readings.status
+        count, previous_s = len(self.fetched_s), self.fetched_s
+        self.fetched_s, self._is_online = (
+            np.empty(count),
+            status.take(self.devices.homes) != OFFLINE,
+        )
+        has_fetched, is_overdue = np.empty((2, count), np.bool_)
+        kernels.store_fetches(
+            (self.devices.homes, self._is_online, self._is_leased),
+            *(telemetry.fetched_s, previous_s),
+            create_poll_times(self._context.timing, self._context.now_s),
+            kernels.Fetches(
+                self.fetched_s, self._polls_s, self._fetch_leads_s, has_fetched, is_overdue
+            ),
+        )
+        new, gaps_s = np.flatnonzero(has_fetched), np.empty(count)
+        gaps_s[new] = self.fetched_s[new] - previous_s[new]
         self._fetched_limits.record_limits(self.powers.limits_w, has_fetched, gaps_s)
-        # Earlier terms are forgotten, so those that took over from them count as settled.
-        replaced = self._held_terms.clip_period(-np.inf, fetched_s)
+        if self._held_terms is not self.no_terms:
+            self._replace_terms(has_fetched)
+        new = new[previous_s[new] > -np.inf]
+        self._replaced_s[new] = self.fetched_s[new]
+        if telemetry.fetched_blocks is not None:
+            homes, now_s = self.devices.homes, self._context.now_s
+            lapsed_s = np.where(status[homes] == LAPSED, now_s, np.inf)
+            expiry_s = np.minimum(telemetry.fetched_expiry_s[homes], lapsed_s)
+            self._held_terms = self._read_fetched_terms(self._replaced_s, expiry_s)
+        return np.asarray(is_overdue)
+
+    def _replace_terms(self, has_fetched: BoolArray) -> None:
+        """Earlier terms are forgotten, so those that took over from them count as settled."""
+        replaced = self._held_terms.clip_period(-np.inf, self.fetched_s)
         is_settled = replaced.start_s <= self._replaced_s
         is_settled &= self._previous_terms.find_active(self._replaced_s - 1e-3).any(axis=0)
         replaced.start_s[is_settled] = -np.inf
         self._previous_terms = select_terms(has_fetched, replaced, self._previous_terms)
-        np.copyto(self._replaced_s, fetched_s, where=has_fetched & np.isfinite(self._fetched_s))
-        expiry_s = np.minimum(
-            telemetry.fetched_expiry_s[homes], np.where(status == LAPSED, now_s, np.inf)
-        )
-        self._held_terms = self._read_fetched_terms(self._replaced_s, expiry_s)
-        self._fetched_s = fetched_s
-        polls_s = self._context.timing.predict_polls_s(fetched_s, now_s)
-        self._polls_s = np.where(self._is_online, polls_s, np.inf)
 
     def _read_fetched_terms(
         self, from_s: Float64Array | float, until_s: Float64Array
     ) -> BlockTerms:
         if (blocks := self._telemetry.fetched_blocks) is None:
-            return self._no_terms
+            return self.no_terms
         terms = BlockTerms(*blocks.take(self.devices.homes, axis=2).swapaxes(0, 1))
         return terms.clip_period(from_s, until_s)
 
@@ -326,6 +356,8 @@ class PolledEstimator:
         return np.asarray(np.nan_to_num(started - ended))
 
     def _predict_homes_w(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
+        if not len(self._changes_w):
+            return np.zeros(len(self.fetched_s))
         weights = self._compute_weights(time_s, ramp_factor)
         return np.asarray((self._changes_w * weights).sum(axis=0))
 
@@ -340,33 +372,10 @@ class PolledEstimator:
         lifetime_s = timing.target_validity_s + timing.compute_lifetime_s(self._class)
         if not (held and logged and time_s < logged.latest_s + lifetime_s):
             return np.zeros((2, len(self._telemetry.home_counts)))
-        fractions = sum_by_cell(np.isinf(self._fetched_s))
-        fractions /= sum_by_cell(np.ones_like(self._fetched_s)).clip(1)
+        fractions = sum_by_cell(np.isinf(self.fetched_s))
+        fractions /= sum_by_cell(np.ones_like(self.fetched_s)).clip(1)
         is_active = time_s < logged.expected_s + held.duration_s
         return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
-
-    def _add_reboots(
-        self, estimate: Estimate, change_w: Float64Array, probabilities: Float64Array
-    ) -> None:
-        """Add each home's `change_w` on a reboot. All homes or none in an event may have one."""
-        sum_by_cell, homes = self.devices.sum_by_cell, self.devices.homes
-        if not (probabilities := probabilities * self._record.is_offering[homes]).any():
-            return
-        expected_w = change_w * self._expected_reboots
-        estimate.expected_w[:] += sum_by_cell(expected_w)
-        estimate.common_w[:] += self._sum_spans_w(change_w * probabilities - expected_w)
-        estimate.common_w[:] += self._sum_spans_w(-expected_w)
-        # Its sun and its charger may have changed since its reading, as for an offline home.
-        range_w = self._record.evidence.leases.lapse_range_w[:, homes]
-        reach_w = (range_w - split_by_side(self._lapse_change_w).T).clip(0)
-        common_w = reach_w / (1 + self._record.observer_counts[self.devices.cells])
-        estimate.common_w[:] += np.column_stack([*map(sum_by_cell, common_w * probabilities)])
-        reach_w = reach_w - common_w * probabilities
-        ends_w = (split_by_side(change_w).T * (1 - probabilities) + reach_w) * (probabilities > 0)
-        estimate.independent_w[:] += np.column_stack([*map(sum_by_cell, ends_w)])
-        # A squared span stands for four times a variance.
-        squares_w2 = 4 * change_w**2 * (1 - probabilities) + reach_w.sum(axis=0) ** 2
-        estimate.squared_spans_w2[:] += sum_by_cell(probabilities * squares_w2)
 
     def _sum_spans_w(self, change_w: Float64Array) -> Float64Array:
         spans_w = split_by_side(change_w)

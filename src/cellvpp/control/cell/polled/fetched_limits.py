@@ -8,7 +8,7 @@ fetches at its next poll, and the irradiance of its direct neighbours.
 import numpy as np
 
 from cellvpp.control.cell.polled.devices import PolledDevices
-from cellvpp.control.cell.polled.terms import PolledPowers
+from cellvpp.control.cell.polled.terms import PolledPowers, compute_baseline_w
 from cellvpp.numerics.arrays import (
     UNKNOWN,
     BoolArray,
@@ -17,6 +17,8 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.numerics.compiler import borrowing_kernel, kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.forecast import compute_leads_s
 from cellvpp.protocol.timing import Timing
 
@@ -34,10 +36,12 @@ class FetchedLimits:
         self, limits_w: Int32Array, has_fetched: BoolArray, gaps_s: Float64Array
     ) -> None:
         """The homes hold `limits_w`. Those in `has_fetched` got them `gaps_s` after the last."""
-        is_periodic = abs(gaps_s - self._interval_s) < 2 * self._timing.renewal_s
-        np.copyto(self._is_periodic, is_periodic, where=has_fetched)
-        replaced_w = np.where(self._held_w == UNKNOWN, limits_w, self._held_w)
-        np.copyto(self._replaced_w, replaced_w, where=has_fetched)
+        homes = np.flatnonzero(has_fetched)
+        self._is_periodic[homes] = (
+            abs(gaps_s[homes] - self._interval_s) < 2 * self._timing.renewal_s
+        )
+        held_w = self._held_w[:, homes]
+        self._replaced_w[:, homes] = np.where(held_w == UNKNOWN, limits_w[:, homes], held_w)
         self._held_w = limits_w
 
     def add_movement(
@@ -54,31 +58,56 @@ class FetchedLimits:
         """
         leads_s, settle_s = compute_leads_s(self._timing), self._timing.margins.settle_s
         for is_next, limits_w in enumerate((self._replaced_w, sent_w)):
-            times_s = fetches_s[is_next]
-            homes = np.flatnonzero((-settle_s < times_s) & (times_s < leads_s[-1]))
-            held_w, other_w = _compute_baselines_w(powers, limits_w, homes)
-            is_lower = (abs(other_w) < abs(held_w)) == is_next
-            ages_s = leads_s[:, None] - times_s[homes]
-            fractions = np.where(is_lower, ages_s / max(settle_s, 1e-3), ages_s >= 0).clip(0, 1)
-            changes_w = (other_w - held_w) * (fractions if is_next else 1 - fractions)
-            for step, change_w in enumerate(changes_w):
-                moved_w[:, step] += np.bincount(self._devices.cells[homes], change_w, len(moved_w))
+            sums_w = np.zeros(moved_w.shape)
+            times = fetches_s[is_next], leads_s, float(settle_s)
+            _sum_movements(self._devices.cells, powers, limits_w, times, bool(is_next), sums_w)
+            moved_w += sums_w
 
     def estimate_early_polls_w(
         self, powers: PolledPowers, sent_w: Int32Array, is_leased: BoolArray
     ) -> Float64Array:
         """Return each cell's movement if the homes without a known period poll at any time."""
-        homes = np.flatnonzero(is_leased > self._is_periodic)
         fraction = min(compute_leads_s(self._timing)[-1] / self._interval_s, 1)
-        change_w = np.zeros(len(is_leased))
-        change_w[homes] = np.diff(_compute_baselines_w(powers, sent_w, homes), axis=0)[0]
+        change_w = _compute_movements_w(powers, sent_w, is_leased > self._is_periodic)
         return np.asarray(fraction * self._devices.sum_by_cell(change_w))
 
 
-def _compute_baselines_w(
-    powers: PolledPowers, limits_w: Int32Array, homes: Int64Array
+@borrowing_kernel
+def _sum_movements(
+    cells: Int64Array,
+    powers: PolledPowers,
+    limits_w: Int32Array,
+    times: tuple[Float64Array, Float64Array, float],
+    is_next: bool,
+    sums_w: Float64Array,
+) -> None:
+    """Add the movement from a fetch that brings `limits_w` if `is_next`, or else replaced them.
+
+    `times` has each home's fetch, the steps of `sums_w` (cells, steps) and the time to settle.
+    """
+    fetches_s, leads_s, settle_s = times
+    for home, fetch_s in enumerate(fetches_s):
+        if (-settle_s < fetch_s) & (fetch_s < leads_s[-1]):
+            held_w = compute_baseline_w(powers, powers.limits_w, home)
+            other_w = compute_baseline_w(powers, limits_w, home)
+            is_lower = (abs(other_w) < abs(held_w)) == is_next
+            for step in range(len(leads_s) * (other_w != held_w)):
+                age_s = leads_s[step] - fetch_s
+                fraction = min(max(age_s / max(settle_s, 1e-3) if is_lower else age_s >= 0, 0), 1)
+                sums_w[cells[home], step] += (other_w - held_w) * (
+                    fraction if is_next else 1 - fraction
+                )
+
+
+@kernel
+def _compute_movements_w(
+    powers: PolledPowers, limits_w: Int32Array, is_counted: BoolArray
 ) -> Float64Array:
-    """Return the device power of `homes` inside their held limits, and inside `limits_w`."""
-    held = PolledPowers._make(values.take(homes, axis=-1) for values in powers)
-    other = held._replace(limits_w=limits_w.take(homes, axis=1))
-    return np.array([held.compute_power_w(), other.compute_power_w()])
+    """Return how far `limits_w` move the baseline of each counted home."""
+    change_w = np.empty(len(is_counted))
+    for home in range(len(is_counted)):
+        held_w = compute_baseline_w(powers, powers.limits_w, home)
+        change_w[home] = (
+            narrow_int32(compute_baseline_w(powers, limits_w, home) - held_w) * is_counted[home]
+        )
+    return change_w

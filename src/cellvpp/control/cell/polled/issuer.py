@@ -19,7 +19,6 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.terms import LeaseId, LeaseRequest
-from cellvpp.market.endurance import BATTERY_EFFICIENCY
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers, map_fields
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
@@ -51,7 +50,11 @@ class BlockIssuer:
         self._telemetry, self._estimator, self._devices = telemetry, estimator, estimator.devices
         register, homes = model.register, self._devices.homes
         self._is_dispatchable = ~register.is_opted_out[homes]
-        self._installed_w, self._battery_wh = register.installed_w[:, homes], register.battery_wh
+        self._installed_w, self._battery_wh = (
+            register.installed_w[:, homes],
+            register.battery_wh[homes],
+        )
+        self._total_battery_wh = int(register.battery_wh.sum())
         # Each home's position in a ramp, from 0 to 1.
         self._phases = np.asarray(model.shard.homes)[homes] * _GOLDEN_RATIO % 1
         cell_start = model.grid.mv.connection_start
@@ -62,7 +65,7 @@ class BlockIssuer:
         self._proposed_parts = state.blocks.parts if state.blocks else ()
         self._offers: BlockOffers | None = None
         self._is_eligible = np.zeros((2, len(homes)), np.bool_)  # up and down
-        self._no_terms = create_terms(len(BLOCK_FIELDS), len(homes))
+        self._no_terms = estimator.no_terms
         self._lease_id, self._terms = LeaseId(0, 0), self._no_terms  # of the newest round
         self._capacity: BlockCapacity | None = None
         self._request_first_order()
@@ -72,18 +75,18 @@ class BlockIssuer:
     ) -> None:
         """Offer what the homes would do inside `limits_w`, the envelopes that they fetch next."""
         devices, estimator = self._devices, self._estimator
-        is_capable = devices.has_block_control & np.isfinite(
-            self._telemetry.fetched_s[devices.homes]
-        )
-        self._is_eligible = is_capable & self._is_dispatchable & ~is_withdrawn[devices.cells].T
+        is_capable = devices.has_block_control & (estimator.fetched_s > -np.inf)
+        is_allowed = (~is_withdrawn.T).repeat(np.diff(devices.start), axis=1)
+        self._is_eligible = is_allowed & (is_capable & self._is_dispatchable)
         self._capacity = self._measure_capacity(limits_w)
         stride = -(-len(devices.homes) // _MAX_SAMPLED_HOME_COUNT)
         sample, cells = self._capacity.select_homes(np.s_[::stride]), devices.cells[::stride]
         # An unreachable home keeps its terms, so its offer stays in the order. Otherwise the first
         # round after a gateway's outage would end the block.
-        is_counted = is_offering[devices.homes] | estimator.find_block_holders()
-        weights = self._is_eligible * is_counted * estimator.responses.gains
-        weights = weights[:, ::stride] * len(devices.homes) / len(cells)
+        is_offering = is_offering[devices.homes[::stride]]
+        is_counted = is_offering | estimator.find_block_holders(np.s_[::stride])
+        weights = self._is_eligible[:, ::stride] * is_counted * estimator.responses.gains[::stride]
+        weights = weights * len(devices.homes) / len(cells)
         periods = self._order.periods if self._order else ()
         is_on_feeder = np.arange(len(self._feeder_ids))[:, None] == self._feeders[::stride]
         battery_w, limit_w = (
@@ -98,7 +101,7 @@ class BlockIssuer:
             battery_w[:, side] = feeder_weights @ sustained_w.T
             limit_w[:, side] = feeder_weights @ change_w.T
             total_w = (sustained_w[0] + change_w[-1].clip(0)) * weights[side]
-            total_w *= is_offering[devices.homes[::stride]]
+            total_w *= is_offering
             offers.polled_w[:, side] = np.bincount(cells, total_w, len(offers.polled_w))
         if is_capable.any():
             self._offers = BlockOffers(battery_w.astype(np.int64), limit_w.astype(np.int64))
@@ -189,16 +192,15 @@ class BlockIssuer:
     def _measure_capacity(self, limits_w: Int32Array) -> BlockCapacity:
         """Telemetry has the owners' reserves only as sums, so all batteries have the mean one."""
         telemetry, devices, homes = self._telemetry, self._devices, self._devices.homes
-        stored_wh = devices.gather_devices(telemetry.battery_energy_wh)[BATTERY]
         usable_wh = int(telemetry.stored_wh.sum() + telemetry.storable_wh.sum())
-        capacity_wh = self._battery_wh[homes] * (usable_wh / max(self._battery_wh.sum(), 1))
-        storable_wh = (capacity_wh - stored_wh).clip(0) * (stored_wh != UNKNOWN)
         return BlockCapacity(
             self._estimator.powers,
             limits_w.take(homes, axis=1),
             self._installed_w,
             devices.get_preferred_w(BATTERY),
-            3600 * np.stack([stored_wh.clip(0) * BATTERY_EFFICIENCY, storable_wh]),
+            devices.gather_batteries(telemetry.battery_energy_wh),
+            self._battery_wh,
+            usable_wh / max(self._total_battery_wh, 1),
         )
 
     def _plan_next_round(self) -> None:

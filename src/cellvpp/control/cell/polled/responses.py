@@ -32,7 +32,7 @@ class ResponseMonitor:
 
     def record_gaps(self, may_lack_terms: BoolArray, now_s: float) -> None:
         """A reading says nothing of a home that may have lapsed or restarted just before it."""
-        self._gap_s[may_lack_terms] = now_s
+        np.putmask(self._gap_s, may_lack_terms, now_s)
 
     def record_readings(
         self, reported: PolledPowers, terms: BlockTerms, read_s: Float64Array
@@ -52,6 +52,7 @@ class ResponseMonitor:
     def update_gains(self, unlisted_fraction: float) -> None:
         """`unlisted_fraction` of the direct devices are not listed as unresponsive."""
         is_verified, priors = self.is_verified, self.direct_gains.clip(0, 1) * unlisted_fraction
-        gains = self._responses.sum(where=is_verified) + _PRIOR_HOME_COUNT * priors
-        gains /= is_verified.sum() + _PRIOR_HOME_COUNT
-        self.gains = np.where(is_verified, self._responses, gains[self._main_kinds])
+        verified = np.flatnonzero(is_verified)
+        gains = self._responses[verified].sum() + _PRIOR_HOME_COUNT * priors
+        self.gains = (gains / (len(verified) + _PRIOR_HOME_COUNT)).take(self._main_kinds)
+        self.gains[verified] = self._responses[verified]

@@ -7,8 +7,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cellvpp.market.home import clip_to_envelope
 from cellvpp.market.offers import DOWN, UP, map_fields
-from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
+from cellvpp.numerics.compiler import inline_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 
 class BlockTerms(NamedTuple):
@@ -82,3 +91,14 @@ class PolledPowers(NamedTuple):
         import_w = self.raise_import_limit_w(terms.import_limit_w)
         power_w = self.clip_power_w(power_w, terms.export_limit_w, import_w)
         return (power_w - self.compute_power_w()) * (terms.start_s < terms.end_s)
+
+
+@inline_kernel
+def compute_baseline_w(powers: PolledPowers, limits_w: Int32Array, home: int) -> int:
+    """Return the sum of the device powers of column `home` inside the envelopes `limits_w`."""
+    import_w = max(
+        narrow_int32(limits_w[IMPORT, home] - powers.counted_load_w[home]), narrow_int32(0)
+    )
+    return clip_to_envelope(
+        powers.preferred_w[home], powers.load_w[home], limits_w[EXPORT, home], import_w
+    )

@@ -4,15 +4,26 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve
-from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
+from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve, interpolate_curve
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
+from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.entries import Pulse
 
 
 class CommandHistory:
     """Steps in each band's command, oldest first. Steps that have settled are merged.
 
-    The end of a pulse is a step in the future, which a newer command removes.
+    The end of a pulse is a step in the future, which a newer command removes. `steps_w` is
+    replaced and never changed, so a copy of the history shares it.
     """
 
     def __init__(self, cell_count: int) -> None:
@@ -20,6 +31,9 @@ class CommandHistory:
         self.steps_w = np.zeros((0, cell_count, KIND_COUNT))
         self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps: the held commands
         self.expiry_s = np.inf  # of the newest command
+        self._sums_w: tuple[Float64Array, Float64Array] | None = (
+            None  # some `steps_w`, and its sums
+        )
 
     def record_command(
         self, band_w: Int32Array, now_s: float, expiry_s: float = np.inf, pulse: Pulse | None = None
@@ -47,8 +61,16 @@ class CommandHistory:
 
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
-        weights = np.ones(len(self.band_w)) if is_counted is None else is_counted.astype(np.float64)
-        return weights @ self.steps_w
+        if is_counted is not None:
+            return _sum_cells(self.steps_w, is_counted)
+        if not self._sums_w or self._sums_w[0] is not self.steps_w:
+            sums_w = _sum_cells(self.steps_w, np.ones(len(self.band_w), np.bool_))
+            self._sums_w = self.steps_w, sums_w
+        return self._sums_w[1]
+
+    def weigh_steps_w(self, fractions: Float64Array) -> Float64Array:
+        """Sum the steps, each multiplied by its `fractions` (commands, kinds): (cells, kinds)."""
+        return _weigh_steps(self.steps_w, fractions)
 
     def sum_commands_w(self, time_s: float) -> Float64Array:
         """Return each kind's command at `time_s`, which is a pulse while that lasts."""
@@ -58,17 +80,14 @@ class CommandHistory:
         self, curve: ResponseCurve, times_s: Float64Array, end_s: float = np.inf
     ) -> Float64Array:
         """Return each kind's power at `times_s` (times, kinds), if all commands end at `end_s`."""
-        is_sent = self.sent_s <= end_s
-        steps_w = self.sum_steps_w()[is_sent]
-        fractions = curve.compute_fractions(times_s[:, None] - self.sent_s[is_sent, None])
-        ended_w = curve.compute_fractions(times_s - end_s) * steps_w.sum(axis=0)
-        return np.asarray(np.einsum("tsk,sk->tk", fractions, steps_w) - ended_w)
+        return _predict_kinds(
+            self.sum_steps_w(), self.sent_s, curve.fractions, times_s, float(end_s)
+        )
 
     def compute_range_w(self, from_s: float) -> Float64Array:
         """Return each cell's largest command since `from_s`, up and down: (cells, 2)."""
         first = max(int(np.searchsorted(self.sent_s, from_s, side="right")) - 1, 0)
-        commands_w = self.steps_w.sum(axis=2).cumsum(axis=0)[first:]
-        return np.column_stack([(sign * commands_w).max(axis=0, initial=0) for sign in (1, -1)])
+        return _compute_range(self.steps_w, first)
 
     def find_steady_kinds(self, from_s: float) -> BoolArray:
         """Mark the kinds whose command has been at least half of the newest since `from_s`."""
@@ -80,15 +99,14 @@ class CommandHistory:
 
     def scale_commands(self, factors: Float64Array) -> None:
         """Multiply every command by its kind's element of `factors`."""
-        self.steps_w *= factors
-        self.band_w *= factors
+        if (factors != 1).any():
+            factors = np.ascontiguousarray(np.broadcast_to(factors, self.band_w.shape))
+            self.steps_w, self.band_w = self.steps_w * factors, self.band_w * factors
 
     def clip_commands(self, floors_w: Float64Array, until_s: float = np.inf) -> None:
-        """Raise the commands sent by `until_s` to `floors_w`. Copies are not changed."""
+        """Raise the commands sent by `until_s` to `floors_w`."""
         count = int(np.searchsorted(self.sent_s, until_s, side="right"))
-        commands_w = self.steps_w.cumsum(axis=0)
-        np.maximum(commands_w[:count], floors_w, out=commands_w[:count])
-        self.steps_w = np.diff(commands_w, axis=0, prepend=0)
+        self.steps_w = _clip_steps(self.steps_w, floors_w, count)
         if count == len(self.sent_s):
             self.band_w = np.maximum(self.band_w, floors_w)
 
@@ -100,3 +118,85 @@ class CommandHistory:
         steps_w[0] += self.steps_w[:first].sum(axis=0)
         self.sent_s, self.steps_w = np.append(self.sent_s[first:stop], now_s), steps_w
         self.band_w = band_w.astype(np.float64)
+
+
+# These kernels index a step as (cells * kinds,), which gives LLVM a constant stride.
+@kernel
+def _sum_cells(steps_w: Float64Array, is_counted: BoolArray) -> Float64Array:
+    sums_w = np.empty((len(steps_w), KIND_COUNT))
+    for command in range(len(steps_w)):
+        step_w, battery_w, charger_w, solar_w = steps_w[command].ravel(), 0.0, 0.0, 0.0
+        for cell in range(len(is_counted)):
+            if is_counted[cell]:
+                battery_w += step_w[KIND_COUNT * cell + BATTERY]
+                charger_w += step_w[KIND_COUNT * cell + EV_CHARGER]
+                solar_w += step_w[KIND_COUNT * cell + SOLAR]
+        sums_w[command, BATTERY], sums_w[command, EV_CHARGER] = battery_w, charger_w
+        sums_w[command, SOLAR] = solar_w
+    return sums_w
+
+
+@kernel
+def _weigh_steps(steps_w: Float64Array, fractions: Float64Array) -> Float64Array:
+    band_w = np.zeros(steps_w.shape[1:])
+    sums_w = band_w.ravel()
+    for command in range(len(steps_w)):
+        step_w = steps_w[command].ravel()
+        weights = fractions[command, 0], fractions[command, 1], fractions[command, 2]
+        for cell in range(len(band_w)):
+            for kind in range(KIND_COUNT):
+                sums_w[KIND_COUNT * cell + kind] += weights[kind] * step_w[KIND_COUNT * cell + kind]
+    return band_w
+
+
+@kernel
+def _clip_steps(steps_w: Float64Array, floors_w: Float64Array, count: int) -> Float64Array:
+    """Return the steps between the running sums, of which the first `count` have `floors_w`."""
+    clipped_w, floor_w = np.empty_like(steps_w), floors_w.ravel()
+    command_w, previous_w = np.zeros(len(floor_w)), np.zeros(len(floor_w))
+    for command in range(len(steps_w)):
+        step_w, result_w = steps_w[command].ravel(), clipped_w[command].ravel()
+        for band in range(len(floor_w)):
+            command_w[band] = band_w = command_w[band] + step_w[band]
+            band_w = max(band_w, floor_w[band]) if command < count else band_w
+            result_w[band], previous_w[band] = band_w - previous_w[band], band_w
+    return clipped_w
+
+
+@kernel
+def _compute_range(steps_w: Float64Array, first: int) -> Float64Array:
+    command_w, range_w = np.zeros(steps_w.shape[1]), np.zeros((steps_w.shape[1], 2))
+    for command in range(len(steps_w)):
+        step_w = steps_w[command].ravel()
+        for cell in range(len(command_w)):
+            band = KIND_COUNT * cell
+            command_w[cell] += step_w[band] + step_w[band + 1] + step_w[band + 2]
+        for cell in range(len(command_w) * (command >= first)):
+            range_w[cell, UP] = max(range_w[cell, UP], command_w[cell])
+            range_w[cell, DOWN] = max(range_w[cell, DOWN], -command_w[cell])
+    return range_w
+
+
+@kernel
+def _predict_kinds(
+    steps_w: Float64Array,
+    sent_s: Float64Array,
+    fractions: Float64Array,
+    times_s: Float64Array,
+    end_s: float,
+) -> Float64Array:
+    """`steps_w` has shape (commands, kinds), and `fractions` is that of a `ResponseCurve`."""
+    power_w = np.zeros(times_s.shape)
+    for kind in range(KIND_COUNT):
+        total_w = 0.0
+        for command in range(len(sent_s)):
+            step_w = steps_w[command, kind]
+            if sent_s[command] <= end_s and step_w != 0:
+                total_w += step_w
+                for row in range(len(times_s)):
+                    age_s = times_s[row, kind] - sent_s[command]
+                    power_w[row, kind] += interpolate_curve(fractions, kind, age_s) * step_w
+        for row in range(len(times_s)):
+            age_s = times_s[row, kind] - end_s
+            power_w[row, kind] -= interpolate_curve(fractions, kind, age_s) * total_w
+    return power_w

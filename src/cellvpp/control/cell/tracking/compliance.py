@@ -22,7 +22,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, kernel
 from cellvpp.numerics.vectorisation import get_span
 
 TEST_PERIOD_S: Final = 600.0
@@ -100,22 +100,14 @@ class ComplianceMonitor:
 
         The part of its home's envelope that such a device leaves goes to the home's other devices.
         """
-        if not len(self.unresponsive):
-            return offers
-        available_w = offers.available_w.copy()
-        for direction, sign, bound_w in ((UP, 1, powers.maximum_w), (DOWN, -1, powers.minimum_w)):
-            test_w = np.zeros(len(bound_w), np.int32)
-            test_w[self._tested] = (sign * self._test_setpoints_w).clip(0)
-            band_w = available_w[:, direction].copy()
-            _transfer_offers(
-                self._table,
-                self._is_unresponsive,
-                sign * (bound_w - flexibility.device_baseline_w),
-                test_w,
-                flexibility.device_w[direction],
-                band_w,
-            )
-            available_w[:, direction] = band_w
+        available_w, test_w = offers.available_w.copy(), np.zeros(len(self.unresponsive), np.int64)
+        is_listed = self._is_unresponsive[self._tested]
+        positions = self.unresponsive.searchsorted(self._tested[is_listed])
+        test_w[positions] = self._test_setpoints_w[is_listed]
+        listed = self.unresponsive, self._bands, test_w
+        _transfer_offers(
+            self._table, listed, self._is_unresponsive, powers, flexibility, available_w
+        )
         return offers._replace(available_w=available_w)
 
     def add_test_setpoints(self, setpoints_w: Int32Array) -> None:
@@ -127,39 +119,44 @@ class ComplianceMonitor:
         self.counts = np.bincount(self._bands % KIND_COUNT, minlength=KIND_COUNT)  # by kind
 
 
-def compile_transfer_kernel() -> None:
-    """A head first needs it when it lists a device, which no warm-up does."""
-    start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
-    table, band_w = DeviceTable(start, start, empty), np.zeros((0, KIND_COUNT), np.int64)
-    _transfer_offers(table, np.zeros(0, np.bool_), empty, empty, empty, band_w)
-
-
-@kernel
+@borrowing_kernel
 def _transfer_offers(
     table: DeviceTable,
+    listed: tuple[Int64Array, Int64Array, Int64Array],
     is_unresponsive: BoolArray,
-    range_w: Int32Array,
-    test_w: Int32Array,
-    offer_w: Int32Array,
-    band_w: Int64Array,
+    powers: DeviceRanges,
+    flexibility: Flexibility,
+    available_w: Int64Array,
 ) -> None:
-    """Pass each unresponsive device's `offer_w`, less its `test_w`, on in its home's merit order.
+    """Pass each listed device's offers, less its test setpoint, on in its home's merit order.
 
-    All are magnitudes in one direction, of shape (devices,). `band_w` (cells, kinds) holds the sums
-    of `offer_w`, and no offer exceeds its device's `range_w`.
+    `listed` has the unresponsive devices, their bands and their test setpoints. `available_w` holds
+    the sums of the offers, and no offer exceeds its device's range.
     """
-    released_w = np.zeros(table.home_start[-1], np.int32)
-    for band in range(len(table.band_start) - 1):
-        for device in get_span(table.band_start, band):
-            home = np.uint32(table.home[device])
-            if is_unresponsive[device]:
-                step_w = -offer_w[device]
-                released_w[home] += max(offer_w[device] - test_w[device], 0)
-            else:
-                step_w = min(released_w[home], max(range_w[device] - offer_w[device], 0))
-                released_w[home] -= step_w
-            offer_w[device] += step_w
-            band_w[band // KIND_COUNT, band % KIND_COUNT] += step_w
+    (devices, bands, test_w), offer_w = listed, flexibility.device_w
+    for index, device in enumerate(devices):
+        cell, kind = divmod(bands[index], KIND_COUNT)
+        for direction, sign, bound_w in ((UP, 1, powers.maximum_w), (DOWN, -1, powers.minimum_w)):
+            released_w = offer_w[direction, device] - max(sign * test_w[index], 0)
+            available_w[cell, direction, kind] -= offer_w[direction, device]
+            offer_w[direction, device] = 0
+            for other_kind in range(kind + 1, KIND_COUNT * (released_w > 0)):
+                other = _find_device(table, cell * KIND_COUNT + other_kind, table.home[device])
+                if other >= 0 and not is_unresponsive[other]:
+                    range_w = sign * (bound_w[other] - flexibility.device_baseline_w[other])
+                    step_w = min(released_w, max(range_w - offer_w[direction, other], 0))
+                    released_w -= step_w
+                    offer_w[direction, other] += step_w
+                    available_w[cell, direction, other_kind] += step_w
+
+
+@inline_kernel
+def _find_device(table: DeviceTable, band: int, home: int) -> int:
+    """Return the device of `home` in `band`, or -1."""
+    device = table.band_start[band]
+    for other in get_span(table.band_start, band):  # it vectorises, unlike a binary search
+        device += table.home[other] < home
+    return int(device) if device < table.band_start[band + 1] and table.home[device] == home else -1
 
 
 @kernel

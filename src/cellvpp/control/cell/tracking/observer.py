@@ -129,8 +129,7 @@ class PlantObserver:
     def predict_bands_w(self, time_s: float) -> Float64Array:
         """Return the change at `time_s` without the residual, in shape (cells, kinds)."""
         fractions = self.model.compute_fractions(time_s - self.commands.sent_s)
-        band_w: Float64Array = np.einsum("ek,eck->ck", fractions, self.commands.steps_w)
-        return band_w
+        return self.commands.weigh_steps_w(fractions)
 
     def predict_kinds_w(self, time_s: float) -> Float64Array:
         """Return `predict_bands_w` summed over the cells."""

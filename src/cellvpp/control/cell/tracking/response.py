@@ -14,6 +14,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.numerics.arrays import KIND_COUNT, Float64Array
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.packing import pack_columns, unpack_columns
 
 KNOTS_S: Final = np.array([0, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 11, 15, 20, 28, 40, 60])
@@ -30,7 +31,11 @@ NORMAL_QUANTILE: Final = 3.29  # two-sided, for the 99.9% of a report's range
 # Only mean delays are known. Those of the homes are assumed to be uniform within 70% of the mean.
 _DELAY_FACTORS: Final = np.linspace(0.35, 1.65, 13)
 _RISE_TIMES_S: Final = np.arange(0, 30, 0.25)
-_CURVE_AGES_S: Final = np.append(np.arange(0, 8, 0.25), np.arange(8, 68))
+_FINE_STEP_S: Final = 0.25  # of a curve's grid up to `_FINE_SPAN_S`; later steps are 1 s
+_FINE_SPAN_S: Final = 8
+_CURVE_AGES_S: Final = np.append(
+    np.arange(0, _FINE_SPAN_S, _FINE_STEP_S), np.arange(_FINE_SPAN_S, 68)
+)
 # The first candidates are instant.
 _HALF_RISE_TIMES_S, _STEEPNESSES = (
     grid.reshape(-1, 1)
@@ -51,10 +56,32 @@ def compute_knot_weights(
     The downlink delay that all homes have in common is learnt as part of the response.
     """
     factors = _DELAY_FACTORS if link_delay_s or reading_age_s else _DELAY_FACTORS[:1]
-    downlink_s, indices = link_delay_s * (factors - factors[0]), np.arange(len(KNOTS_S))
-    elapsed_s = age_s[:, None] - downlink_s - reading_age_s * factors
-    positions = np.interp(elapsed_s, KNOTS_S, indices, left=-1)
-    return np.asarray(np.maximum(1 - np.abs(positions[:, :, None] - indices), 0).mean(axis=1))
+    return _average_knot_weights(age_s, factors, float(link_delay_s), float(reading_age_s))
+
+
+@kernel
+def _average_knot_weights(
+    age_s: Float64Array, factors: Float64Array, link_delay_s: float, reading_age_s: float
+) -> Float64Array:
+    """Average the weights of a linear interpolation over the delays' `factors`."""
+    weights, last = np.zeros((len(age_s), len(KNOTS_S))), len(KNOTS_S) - 1
+    for command in range(len(age_s)):
+        knot = last - 1
+        for factor in factors:  # they increase, so the elapsed time does not
+            elapsed_s = age_s[command] - link_delay_s * (factor - factors[0])
+            elapsed_s -= reading_age_s * factor
+            if elapsed_s >= KNOTS_S[last]:
+                weights[command, last] += 1
+            elif elapsed_s >= 0:
+                while KNOTS_S[knot] > elapsed_s:
+                    knot -= 1
+                slope = 1 / (KNOTS_S[knot + 1] - KNOTS_S[knot])
+                position = slope * (elapsed_s - KNOTS_S[knot]) + knot
+                weights[command, knot] += 1 - (position - knot)
+                weights[command, knot + 1] += 1 - (knot + 1 - position)
+        for knot in range(len(KNOTS_S)):
+            weights[command, knot] /= len(factors)
+    return weights
 
 
 class ResponseCurve(NamedTuple):
@@ -64,11 +91,28 @@ class ResponseCurve(NamedTuple):
 
     def compute_fractions(self, age_s: Float64Array) -> Float64Array:
         """Return the achieved fraction of commands of `age_s`, whose last axis has the kinds."""
-        columns = [
-            np.interp(age_s[..., kind], _CURVE_AGES_S, values, left=0)
-            for kind, values in enumerate(self.fractions)
-        ]
-        return np.stack(columns, axis=-1)
+        return _interpolate_kinds(self.fractions, age_s.ravel()).reshape(age_s.shape)
+
+
+@inline_kernel
+def interpolate_curve(fractions: Float64Array, kind: int, age_s: float) -> float:
+    """Return the value of `ResponseCurve.fractions` at `age_s`, which is 0 before the command."""
+    position = min(age_s / _FINE_STEP_S, age_s + _FINE_SPAN_S * (1 / _FINE_STEP_S - 1))
+    if position < 0:
+        return 0.0
+    if position >= len(_CURVE_AGES_S) - 1:
+        return float(fractions[kind, -1])
+    index = np.uint32(position)
+    first, second = fractions[kind, index], fractions[kind, index + np.uint32(1)]
+    return float(first + (second - first) * (position - index))
+
+
+@kernel
+def _interpolate_kinds(fractions: Float64Array, age_s: Float64Array) -> Float64Array:
+    values = np.empty(len(age_s))
+    for index in range(len(age_s)):
+        values[index] = interpolate_curve(fractions, index % KIND_COUNT, age_s[index])
+    return values
 
 
 class ResponseModel:

@@ -119,26 +119,30 @@ def shape_commands(
     held_rows = np.eye(2, 4, 2)
     pulse_rows = np.eye(2, 4) - (1 - capable)[:, None] * held_rows
 
-    def solve_commands(pulse_s: float) -> tuple[float, float, Float64Array]:
-        held = cases.scales * curve.compute_fractions(cases.ages_s - pulse_s)
-        path_rows = np.hstack([(fractions - held)[:, _SHAPED_KINDS], held[:, _SHAPED_KINDS]])
-        duty, values_w = min(pulse_s / goal.period_s, 1), steady_w.copy()
-        rows = _stack_rows(
-            (np.append(_DUE_WEIGHT, weights), path_rows[:count], error_w, error_w),
-            (_SOLAR_WEIGHT, np.array([[0, duty, 0, 1 - duty]]), goal.solar_w, goal.solar_w),
-            (np.tile(effort_weights, 2), np.eye(4), steady_w, steady_w),
-            (range_weights, path_rows, low_w - free_w, high_w - free_w),
-            (_LIMIT_WEIGHT, held_rows, limits_w[DOWN], limits_w[UP]),
-            (_LIMIT_WEIGHT, pulse_rows, capable * limits_w[DOWN], capable * limits_w[UP]),
-        )
-        cost = solve_interval_least_squares(*rows, values_w)
-        # A weight leaves a small excess, which the batteries remove from the final power.
-        final_w, gain = free_w[count - 1] + path_rows[count - 1] @ values_w, fractions[count - 1]
-        values_w[::2] += (np.clip(final_w, *goal.range_w) - final_w) / max(gain[BATTERY], 0.5)
-        return cost, pulse_s, values_w
-
-    durations_s = _PULSE_DURATIONS_S[: None if capable.any() else 1].tolist()
-    _, pulse_s, values_w = min(map(solve_commands, durations_s))
+    # The rows have a leading axis for the durations of the pulse.
+    durations_s = _PULSE_DURATIONS_S[: None if capable.any() else 1]
+    held = cases.scales * curve.compute_fractions(cases.ages_s - durations_s[:, None, None])
+    path_rows = np.dstack([(fractions - held)[..., _SHAPED_KINDS], held[..., _SHAPED_KINDS]])
+    duties = np.minimum(durations_s / goal.period_s, 1)[:, None, None]
+    solar_rows = duties * (0, 1, 0, 0) + (1 - duties) * (0, 0, 0, 1)
+    matrices, *bounds_w = _stack_rows(
+        (np.append(_DUE_WEIGHT, weights), path_rows[:, :count], error_w, error_w),
+        (_SOLAR_WEIGHT, solar_rows, goal.solar_w, goal.solar_w),
+        (np.tile(effort_weights, 2), np.eye(4), steady_w, steady_w),
+        (range_weights, path_rows, low_w - free_w, high_w - free_w),
+        (_LIMIT_WEIGHT, held_rows, limits_w[DOWN], limits_w[UP]),
+        (_LIMIT_WEIGHT, pulse_rows, capable * limits_w[DOWN], capable * limits_w[UP]),
+    )
+    solutions_w = np.tile(steady_w, (len(matrices), 1))
+    costs = [
+        solve_interval_least_squares(matrix, bounds_w[0], bounds_w[1], values_w)
+        for matrix, values_w in zip(matrices, solutions_w, strict=True)
+    ]
+    best = costs.index(min(costs))
+    pulse_s, values_w = float(durations_s[best]), solutions_w[best]
+    # A weight leaves a small excess, which the batteries remove from the final power.
+    final_w, gain = free_w[count - 1] + path_rows[best, count - 1] @ values_w, fractions[count - 1]
+    values_w[::2] += (np.clip(final_w, *goal.range_w) - final_w) / max(gain[BATTERY], 0.5)
     held_w, pulse_w = goal.steady_w.copy(), goal.steady_w.copy()
     held_w[_SHAPED_KINDS] = values_w[2:].clip(limits_w[DOWN], limits_w[UP])
     room_w = capable * (limits_w - held_w[_SHAPED_KINDS])
@@ -191,8 +195,15 @@ def _list_cases(ages_s: Float64Array, curve: ResponseCurve, goal: Goal) -> _Case
 def _stack_rows(
     *groups: tuple[_Values, Float64Array, _Values, _Values],
 ) -> tuple[Float64Array, Float64Array, Float64Array]:
-    """Join groups of (weights, rows, lowest values, highest values), with the weights applied."""
-    weights, rows, low, high = zip(*groups, strict=True)
-    scales = [np.full(len(part), weight) for weight, part in zip(weights, rows, strict=True)]
-    low_w, high_w = (np.concatenate([*map(np.multiply, scales, side)]) for side in (low, high))
-    return np.concatenate(scales)[:, None] * np.vstack(rows), low_w, high_w
+    """Join groups of (weights, rows, lowest values, highest values), with the weights applied.
+
+    The first group's rows have shape (matrices, rows, unknowns). The others are broadcast.
+    """
+    matrix_count, _, unknown_count = groups[0][1].shape
+    row_count, start = sum(group[1].shape[-2] for group in groups), 0
+    matrices, columns = np.empty((matrix_count, row_count, unknown_count)), np.empty((3, row_count))
+    scales, low_w, high_w = columns
+    for weights, rows, low, high in groups:
+        span = slice(start, start := start + rows.shape[-2])
+        scales[span], matrices[:, span], low_w[span], high_w[span] = weights, rows, low, high
+    return scales[:, None] * matrices, scales * low_w, scales * high_w

@@ -25,7 +25,7 @@ from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceR
 from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
 from cellvpp.control.cell.tracking.division import Command, compute_pulse_fractions, divide_commands
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
-from cellvpp.control.cell.tracking.floors import Floors
+from cellvpp.control.cell.tracking.floors import Floors, sum_metered_baselines_w
 from cellvpp.control.cell.tracking.late_homes import (
     MAX_LINK_DELAY_S,
     AnswerSample,
@@ -46,19 +46,19 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import DOWN, Offers, scale_battery_offers, split_by_side, sum_spans
+from cellvpp.market.offers import DOWN, Offers, scale_battery_offers, split_by_side
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
     BATTERY,
     KIND_COUNT,
     SOLAR,
-    UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
     Int64Array,
 )
+from cellvpp.numerics.masks import sum_marked
 from cellvpp.protocol.entries import DispatchLog, OpenLoop
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
@@ -329,7 +329,7 @@ class Tracker:
         weights = answers.reachable_count / max(home_count, 1)
         sun_w, onset_w = self._trend.predict_solar_step_w(end_s), self._trend.compute_onset_w(end_s)
         trend_w = self._trend.compute_errors_w(end_s)
-        observer.commands.clip_commands(self._floors.compute_floors_w())
+        observer.commands.clip_commands(self._floors.floors_w)
         band_w = observer.predict_bands_w(end_s)
         # `sun_w` omits the ramp's acceleration.
         lowest_w = min(sun_w, self._trend.predict_step_w(end_s)) - _ONSET_FACTOR * trend_w[DOWN]
@@ -433,7 +433,7 @@ class Tracker:
     def _compute_command(self, share_w: float, addressed: BoolArray, times: FrameTimes) -> Command:
         available_w = self.get_available_w(addressed)
         if self.is_learning:
-            solar_w, floors_w = available_w[:, DOWN, SOLAR], self._floors.compute_floors_w()
+            solar_w, floors_w = available_w[:, DOWN, SOLAR], self._floors.floors_w
             solar_w[:] = np.minimum(solar_w, -(1 + _SOLAR_MARGIN) * floors_w[:, SOLAR])
         ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
         kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
@@ -472,7 +472,7 @@ class Tracker:
         has_age = reading.age_s < np.where(self._has_polled_homes, MAX_LINK_DELAY_S, np.inf)
         if (cells := is_usable & has_age).any():
             age_s = float(np.average(reading.age_s[cells], weights=reading.home_count[cells]))
-        floors_w, offering_count = self._floors.compute_floors_w(), int(offering_counts.sum())
+        floors_w, offering_count = self._floors.floors_w, int(offering_counts.sum())
         self.observer.record_reading(reading, is_usable, age_s, offering_count, floors_w)
         round_trip_s = self.observer.model.link_delay_s + age_s
         steps_w = self._limit_steps.sum_metered_w(now_s, round_trip_s)
@@ -531,15 +531,14 @@ class Tracker:
             self._offers.leased_home_count,
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
             telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
-            sum_spans(telemetry.compute_expected_load_w() * offering.is_offering, home_start),
-            sum_spans(offering.flexibility.baseline_w * is_direct, home_start),
+            sum_marked(telemetry.compute_expected_load_w(), offering.is_offering, home_start),
+            sum_marked(offering.flexibility.baseline_w, is_direct, home_start),
         )
         self._totals = self._scope.mask_record(totals)
-        # Meters take a polled home's power for its baseline.
-        table, baseline_w = telemetry.table, offering.flexibility.device_baseline_w
-        power_w = np.where(self._is_direct[table.home], baseline_w, telemetry.measured_w)
-        power_w *= offering.is_offering[table.home] & (power_w != UNKNOWN)
-        band_w = sum_spans(power_w, table.band_start).reshape(-1, KIND_COUNT)
+        powers_w = offering.flexibility.device_baseline_w, telemetry.measured_w
+        band_w = sum_metered_baselines_w(
+            telemetry.table, *powers_w, offering.is_offering, self._is_direct
+        )
         # A voltage may reduce the offers, but not what the devices can do.
         fractions = offering.offer_fractions[:, DOWN, None].clip(1e-3)
         self._floors.record_offers(self._offers.available_w[:, DOWN] / fractions, band_w)
