@@ -135,11 +135,12 @@ class TelemetryStore:
         opposite_mpu = np.where(is_known, self.opposite_voltage_mpu, voltage_mpu)
         return np.minimum(voltage_mpu, opposite_mpu), np.maximum(voltage_mpu, opposite_mpu)
 
-    def compute_expected_load_w(self) -> Int32Array:
+    def compute_expected_load_w(self, homes: slice = np.s_[:]) -> Int32Array:
         """Return `load_w` with the gateways' estimates of unknown loads. Not for leases."""
         if all(name != "estimated_load_w" for _, name in self._present_readings):
-            return self.load_w
-        return np.where(self.has_load_reading, self.load_w, self.estimated_load_w.clip(0))
+            return self.load_w[homes]
+        estimated_w = self.estimated_load_w[homes].clip(0)
+        return np.where(self.has_load_reading[homes], self.load_w[homes], estimated_w)
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
         previous = gateway.request.token if gateway.request else None

@@ -1,12 +1,12 @@
 """Derives each home's power and its losses from its readings and the limits that it holds."""
 
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR, READING_ERROR_W
-from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.devices import DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
 from cellvpp.numerics.arrays import (
     EV_CHARGER,
@@ -19,12 +19,10 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.history import Cause, Column
-
-_NO_DEVICE: Final = -1
 
 
 class HomeLimits(NamedTuple):
@@ -38,20 +36,28 @@ class HomeLimits(NamedTuple):
 
 
 class _Readings(NamedTuple):
-    """A whole shard's telemetry and setpoints."""
+    """The telemetry of a range of homes."""
 
     status: UInt8Array
-    load_w: Int32Array
     has_load_reading: BoolArray
     import_limit_includes_load: BoolArray
     voltage_mpu: Int32Array
     net_export_w: Int32Array
-    default_w: Int32Array
-    powers: DeviceRanges
+    load_w: Int32Array
+    hidden_solar_w: Int32Array  # from `estimate_hidden_solar_w`
+    default_export_w: Int32Array
+    default_import_w: Int32Array
+
+
+class _Devices(NamedTuple):
+    """Shapes are (devices,), or (kinds, homes) with 0 for a device that a home lacks."""
+
+    preferred_w: Int32Array
+    minimum_w: Int32Array
+    maximum_w: Int32Array
     measured_w: Int32Array
     setpoints_w: Int32Array
     previous_setpoints_w: Int32Array  # which a reading may still show
-    hidden_solar_w: Int32Array  # by home, from `estimate_hidden_solar_w`
 
 
 class _Home(NamedTuple):
@@ -75,58 +81,68 @@ def sample_cells(
         home_start=table.home_start[cells.start : cells.stop + 1],
         band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
     )
-    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-3]]
-    readings = _Readings._make([*arrays, setpoints_w, previous_setpoints_w, hidden_solar_w])
-    readings = readings._replace(load_w=telemetry.compute_expected_load_w())
-    return _sample_homes(table, readings, limits)
-
-
-@kernel
-def _sample_homes(table: DeviceTable, readings: _Readings, limits: HomeLimits) -> Int32Array:
-    first_home, home_count = table.home_start[0], table.home_start[-1] - table.home_start[0]
-    values = np.zeros((Column.CAUSE.value + 1, home_count), np.int32)
-    devices = np.full((home_count, KIND_COUNT), _NO_DEVICE, np.int32)
-    for band in range(len(table.band_start) - 1):
-        for device in get_span(table.band_start, band):
-            devices[table.home[device] - first_home, band % KIND_COUNT] = device
-    for index in range(home_count):
-        if readings.status[first_home + index] != OFFLINE:
-            indices = devices[index, 0], devices[index, 1], devices[index, 2]
-            _sample_home(readings, first_home + index, indices, limits, index, values)
+    homes = slice(table.home_start[0], table.home_start[-1])
+    arrays = [getattr(telemetry, name)[homes] for name in _Readings._fields[:-4]]
+    arrays += [telemetry.compute_expected_load_w(homes), hidden_solar_w[homes]]
+    readings = _Readings._make([*arrays, *telemetry.default_w[:, homes]])
+    by_device = _Devices(*telemetry.powers, telemetry.measured_w, setpoints_w, previous_setpoints_w)
+    by_home = _Devices(*np.zeros((len(by_device), KIND_COUNT, len(readings.status)), np.int32))
+    _scatter_devices(table, by_device, by_home)
+    values = np.zeros((len(Column), len(readings.status)), np.int32)
+    _sample_homes(readings, by_home, limits, tuple(values))
     return values
+
+
+@noalias_kernel
+def _scatter_devices(table: DeviceTable, by_device: _Devices, by_home: _Devices) -> None:
+    for band in range(len(table.band_start) - 1):
+        kind = np.uint32(band % KIND_COUNT)
+        for device in get_span(table.band_start, band):
+            home = np.uint32(table.home[device] - table.home_start[0])
+            for field in range(len(by_device)):
+                by_home[field][kind, home] = by_device[field][device]
+
+
+@noalias_kernel
+def _sample_homes(
+    readings: _Readings, devices: _Devices, limits: HomeLimits, values: tuple[Int32Array, ...]
+) -> None:
+    """LLVM vectorises this loop, because each column is an array of its own."""
+    for index in range(len(readings.status)):
+        if readings.status[index] != OFFLINE:
+            _sample_home(readings, devices, limits, index, values)
 
 
 @inline_kernel
 def _sample_home(
     readings: _Readings,
-    position: int,
-    devices: DevicePowers,
+    devices: _Devices,
     limits: HomeLimits,
     index: int,
-    values: Int32Array,
+    values: tuple[Int32Array, ...],
 ) -> None:
-    """Fill `values[:, index]` for the home at `position` in the shard."""
-    powers, load_w = readings.powers, readings.load_w[position]
-    preferred_w = _gather(powers.preferred_w, devices)
+    """Fill element `index` of each column in `values`, which starts as 0."""
+    load_w = readings.load_w[index]
+    preferred_w = _get_kinds(devices.preferred_w, index)
     home = _Home(
-        load_w, preferred_w, _gather(powers.minimum_w, devices), _gather(powers.maximum_w, devices)
+        load_w,
+        preferred_w,
+        _get_kinds(devices.minimum_w, index),
+        _get_kinds(devices.maximum_w, index),
     )
     export_w, import_w = limits.limits_w[EXPORT, index], limits.limits_w[IMPORT, index]
-    change_w = _gather(readings.setpoints_w, devices)
-    is_lapsed = readings.status[position] == LAPSED
+    change_w = _get_kinds(devices.setpoints_w, index)
+    is_lapsed = readings.status[index] == LAPSED
     if is_lapsed:
-        export_w, import_w = (
-            readings.default_w[EXPORT, position],
-            readings.default_w[IMPORT, position],
-        )
+        export_w, import_w = readings.default_export_w[index], readings.default_import_w[index]
         change_w = (0, 0, 0)
-    values[Column.IMPORT_LIMIT_W.value, index] = import_w
-    included_load_w = load_w * readings.import_limit_includes_load[position]
+    values[Column.IMPORT_LIMIT_W.value][index] = import_w
+    included_load_w = load_w * readings.import_limit_includes_load[index]
     import_w -= included_load_w  # if negative, the charger leaves that much generation to the load
     is_dispatched = (change_w[0] | change_w[1] | change_w[2]) != 0
-    net_export_w = readings.net_export_w[position]
-    actual_w = _gather(readings.measured_w, devices)
-    hidden_w = readings.hidden_solar_w[position]
+    net_export_w = readings.net_export_w[index]
+    actual_w = _get_kinds(devices.measured_w, index)
+    hidden_w = readings.hidden_solar_w[index]
     if hidden_w != UNKNOWN:
         earlier_w = limits.previous_limits_w[EXPORT, index]
         earlier_w = export_w if earlier_w == UNKNOWN else earlier_w
@@ -144,7 +160,7 @@ def _sample_home(
         )
     if net_export_w == UNKNOWN:
         net_export_w = sum(actual_w) - load_w
-        is_estimated |= not readings.has_load_reading[position]
+        is_estimated |= not readings.has_load_reading[index]
     if limits.previous_limits_w[EXPORT, index] != UNKNOWN:
         widest_export_w = max(
             export_w, limits.previous_limits_w[EXPORT, index], limits.limits_w[EXPORT, index]
@@ -172,31 +188,30 @@ def _sample_home(
             home, limits.network_limits_w[EXPORT, index], followed_import_w
         )
         operator_w = max(curtailed_w - (preferred_w[SOLAR] - network_w[SOLAR]), 0)
-        values[Column.CURTAILED_OPERATOR_W.value, index] = operator_w
+        values[Column.CURTAILED_OPERATOR_W.value][index] = operator_w
         curtailed_w -= operator_w
-    column = Column.CURTAILED_LAPSE_W if is_lapsed else Column.CURTAILED_NETWORK_W
-    values[column.value, index] = curtailed_w
-    previous_w = _gather(readings.previous_setpoints_w, devices)
+    values[Column.CURTAILED_LAPSE_W.value][index] = curtailed_w * is_lapsed
+    values[Column.CURTAILED_NETWORK_W.value][index] = curtailed_w * (not is_lapsed)
+    previous_w = _get_kinds(devices.previous_setpoints_w, index)
     if is_dispatched or (not is_lapsed and (previous_w[0] | previous_w[1] | previous_w[2]) != 0):
-        values[Column.DISPATCHED_W.value, index] = sum(actual_w) - sum(baseline_w)
-        values[Column.CURTAILED_DISPATCH_W.value, index] = max(
+        values[Column.DISPATCHED_W.value][index] = sum(actual_w) - sum(baseline_w)
+        values[Column.CURTAILED_DISPATCH_W.value][index] = max(
             baseline_w[SOLAR] - actual_w[SOLAR], 0
         )
     if is_lapsed:
-        values[Column.CAUSE.value, index] = Cause.LAPSED_LEASE.value
+        values[Column.CAUSE.value][index] = Cause.LAPSED_LEASE.value
     elif withheld_w:
-        values[Column.CAUSE.value, index] = limits.causes[
-            EXPORT if withheld_w > 0 else IMPORT, index
-        ]
+        export_cause, import_cause = limits.causes[EXPORT, index], limits.causes[IMPORT, index]
+        values[Column.CAUSE.value][index] = export_cause if withheld_w > 0 else import_cause
     if withheld_w:
-        values[Column.WITHHELD_W.value, index] = withheld_w
+        values[Column.WITHHELD_W.value][index] = withheld_w
         charging_w = min(baseline_w[EV_CHARGER], actual_w[EV_CHARGER])
-        values[Column.WITHHELD_EV_W.value, index] = max(charging_w - preferred_w[EV_CHARGER], 0)
-    values[Column.IS_OBSERVED.value, index] = True
-    values[Column.IS_ESTIMATED.value, index] = is_estimated
-    values[Column.EXPORT_LIMIT_W.value, index] = max(export_w, -load_w)  # no limit forces import
-    values[Column.NET_EXPORT_W.value, index] = net_export_w
-    values[Column.VOLTAGE_MPU.value, index] = max(readings.voltage_mpu[position], 0)
+        values[Column.WITHHELD_EV_W.value][index] = max(charging_w - preferred_w[EV_CHARGER], 0)
+    values[Column.IS_OBSERVED.value][index] = True
+    values[Column.IS_ESTIMATED.value][index] = is_estimated
+    values[Column.EXPORT_LIMIT_W.value][index] = max(export_w, -load_w)  # no limit forces import
+    values[Column.NET_EXPORT_W.value][index] = net_export_w
+    values[Column.VOLTAGE_MPU.value][index] = max(readings.voltage_mpu[index], 0)
 
 
 @inline_kernel
@@ -307,9 +322,5 @@ def _is_meter_error(difference_w: int, net_export_w: int) -> bool:
 
 
 @inline_kernel
-def _gather(power_w: Int32Array, devices: DevicePowers) -> DevicePowers:
-    return (
-        0 if devices[0] == _NO_DEVICE else power_w[devices[0]],
-        0 if devices[1] == _NO_DEVICE else power_w[devices[1]],
-        0 if devices[2] == _NO_DEVICE else power_w[devices[2]],
-    )
+def _get_kinds(power_w: Int32Array, index: int) -> DevicePowers:
+    return power_w[0, index] + 0, power_w[1, index] + 0, power_w[2, index] + 0  # as int64

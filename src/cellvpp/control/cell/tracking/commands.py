@@ -106,7 +106,7 @@ class CommandHistory:
     def clip_commands(self, floors_w: Float64Array, until_s: float = np.inf) -> None:
         """Raise the commands sent by `until_s` to `floors_w`."""
         count = int(np.searchsorted(self.sent_s, until_s, side="right"))
-        self.steps_w = _clip_steps(self.steps_w, floors_w, count)
+        self.steps_w = _clip_steps(self.steps_w, floors_w + np.zeros_like(self.band_w), count)
         if count == len(self.sent_s):
             self.band_w = np.maximum(self.band_w, floors_w)
 
