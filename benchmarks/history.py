@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.codec import create_decoder
 from cellvpp.grid.spec import GridSpec
-from cellvpp.history.files import SAMPLE_KIND, HistoryFiles
+from cellvpp.history.files import BLOCK_SIZE, SAMPLE_KIND, HistoryFiles
 from cellvpp.history.rows import convert_to_start
-from cellvpp.history.store import BLOCK_SIZE, HistoryStore
+from cellvpp.history.store import HistoryStore
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.history import PERIOD_S, HistorySample, compress_values
 from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings

@@ -8,8 +8,8 @@ import pytest
 
 from cellvpp.grid.ids import IdList
 from cellvpp.history.calls import RenderExportService
-from cellvpp.history.files import HistoryFiles
-from cellvpp.history.store import BLOCK_SIZE, HistoryStore, get_directory
+from cellvpp.history.files import BLOCK_SIZE, HistoryFiles
+from cellvpp.history.store import HistoryStore, get_directory
 from cellvpp.history.summation import sum_period
 from cellvpp.protocol.export_service import ExportServiceView
 from cellvpp.protocol.history import Cause

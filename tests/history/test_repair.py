@@ -6,9 +6,8 @@ import pytest
 
 from cellvpp.grid.ids import create_ids
 from cellvpp.history.calls import GetRepairAge, ReadChunk
-from cellvpp.history.files import HistoryFiles
+from cellvpp.history.files import BLOCK_SIZE, HistoryFiles
 from cellvpp.history.moves import DEPARTURE_DIRECTORY
-from cellvpp.history.store import BLOCK_SIZE
 from cellvpp.protocol.history import RETENTION_S
 from checks.harness.processes import run_async, wait_until
 from tests.history.support import HistoryCluster, create_sample, list_paths, write_rows

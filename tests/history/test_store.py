@@ -2,8 +2,8 @@ from datetime import UTC, datetime
 
 import polars as pl
 
-from cellvpp.history.files import HistoryFiles
-from cellvpp.history.store import BLOCK_SIZE, HistoryStore
+from cellvpp.history.files import BLOCK_SIZE, HistoryFiles
+from cellvpp.history.store import HistoryStore
 from cellvpp.protocol.history import RETENTION_S
 from tests.history.support import list_paths, write_rows
 

@@ -14,8 +14,9 @@ import polars as pl
 
 from cellvpp.grid.ids import IdList
 from cellvpp.history.calls import RenderExportService, SumExportService
+from cellvpp.history.files import BLOCK_SIZE
 from cellvpp.history.rows import add_rows, round_rows
-from cellvpp.history.store import BLOCK_SIZE, HistoryStore
+from cellvpp.history.store import HistoryStore
 from cellvpp.protocol.export_service import ElementService, ExportService, ExportServiceView
 from cellvpp.spreadsheets import escape_formula
 

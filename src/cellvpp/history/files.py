@@ -17,6 +17,7 @@ import xxhash
 
 from cellvpp.deployment.files import write_file_atomically
 
+BLOCK_SIZE: Final = 16_384  # the consecutive ids whose rows share a directory
 SAMPLE_KIND: Final = "samples"  # its blocks are shards
 DEPARTURE_KIND: Final = "departures"  # it has one block; the other kinds are axes
 _PATH_PATTERN: Final = re.compile(

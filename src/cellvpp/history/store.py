@@ -14,12 +14,11 @@ from typing import Final
 import polars as pl
 
 from cellvpp.grid.ids import Axis
-from cellvpp.history.files import HistoryFile, HistoryFiles
+from cellvpp.history.files import BLOCK_SIZE, HistoryFile, HistoryFiles
 from cellvpp.history.rows import SCHEMA, convert_to_start, deduplicate_rows
 from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.history import PERIOD_S, RETENTION_S
 
-BLOCK_SIZE: Final = 16_384
 _ELEMENTS_PER_ROW_GROUP: Final = 512
 _ELEMENTS_PER_SORT: Final = 2048  # bounds a merge's temporary memory
 _MERGED_SPANS_S: Final = (3600, 86_400)

@@ -24,11 +24,11 @@ from cellvpp.history.calls import (
     ListFiles,
     ReadChunk,
 )
-from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
+from cellvpp.history.files import BLOCK_SIZE, SAMPLE_KIND, HistoryFile, HistoryFiles
 from cellvpp.history.moves import DEPARTURE_DIRECTORY
 from cellvpp.history.repair import list_paths, read_chunk, repair_directories
 from cellvpp.history.spool import SampleSpool, get_sample_directory
-from cellvpp.history.store import BLOCK_SIZE, HistoryStore, get_directory
+from cellvpp.history.store import HistoryStore, get_directory
 from cellvpp.protocol.history import PERIOD_S, HistorySample
 from cellvpp.runtime.process.tuning import trim_heap
 

@@ -15,7 +15,7 @@ from cellvpp.api.schemas import Timestamp
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES, Axis, IdList
 from cellvpp.history.calls import RenderExportService
-from cellvpp.history.store import BLOCK_SIZE
+from cellvpp.history.files import BLOCK_SIZE
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.export_service import ExportServiceView
