@@ -39,8 +39,11 @@ class Bundle(NamedTuple):
     cell_arrays: CellArrays
     withholding: Withholding
     has_unsafe_curve: BoolArray  # (homes,) its default is de-energised if it keeps a curve
+    signed_defaults_w: Int32Array | None = None  # bundles of up to 0.5.0 lack it
 
     def compute_signed_defaults_w(self) -> Int32Array:
+        if self.signed_defaults_w is not None:
+            return self.signed_defaults_w
         return compute_signed_defaults(self.feeder_arrays, self.cell_arrays, self.withholding)
 
     def create_models(self) -> tuple[FeederModel, CellModel]:
@@ -52,8 +55,8 @@ def build_bundle(grid: Grid, planning: Planning) -> Bundle:
     feeders, cells = build_models(join_feeders(grid), planning)
     tiers, installed_w = Tiers(grid, planning), get_register(grid).installed_w
     has_unsafe_curve = run_steps(find_unsafe_curves(tiers, installed_w, cells.signed_defaults_w))
-    arrays = feeders.arrays, cells.arrays
-    return Bundle(COMPILER_VERSION, grid, planning, *arrays, cells.withholding, has_unsafe_curve)
+    arrays = feeders.arrays, cells.arrays, cells.withholding, has_unsafe_curve
+    return Bundle(COMPILER_VERSION, grid, planning, *arrays, cells.signed_defaults_w)
 
 
 def load_bundle(store: ModelStore, digest: str) -> Bundle:

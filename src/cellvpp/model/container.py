@@ -5,6 +5,7 @@ header has each record (a named tuple or a struct) as a map by field name, so a 
 that it does not know and gives absent fields their defaults.
 """
 
+import math
 import struct
 from functools import cache
 from types import NoneType, UnionType
@@ -57,7 +58,7 @@ def decode_container(content: memoryview, record_type: type[_Record]) -> _Record
         dtype = np.lib.format.descr_to_dtype(description)
         if is_aligned:  # the description omits this flag, which is part of Numba's record type
             dtype = np.dtype([(name, dtype[name]) for name in dtype.names or ()], align=True)
-        return np.frombuffer(body, dtype, int(np.prod(shape)), offset).reshape(shape)
+        return np.frombuffer(body, dtype, math.prod(shape), offset).reshape(shape)
 
     header = msgspec.msgpack.decode(content[_PREAMBLE.size : header_end], ext_hook=decode_array)
     record: _Record = _decode_value(header, record_type)
@@ -66,6 +67,8 @@ def decode_container(content: memoryview, record_type: type[_Record]) -> _Record
 
 def _decode_value(value: Any, annotation: Any) -> Any:
     if value is None or isinstance(value, np.ndarray):
+        return value
+    if type(value) is annotation:
         return value
     origin, arguments = get_origin(annotation), get_args(annotation)
     if origin is UnionType and arguments[1:] in ((NoneType,), (msgspec.UnsetType,)):
