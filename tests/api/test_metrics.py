@@ -34,4 +34,5 @@ def test_metrics_show_what_operator_limits_withhold_and_the_voltage_extremes(tmp
 
         block_until(has_both_limits, 0.5)
     assert values["cellvpp_curtailed_solar_mw", "dispatch"] == 0
+    assert 0 < values[("cellvpp_totals_age_seconds",)] < 90
     assert 0.94 < values["cellvpp_voltage_pu", "min"] < values["cellvpp_voltage_pu", "max"] < 1.1

@@ -11,6 +11,7 @@ async def test_slow_read_is_awaited_once_and_then_answered_from_its_previous_res
     asyncio.get_running_loop().call_later(0.03, results.put_nowait, "first")
     assert await recent.fetch_result(results.get, 30) == "first"
     assert await recent.fetch_result(results.get, 30) == "first"
+    assert recent.age_s > 0.05
     results.put_nowait("second")
     assert await recent.fetch_result(results.get, 30) == "second"
     results.put_nowait(None)

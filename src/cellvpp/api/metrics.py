@@ -75,6 +75,7 @@ class ServiceCollector(Collector):
 
     feeders: FeederTable | None
     ranking: Ranking | None
+    ranking_age_s: float
 
     def collect(self) -> Iterator[Metric]:
         if feeders := self.feeders:
@@ -89,6 +90,8 @@ class ServiceCollector(Collector):
                 "Shards that the curtailed and withheld power omit.",
                 ranking.unreported_shard_count,
             )
+            description = "Time since the pass for the curtailed and withheld power began."
+            yield GaugeMetricFamily("cellvpp_totals_age_seconds", description, self.ranking_age_s)
         if ranking and ranking.totals_w:
             totals_mw = {
                 name.removeprefix("curtailed_"): power_w / 1e6

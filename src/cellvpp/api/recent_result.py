@@ -16,7 +16,11 @@ class RecentResult(Generic[_Result]):
         self._max_age_s, self._refresh_timeout_s = max_age_s, refresh_timeout_s
         self._task: asyncio.Task[None] | None = None
         self._result: _Result | None = None
-        self._expiry_s = -math.inf
+        self._started_s = -math.inf  # of the read that gave `_result`
+
+    @property
+    def age_s(self) -> float:
+        return time.monotonic() - self._started_s
 
     async def fetch_result(
         self, read: Callable[[], Coroutine[Any, Any, _Result | None]], timeout_s: float
@@ -36,8 +40,8 @@ class RecentResult(Generic[_Result]):
         return self._get_recent_result()
 
     def _get_recent_result(self) -> _Result | None:
-        return self._result if time.monotonic() < self._expiry_s else None
+        return self._result if self.age_s < self._max_age_s else None
 
     async def _store_result(self, read: Callable[[], Coroutine[Any, Any, _Result | None]]) -> None:
         started_s = time.monotonic()
-        self._result, self._expiry_s = await read(), started_s + self._max_age_s
+        self._result, self._started_s = await read(), started_s

@@ -134,7 +134,8 @@ async def get_metrics(call: Call[Input, None]) -> Response:
         capacity=msgspec.json.decode(capacity_json, type=Capacity | None),
         reports={each.resource: each for each in page.dispatches} if page else {},
     )
-    service = ServiceCollector(msgspec.json.decode(feeders_json, type=FeederTable | None), ranking)
+    feeders = msgspec.json.decode(feeders_json, type=FeederTable | None)
+    service = ServiceCollector(feeders, ranking, call.services.metric_totals.age_s)
     content = call.services.metrics.render_text(views, service)
     return Response(content, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
