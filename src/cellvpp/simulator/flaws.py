@@ -19,7 +19,7 @@ from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.plans.planner import CellPlanner
 from cellvpp.envelopes.plans.requests import Requests
-from cellvpp.envelopes.safety.grants import CellDemand
+from cellvpp.envelopes.safety.grants import CellDemand, Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
@@ -118,10 +118,14 @@ class _NominalNeighbourRows(FeederRows):
 
 
 class _NominalNeighbourCellRows(CellRows):
-    def limit_ports(
-        self, held_w: tuple[Int32Array, Int32Array], limits_w: Int32Array, margin_pu: Float32Array
-    ) -> Float32Array:
-        return np.full((1, 1), np.inf, np.float32)
+    def narrow_grant(
+        self,
+        grant: Grant,
+        held_w: tuple[Int32Array, Int32Array],
+        limits_w: Int32Array,
+        tolerance_pu: Float32Array,
+    ) -> Grant:
+        return grant._replace(allowance_pu=grant.allowance_pu.clip(0))
 
     def compute_coupling(self) -> Float32Array:
         return 0 * super().compute_coupling()

@@ -14,6 +14,7 @@ from cellvpp.envelopes.safety.sweeps import (
     VOLTAGE,
     Reach,
     Scratch,
+    SweptBox,
     compute_usage,
     count_largest_span,
     create_bus_zeros,
@@ -21,6 +22,7 @@ from cellvpp.envelopes.safety.sweeps import (
     get_minimum,
     load_usage,
     minimise_slots,
+    store_usage,
     sweep_box,
 )
 from cellvpp.envelopes.safety.trees import Trees
@@ -88,22 +90,22 @@ def limit_growth(
     limits_w: Int32Array,
     *,
     is_gradual: bool,
-    charged: Float32Array | None = None,
+    swept: SweptBox | None = None,
 ) -> Int32Array:
     """Return the part of `limits_w` that may be live together with the charges.
 
     `held_w` has those charges and the previous limits. A holder that worsens a row which the
-    charges already exceed gets at most its previous limit. `charged` is the charges' usage, if the
-    caller has it.
+    charges already exceed gets at most its previous limit. `swept` may have a copy of the charges,
+    with their usage. It then changes in place to boxes that the search has swept.
     """
     charges_w, previous_w = held_w
     charges_w, previous_w = (
         np.require(each, np.int32, ["C", "W"]) for each in (charges_w, previous_w)
     )
     limits_w = limits_w.copy()
-    if charged is None:
-        charged = compute_usage(trees, charges_w, reach=reach)
-    rows = np.ascontiguousarray(room, np.float32), charged
+    if swept is None:
+        swept = SweptBox(charges_w.copy(), compute_usage(trees, charges_w, reach=reach))
+    rows = np.ascontiguousarray(room, np.float32), swept
     boxes_w = charges_w, previous_w, np.minimum(previous_w, limits_w), limits_w
     _grow_trees(trees, rows, reach, boxes_w, is_gradual, _TOLERANCES)
     return limits_w
@@ -155,17 +157,17 @@ def _reduce_trees(
 @kernel
 def _grow_trees(
     trees: Trees,
-    rows: tuple[Float32Array, Float32Array],
+    rows: tuple[Float32Array, SweptBox],
     reach: Reach,
     boxes_w: tuple[Int32Array, Int32Array, Int32Array, Int32Array],
     is_gradual: bool,
     tolerances: Float32Array,
 ) -> None:
     """`rows` has the room and the charges' usage. The last of `boxes_w` is lowered in place."""
-    (room, charged), zeros = rows, create_bus_zeros(trees)
+    (room, (upper_w, charged)), zeros = rows, create_bus_zeros(trees)
     charges_w, previous_w, kept_w, limits_w = boxes_w
     selected = np.arange(len(trees.bus_start) - 1, dtype=np.int32)
-    search, upper_w = _create_search(trees, selected, tolerances), np.empty_like(limits_w)
+    search = _create_search(trees, selected, tolerances)
     for tree in range(len(selected)):
         if not _has_growth(trees, tree, previous_w, limits_w):
             continue
@@ -196,6 +198,7 @@ def _grow_trees(
                     )
             sweep_box(trees, tree, upper_w, reach, search.scratch)
             _scale_growth(trees, tree, reach, (charges_w, upper_w), search)
+            store_usage(trees, tree, search.scratch, charged)
             for direction in range(2):
                 for each in connections:
                     limits_w[direction, each] = min(

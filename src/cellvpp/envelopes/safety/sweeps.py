@@ -62,6 +62,13 @@ class Reach(NamedTuple):
         return _compute_reach(self, limits_w)
 
 
+class SweptBox(NamedTuple):
+    """Limits, and the rows that they use under one `Reach`."""
+
+    limits_w: Int32Array
+    usage: Float32Array
+
+
 class Scratch(NamedTuple):
     """Space for any one tree, indexed from its first slot, bus or connection.
 
@@ -197,44 +204,66 @@ def load_usage(scratch: Scratch, row: int, bus: int, zeros: Vector) -> Vector:
     return aligned + load_vector(scratch.effects, (OPPOSED, bus), zeros)
 
 
+@inline_kernel
+def store_usage(trees: Trees, tree: int, scratch: Scratch, usage: Float32Array) -> None:
+    """Write the last swept box's rows to those of `tree` in `usage`."""
+    zeros = create_bus_zeros(trees)
+    for index, bus in enumerate(get_span(trees.bus_start, tree)):
+        for row in (VOLTAGE, FLOW):
+            store_vector(usage, (row, bus), load_usage(scratch, row, index, zeros))
+
+
 def compute_effects(
     trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
 ) -> Float32Array:
     """Return the worst effects of any powers in the box, or zero outside `selected` trees."""
-    return _sweep_trees(
-        trees, box_w, reach, trees.list_trees() if selected is None else selected, 3
-    )
+    return _sweep_selection(trees, box_w, selected, reach, 3)
 
 
 def compute_usage(
     trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
 ) -> Float32Array:
     """Return how much of each row the box uses, or zero outside `selected` trees."""
-    return _sweep_trees(
-        trees, box_w, reach, trees.list_trees() if selected is None else selected, 2
-    )
+    return _sweep_selection(trees, box_w, selected, reach, 2)
+
+
+def sweep_changed_trees(
+    trees: Trees, limits_w: Int32Array, reach: Reach, swept: SweptBox | None
+) -> Float32Array:
+    """Return the usage of `limits_w`, in that of `swept`. Trees with its limits cost no sweep."""
+    if swept is None:
+        return compute_usage(trees, limits_w, reach=reach)
+    is_changed = np.logical_or(*(limits_w != swept.limits_w))
+    changed = np.flatnonzero(np.logical_or.reduceat(is_changed, trees.connection_start[:-1]))
+    _sweep_trees(trees, limits_w, reach, changed.astype(np.int32), swept.usage)
+    return swept.usage
+
+
+def _sweep_selection(
+    trees: Trees, box_w: Box, selected: Int32Array | None, reach: Reach | None, kind_count: int
+) -> Float32Array:
+    shape = kind_count, len(trees.branches), trees.phase_count, 2
+    result = (np.empty if selected is None else np.zeros)(shape, np.float32)
+    _sweep_trees(trees, box_w, reach, trees.list_trees() if selected is None else selected, result)
+    return result
 
 
 @kernel
 def _sweep_trees(
-    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array, kind_count: int
-) -> Float32Array:
-    """Return effects if `kind_count` is 3, and rows if it is 2."""
+    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array, result: Float32Array
+) -> None:
+    """`result` has the shape of effects, or that of rows."""
     scratch, zeros = create_scratch(trees, selected), create_bus_zeros(trees)
-    result = np.empty((kind_count, len(trees.branches), len(zeros) // 2, 2), np.float32)
-    if len(selected) < len(trees.bus_start) - 1:
-        result.fill(0)
     for tree in selected:
         sweep_box(trees, tree + 0, box_w, reach, scratch)
+        if len(result) == 2:
+            store_usage(trees, tree + 0, scratch, result)
+            continue
         for index, bus in enumerate(get_span(trees.bus_start, tree)):
-            if kind_count == 2:
-                for row in (VOLTAGE, FLOW):
-                    store_vector(result, (row, bus), load_usage(scratch, row, index, zeros))
-            else:
-                for kind in range(3):
-                    effect = load_vector(scratch.effects, (kind, index), zeros)
-                    store_vector(result, (kind, bus), effect)
-    return result
+            for kind in range(3):
+                store_vector(
+                    result, (kind, bus), load_vector(scratch.effects, (kind, index), zeros)
+                )
 
 
 def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:

@@ -38,13 +38,22 @@ from cellvpp.grid.substations import (
     find_exit_cables,
     join_feeders,
 )
-from cellvpp.numerics.arrays import EXPORT, IMPORT, PHASORS, BoolArray, Float32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.numerics.compiler import kernel
-from cellvpp.numerics.simd import load_vector
+from cellvpp.numerics.simd import create_zeros, load_vector, pad_lanes
 from cellvpp.numerics.vectorisation import get_span
 
 # The flow per watt of export that absorbs: 1.12 by itself, and more beside the load's own var.
 _ABSORBING_VA_PER_W: Final = 1.2
+_PADDED_SHARE: Final = np.pad(PHASE_SHARE, ((0, 0), (0, 1)))
 
 
 class Tiers:
@@ -77,7 +86,17 @@ class Tiers:
 
     def sum_ports(self, box_w: Box, reach: Reach | None = None) -> Float32Array:
         """Sum the homes' powers to shape (2, ports)."""
-        return _sum_ports(self.cells.trees, box_w, reach)
+        return _sum_ports(self.cells.trees, box_w, reach, False)[:2]
+
+    def sum_absorbing_ports(
+        self, trees: Trees, limits_w: Int32Array, reach: Reach
+    ) -> tuple[Float32Array, Float32Array]:
+        """Return the ports' reach, and their export with no sure absorption in the cells' `trees`.
+
+        That is infinite where no home absorbs.
+        """
+        sums_w = _sum_ports(trees, limits_w, reach, True)
+        return sums_w[:2], sums_w[2]
 
     def refer_to_cells(self, feeder_pu: Float32Array) -> Float32Array:
         """Return the value of `feeder_pu`, of shape (MV buses, ...), at each cell's LV source."""
@@ -270,18 +289,25 @@ def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:
 
 
 @kernel
-def _sum_ports(trees: Trees, box_w: Box, reach: Reach | None) -> Float32Array:
+def _sum_ports(trees: Trees, box_w: Box, reach: Reach | None, has_base: bool) -> Float32Array:
+    """Return the export, the import and, if `has_base`, the unabsorbed export: (3, ports)."""
     phase_count, tree_count = len(trees.slots[0].load_effect), len(trees.bus_start) - 1
-    port_w = np.empty((2, tree_count * phase_count), np.float32)
-    template = trees.slots[0].share
+    port_w = np.empty((3, tree_count * phase_count), np.float32)
+    template = pad_lanes(create_zeros(trees.slots[0].share))
     for tree in range(tree_count):
-        export_w = import_w = 0 * load_vector(PHASE_SHARE, (0,), template)
+        export_w = import_w = base_w = 0 * load_vector(_PADDED_SHARE, (0,), template)
+        absorbing_phases = 0  # a mask
         for home in get_span(trees.connection_start, tree):
             phase_set = trees.connection_set[home] * (phase_count > 1)
-            shares = load_vector(PHASE_SHARE, (phase_set,), template)
-            export_w += shares * get_power_w(box_w, reach, EXPORT, home)
+            shares = load_vector(_PADDED_SHARE, (phase_set,), template)
+            power_w = get_power_w(box_w, reach, EXPORT, home)
+            export_w += shares * power_w
             import_w += shares * get_power_w(box_w, reach, IMPORT, home)
+            if has_base:
+                base_w += shares * min(power_w, trees.base_w[home])
+                absorbing_phases |= (phase_set + 1) * (trees.base_column[home] != EXPORT)
         for phase in range(phase_count):
             port = tree * phase_count + phase
             port_w[EXPORT, port], port_w[IMPORT, port] = export_w[phase], import_w[phase]
+            port_w[2, port] = base_w[phase] if absorbing_phases >> phase & 1 else np.inf
     return port_w
