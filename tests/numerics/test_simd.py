@@ -61,3 +61,19 @@ def test_padding_repeats_the_last_lane_and_resizing_removes_it():
     records = np.zeros(1, [("lanes", np.float32, (6,))])
     pad_and_resize(records, np.arange(1, 7, dtype=np.float32)[None], outputs)
     assert outputs.tolist() == [[1, 2, 3, 4, 5, 6, 6, 6, 0], [1, 2, 3, 4, 5, 6, 0, 0, 0]]
+
+
+@numba.njit
+def sum_four_vectors(records, inputs, outputs):
+    first = simd.load_vector(inputs, (0,), records[0].lanes)
+    second = simd.load_vector(inputs, (1,), first)
+    vectors = first, second, first * second, first - second
+    simd.store_vector(outputs, (0,), simd.sum_each_vector(vectors))
+
+
+@pytest.mark.parametrize("lane_count", [2, 8])
+def test_sum_of_each_vector_is_one_lane(lane_count):
+    first, second = inputs = np.arange(2 * lane_count, dtype=np.float32).reshape(2, -1)
+    outputs = np.zeros((1, 4), np.float32)
+    sum_four_vectors(np.zeros(1, [("lanes", np.float32, (lane_count,))]), inputs, outputs)
+    assert (outputs[0] == np.sum([first, second, first * second, first - second], axis=1)).all()

@@ -244,6 +244,25 @@ def prefetch_element(_context: Any, array: Any, index: Any) -> Any:
     return types.void(array, types.intp), generate_code
 
 
+@_define_intrinsic
+def sum_each_vector(_context: Any, vectors: Any) -> Any:
+    """Return a lane for each of the tuple `vectors`, with its sum. Both sizes are powers of two."""
+
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        parts = cgutils.unpack_tuple(builder, values[0])
+        while len(parts) > 1:
+            indices = list(range(2 * parts[0].type.count))
+            pairs = zip(parts[::2], parts[1::2], strict=True)
+            parts = [_shuffle_lanes(builder, *pair, indices) for pair in pairs]
+        (sums,) = parts
+        while (size := sums.type.count) > len(vectors):
+            halves = (list(range(first, size, 2)) for first in range(2))
+            sums = builder.fadd(*(_shuffle_lanes(builder, sums, sums, each) for each in halves))
+        return sums
+
+    return _VectorType(vectors.dtype.dtype, len(vectors))(vectors), generate_code
+
+
 def _define_operators() -> None:
     instructions = {"add": "fadd", "sub": "fsub", "mul": "fmul", "truediv": "fdiv"}
     for name, instruction in instructions.items():
