@@ -17,7 +17,7 @@ that is common to one grounded network, and is equal for both halves of a centre
 """
 
 from collections.abc import Sequence
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,6 +26,7 @@ from cellvpp.audit.sweeps import ComplexArray, Flow, Phasors, square_magnitude
 from cellvpp.grid.model import Forest, Grid
 from cellvpp.grid.transposition import split_asymmetry
 from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.batches import Number, compute_sqrt, create_batches, widen_complex
 from cellvpp.numerics.compiler import inline_kernel
 
 NO_IMBALANCE: Final = (np.complex64(0),) * 3
@@ -46,6 +47,10 @@ class SequenceNetwork(NamedTuple):
     cell_current_pu: ComplexArray  # (cells,) referred to the MV side
     cell_source_pu: ComplexArray  # (cells,) E
 
+    def create_batch(self) -> "SequenceNetwork":
+        names = "current_pu", "voltage_pu", "coupled_pu", "cell_current_pu", "cell_source_pu"
+        return self._replace(**{name: _create_zero_batches(getattr(self, name)) for name in names})
+
 
 class Imbalance(NamedTuple):
     negative: SequenceNetwork
@@ -55,13 +60,13 @@ class Imbalance(NamedTuple):
     asymmetry_pu: ComplexArray  # (MV buses, P, P), or empty if every branch is transposed
     positive_pu: ComplexArray  # (MV buses,) what that adds to phase A's positive sequence
 
-    def sum_bus_voltages_pu(self, buses: slice) -> ComplexArray:
-        """Return what the MV sweeps omit from each phase's voltage, of shape (buses, P)."""
-        negative_pu, zero_pu = (
-            network.voltage_pu[buses, None] * network.bus_phasors[buses]
-            for network in (self.negative, self.zero)
+    def create_batch(self) -> "Imbalance":
+        """Return the same networks, with a state for a batch of cases."""
+        return self._replace(
+            negative=self.negative.create_batch(),
+            zero=self.zero.create_batch(),
+            positive_pu=_create_zero_batches(self.positive_pu),
         )
-        return np.asarray(negative_pu + zero_pu)
 
 
 def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
@@ -123,6 +128,12 @@ def create_imbalance(grid: Grid, phasors: Phasors) -> tuple[Imbalance, Forest]:
     is_polyphase = abs(negative_pu) >= 1e-3 * self_pu
     has_zero_sequence, positive_pu = bool(is_grounded.any()), np.zeros(bus_count, np.complex64)
     return Imbalance(negative, zero, is_polyphase, has_zero_sequence, matrices_pu, positive_pu), mv
+
+
+def _create_zero_batches(like: ComplexArray) -> Any:
+    batches = create_batches(like.shape, is_complex=True)
+    batches.view(np.uint8).fill(0)
+    return batches
 
 
 def _square_phasors(
@@ -194,10 +205,10 @@ def _sum_currents(
         fixed_pu *= voltage_pu * (1 / (square_magnitude(voltage_pu) + 1e-12))
         state.current_pu[bus] = state.charging_current_pu[bus] + fixed_pu
     for cell in cells:
-        current = 0j
+        current, first_node = 0j, 3 * (lv.bus_start[cell] - lv_flow.first_bus)
         for phase in range(3):
             rotation = state.cell_phasors[cell, phase].conjugate()
-            current += rotation * lv_flow.current_pu[3 * lv.bus_start[cell] + phase]
+            current += rotation * lv_flow.current_pu[first_node + phase]
         current *= _get_direction(mv_flow, start + mv.connection_bus[cell])
         state.cell_current_pu[cell] = current * (lv.voltage_ratio[cell] / 3)
         state.current_pu[start + mv.connection_bus[cell]] += state.cell_current_pu[cell]
@@ -226,10 +237,10 @@ def _sum_voltages(mv: Forest, feeder: int, mv_flow: Flow, state: SequenceNetwork
 
 
 @inline_kernel
-def _get_direction(mv_flow: Flow, bus: int) -> complex:
+def _get_direction(mv_flow: Flow, bus: int) -> Number:
     """Return the unit phasor of an MV bus, from which the angles in its cells are counted."""
     voltage_pu = mv_flow.voltage_pu[3 * bus]
-    return complex(voltage_pu * (1 / np.sqrt(square_magnitude(voltage_pu) + 1e-12)))
+    return widen_complex(voltage_pu * (1 / compute_sqrt(square_magnitude(voltage_pu) + 1e-12)))
 
 
 @inline_kernel
@@ -247,6 +258,16 @@ def get_cell_sources_pu(imbalance: Imbalance, phasors: Phasors, cell: int) -> Ph
 
 
 @inline_kernel
+def get_omitted_voltage_pu(imbalance: Imbalance, bus: int, phase: int) -> Number:
+    """Return what the MV sweeps omit from a conductor's voltage."""
+    negative, zero = imbalance.negative, imbalance.zero
+    return (
+        negative.voltage_pu[bus] * negative.bus_phasors[bus, phase]
+        + zero.voltage_pu[bus] * zero.bus_phasors[bus, phase]
+    )
+
+
+@inline_kernel
 def add_imbalance_currents(mv: Forest, feeder: int, imbalance: Imbalance, mv_flow: Flow) -> None:
     for bus in range(mv.bus_start[feeder], mv.bus_start[feeder + 1]):
         for phase in range(3 * imbalance.is_polyphase[bus]):
@@ -254,10 +275,10 @@ def add_imbalance_currents(mv: Forest, feeder: int, imbalance: Imbalance, mv_flo
 
 
 @inline_kernel
-def _get_current_pu(imbalance: Imbalance, bus: int, phase: int) -> complex:
+def _get_current_pu(imbalance: Imbalance, bus: int, phase: int) -> Number:
     """Return the part of a conductor's current that the MV sweeps omit."""
     negative, zero = imbalance.negative, imbalance.zero
-    return complex(
+    return widen_complex(
         negative.bus_phasors[bus, phase] * negative.current_pu[bus]
         + zero.bus_phasors[bus, phase] * zero.current_pu[bus]
     )

@@ -4,8 +4,6 @@ A cell's complex power, losses included, divides equally among its MV phases. It
 the mean magnitude of those phases, plus the imbalance that the rest of the feeder causes.
 """
 
-import cmath
-import math
 from itertools import pairwise
 from typing import Final, NamedTuple
 
@@ -17,15 +15,17 @@ from cellvpp.audit.imbalance import (
     add_imbalance_currents,
     create_imbalance,
     get_cell_sources_pu,
+    get_omitted_voltage_pu,
     solve_imbalance,
 )
 from cellvpp.audit.sweeps import (
     ComplexArray,
     Flow,
     Phasors,
+    average_over_phases,
     create_flow,
-    get_only_phase,
     get_phase_share,
+    list_phasors,
     square_magnitude,
     sum_bus_power,
     sweep_backward,
@@ -37,15 +37,17 @@ from cellvpp.grid.model import (
     Grid,
 )
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
-from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
+from cellvpp.numerics.batches import Number, compute_sqrt, is_below, widen_real
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
 
 MINIMUM: Final = 0
 MAXIMUM: Final = 1
 
-_MAX_SWEEP_COUNT: Final = 50
+MAX_SWEEP_COUNT: Final = 50
 _DIVERGED_PU: Final = 10.0  # sweeps stop above this voltage, long before they overflow
 _BUSES_PER_SLICE: Final = 32_000
+CHANGE_PU: Final = 1e-3
 
 
 class Injections(NamedTuple):
@@ -79,16 +81,14 @@ class PowerFlow:
     Sweeps stop when no voltage moves by `change_pu`. The error left is about a tenth of that.
     """
 
-    def __init__(self, grid: Grid, change_pu: float = 1e-3) -> None:
+    def __init__(self, grid: Grid, change_pu: float = CHANGE_PU) -> None:
         self._grid, self._change_pu = grid, change_pu
         phase_count = grid.lv.resistance_pu.shape[1]
-        self._phasors = tuple(
-            np.complex64(cmath.rect(1, -math.tau * phase / 3)) for phase in range(phase_count)
-        )
-        self._mv_voltage_pu = np.full((len(grid.mv.parent), phase_count), self._phasors).ravel()
-        self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self._phasors).ravel()
-        self._imbalance, mv = create_imbalance(grid, self._phasors)
-        self.tapped = TappedGrid(grid._replace(mv=mv), self._imbalance, self._mv_voltage_pu)
+        self.phasors = list_phasors(phase_count)
+        self._mv_voltage_pu = np.full((len(grid.mv.parent), phase_count), self.phasors).ravel()
+        self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self.phasors).ravel()
+        self.imbalance, mv = create_imbalance(grid, self.phasors)
+        self.tapped = TappedGrid(grid._replace(mv=mv), self.imbalance, self._mv_voltage_pu)
         self._diverged_feeders: set[int] = set()
 
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
@@ -121,7 +121,7 @@ class PowerFlow:
 
     def _sweep_with_controls(self, injections: Injections, feeders: range) -> Solution:
         load_share, generation_share = injections.fixed_shares
-        for _ in range(_MAX_SWEEP_COUNT):
+        for _ in range(MAX_SWEEP_COUNT):
             solution = self._sweep_feeders(injections, feeders, max_sweep_count=1)
             has_moved = self.tapped.try_approach_target(generation_share - load_share, feeders)
             if not (has_moved or solution.has_diverged.any()):
@@ -131,7 +131,7 @@ class PowerFlow:
         return solution
 
     def _sweep_feeders(
-        self, injections: Injections, feeders: range, max_sweep_count: int = _MAX_SWEEP_COUNT
+        self, injections: Injections, feeders: range, max_sweep_count: int = MAX_SWEEP_COUNT
     ) -> Solution:
         grid, shares = self._grid, injections.fixed_shares
         cell_power = np.empty((2, grid.cell_count), np.float32)
@@ -142,7 +142,7 @@ class PowerFlow:
             np.zeros(grid.feeder_count, np.bool_),
             np.zeros(grid.cell_count, np.bool_),
             self.tapped.gain,
-            self._imbalance,
+            self.imbalance,
         )
         terminal_va = injections.terminal_va
         if terminal_va is None:
@@ -151,7 +151,7 @@ class PowerFlow:
         _solve_feeders(
             self.tapped.mv,
             self.tapped.lv,
-            self._phasors,
+            self.phasors,
             injections.source_pu,
             terminal_va,
             span,
@@ -167,29 +167,26 @@ class PowerFlow:
         """Return the mean over its phases for each home of `feeders`, or of the grid."""
         grid, feeders = self._grid, feeders or range(self._grid.feeder_count)
         start, stop = grid.mv.connection_start[[feeders.start, feeders.stop]].tolist()
-        return _measure_voltages_pu(grid.lv, self._phasors, (start, stop), self._lv_voltage_pu)
+        return _measure_voltages_pu(grid.lv, self.phasors, (start, stop), self._lv_voltage_pu)
 
     def measure_home_voltages_mpu(self) -> Int32Array:
         return _convert_to_mpu(self.measure_home_voltages_pu())
 
     def _reset_voltages(self, feeder: int) -> None:
-        mv, lv, phase_count = self._grid.mv, self._grid.lv, len(self._phasors)
+        mv, lv, phase_count = self._grid.mv, self._grid.lv, len(self.phasors)
         mv_buses = slice(*mv.bus_start[feeder : feeder + 2])
         lv_buses = slice(*lv.bus_start[mv.connection_start[feeder : feeder + 2]])
-        self._mv_voltage_pu.reshape(-1, phase_count)[mv_buses] = self._phasors
-        self._lv_voltage_pu.reshape(-1, phase_count)[lv_buses] = self._phasors
+        self._mv_voltage_pu.reshape(-1, phase_count)[mv_buses] = self.phasors
+        self._lv_voltage_pu.reshape(-1, phase_count)[lv_buses] = self.phasors
         self._diverged_feeders.remove(feeder)
 
 
 def compute_mv_voltages_pu(grid: Grid, solution: Solution, feeders: range) -> Float32Array:
     """Return magnitudes of shape (buses, P) for the MV buses of `feeders`, on their own base."""
-    bus_count = len(grid.mv.parent)
-    buses = slice(*grid.mv.bus_start[[feeders.start, feeders.stop]])
-    voltage_pu = solution.mv.voltage_pu.reshape(bus_count, -1)[buses]
-    gain = np.broadcast_to(solution.mv_gain, bus_count)[buses, None]
-    with np.errstate(all="ignore"):  # the voltages of a feeder that diverged can overflow
-        imbalance_pu = solution.imbalance.sum_bus_voltages_pu(buses)
-        return np.asarray(gain * abs(voltage_pu + imbalance_pu), np.float32)
+    start, stop = grid.mv.bus_start[[feeders.start, feeders.stop]].tolist()
+    voltage_pu = np.empty((stop - start, grid.mv.resistance_pu.shape[1]), np.float32)
+    _measure_mv_voltages(solution, start, voltage_pu)
+    return voltage_pu
 
 
 def split_into_slices(grid: Grid, bus_count: int | None = None) -> list[range]:
@@ -200,14 +197,90 @@ def split_into_slices(grid: Grid, bus_count: int | None = None) -> list[range]:
 
 
 @inline_kernel
-def _measure_voltage_pu(
-    voltage_pu: ComplexArray, bus: int, phase_mask: int, phase_count: int
-) -> float:
-    mean_pu = np.float32(0)
+def measure_mv_voltage_pu(solution: Solution, bus: int, phase: int, phase_count: int) -> Number:
+    """Return the magnitude of a conductor's voltage, on its own base."""
+    voltage_pu = solution.mv.voltage_pu[bus * phase_count + phase]
+    voltage_pu += get_omitted_voltage_pu(solution.imbalance, bus, phase)
+    return get_mv_gain(solution, bus) * compute_sqrt(square_magnitude(voltage_pu))
+
+
+@inline_kernel
+def get_mv_gain(solution: Solution, bus: int) -> np.float32:
+    return np.float32(solution.mv_gain[min(bus, len(solution.mv_gain) - 1)])
+
+
+@noalias_kernel
+def _measure_mv_voltages(solution: Solution, first_bus: int, voltage_pu: Float32Array) -> None:
+    bus_count, phase_count = voltage_pu.shape
+    for index in range(bus_count):
+        for phase in range(phase_count):
+            bus = first_bus + index
+            voltage_pu[index, phase] = measure_mv_voltage_pu(solution, bus, phase, phase_count)
+
+
+@inline_kernel
+def _measure_terminal_pu(
+    mv: Forest, phasors: Phasors, feeder: int, cell: int, flow: Flow
+) -> Number:
+    """Return the mean magnitude of a cell's MV phases."""
+    mean_pu, phase_count = np.float32(0), len(phasors)
+    first_node = (mv.bus_start[feeder] + mv.connection_bus[cell]) * phase_count
     for phase in range(phase_count):
-        magnitude_pu = np.sqrt(square_magnitude(voltage_pu[np.uint32(bus * phase_count + phase)]))
-        mean_pu += get_phase_share(phase_mask, phase, phase_count) * magnitude_pu
-    return float(mean_pu)
+        magnitude_pu = compute_sqrt(
+            square_magnitude(flow.voltage_pu[np.uint32(first_node + phase)])
+        )
+        mean_pu += get_phase_share(mv.connection_phases[cell], phase, phase_count) * magnitude_pu
+    return widen_real(mean_pu)
+
+
+@inline_kernel
+def sweep_cell_backward(
+    forests: tuple[Forest, Forest],
+    phasors: Phasors,
+    feeder: int,
+    cell: int,
+    terminal_va: Number,
+    solution: Solution,
+) -> None:
+    """Compute a cell's currents from `solution.lv.power_va`, and its export at the MV bus."""
+    mv, lv = forests
+    export = sweep_backward(lv, phasors, cell, solution.lv)
+    export *= _measure_terminal_pu(mv, phasors, feeder, cell, solution.mv)
+    solution.mv.active_w[cell] = export.real + terminal_va.real
+    solution.mv.reactive_var[cell] = export.imag + terminal_va.imag
+
+
+@inner_kernel
+def sweep_mv(
+    forests: tuple[Forest, Forest],
+    phasors: Phasors,
+    feeder: int,
+    source_pu: np.float32,
+    solution: Solution,
+) -> None:
+    """Update a feeder's MV currents and voltages from the exports of its cells."""
+    mv, lv = forests
+    sum_bus_power(mv, phasors, feeder, solution.mv)
+    sweep_backward(mv, phasors, feeder, solution.mv)
+    sweep_forward(mv, phasors, feeder, source_pu, NO_IMBALANCE, solution.mv)
+    if len(phasors) > 1:
+        solve_imbalance(mv, lv, phasors, feeder, (solution.mv, solution.lv), solution.imbalance)
+
+
+@inline_kernel
+def sweep_cell_forward(
+    forests: tuple[Forest, Forest], phasors: Phasors, feeder: int, cell: int, solution: Solution
+) -> tuple[Number, bool]:
+    """Update a cell's voltages. Return their largest change, and whether they are bounded."""
+    mv, lv = forests
+    terminal_pu = _measure_terminal_pu(mv, phasors, feeder, cell, solution.mv)
+    imbalance_pu = get_cell_sources_pu(solution.imbalance, phasors, cell)
+    change, lowest, highest = sweep_forward(
+        lv, phasors, cell, terminal_pu, imbalance_pu, solution.lv
+    )
+    solution.extremes_pu[MINIMUM, cell] = lowest
+    solution.extremes_pu[MAXIMUM, cell] = highest
+    return change, is_below(terminal_pu, _DIVERGED_PU) and is_below(highest, _DIVERGED_PU)
 
 
 @noalias_kernel
@@ -228,32 +301,13 @@ def _solve_feeders(
             sum_bus_power(lv, phasors, cell, solution.lv)
         for _ in range(max_sweep_count):
             for cell in cells:
-                bus = mv.bus_start[feeder] + mv.connection_bus[cell]
-                export = sweep_backward(lv, phasors, cell, solution.lv) * _measure_voltage_pu(
-                    solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
-                )
-                solution.mv.active_w[cell] = export.real + terminal_va[cell].real
-                solution.mv.reactive_var[cell] = export.imag + terminal_va[cell].imag
-            sum_bus_power(mv, phasors, feeder, solution.mv)
-            sweep_backward(mv, phasors, feeder, solution.mv)
-            sweep_forward(mv, phasors, feeder, source_pu[feeder], NO_IMBALANCE, solution.mv)
-            if len(phasors) > 1:
-                flows = solution.mv, solution.lv
-                solve_imbalance(mv, lv, phasors, feeder, flows, solution.imbalance)
+                sweep_cell_backward((mv, lv), phasors, feeder, cell, terminal_va[cell], solution)
+            sweep_mv((mv, lv), phasors, feeder, source_pu[feeder], solution)
             is_converged = is_bounded = True
             for cell in cells:
-                bus = mv.bus_start[feeder] + mv.connection_bus[cell]
-                terminal_pu = _measure_voltage_pu(
-                    solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
-                )
-                imbalance_pu = get_cell_sources_pu(solution.imbalance, phasors, cell)
-                change, lowest, highest = sweep_forward(
-                    lv, phasors, cell, terminal_pu, imbalance_pu, solution.lv
-                )
-                solution.extremes_pu[MINIMUM, cell] = lowest
-                solution.extremes_pu[MAXIMUM, cell] = highest
+                change, is_finite = sweep_cell_forward((mv, lv), phasors, feeder, cell, solution)
                 is_converged &= change < change_pu
-                is_bounded &= terminal_pu < _DIVERGED_PU and highest < _DIVERGED_PU  # not if NaN
+                is_bounded &= is_finite
             solution.has_diverged[feeder] = not (is_converged and is_bounded)
             if is_converged or not is_bounded:
                 break
@@ -269,20 +323,12 @@ def _measure_voltages_pu(
     voltage_pu = voltage_pu[lv.bus_start[start] * phase_count : lv.bus_start[stop] * phase_count]
     magnitude_pu = np.empty(len(voltage_pu), np.float32)
     for index in range(len(voltage_pu)):
-        magnitude_pu[index] = np.sqrt(square_magnitude(voltage_pu[index]))
+        magnitude_pu[index] = compute_sqrt(square_magnitude(voltage_pu[index]))
     mean_pu = np.empty(len(lv.connection_bus), np.float32)
     for cell in range(start, stop):
-        first_bus = lv.bus_start[cell] - lv.bus_start[start]
+        cell_pu = magnitude_pu[(lv.bus_start[cell] - lv.bus_start[start]) * phase_count :]
         for home in get_span(lv.connection_start, cell):
-            first_node = (first_bus + lv.connection_bus[home]) * phase_count
-            only_phase = get_only_phase(lv.connection_phases[home], phase_count)
-            if only_phase >= 0:
-                mean_pu[home] = magnitude_pu[np.uint32(first_node + only_phase)]
-                continue
-            mean_pu[home] = 0
-            for phase in range(phase_count):
-                share = get_phase_share(lv.connection_phases[home], phase, phase_count)
-                mean_pu[home] += share * magnitude_pu[np.uint32(first_node + phase)]
+            mean_pu[home] = average_over_phases(lv, phasors, home, cell_pu)
     return mean_pu[lv.connection_start[start] : lv.connection_start[stop]]
 
 

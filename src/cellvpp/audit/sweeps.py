@@ -3,9 +3,13 @@
 I = conj(S / V)                         at each bus, with constant power
 J[bus] = I[bus] + sum(J[children])      backward
 V[bus] = V[parent] + Z[bus] J[bus]      forward
+
+The arrays of a `Flow` hold either complex64 values or batches of them.
 """
 
+import cmath
 import math
+from functools import cache
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -19,6 +23,7 @@ from cellvpp.grid.model import (
     Forest,
 )
 from cellvpp.numerics.arrays import Float32Array
+from cellvpp.numerics.batches import Number, compute_sqrt, create_complex, widen_complex
 from cellvpp.numerics.compiler import inline_kernel
 from cellvpp.numerics.vectorisation import get_span
 
@@ -44,6 +49,12 @@ class Flow(NamedTuple):
     power_va: ComplexArray  # injected by the connections and the fixed power
     voltage_pu: ComplexArray
     current_pu: ComplexArray  # towards the source, on a base of 1 W
+    first_bus: int = 0  # of the forest, at which the per-bus arrays start
+
+
+@cache
+def list_phasors(phase_count: int) -> Phasors:
+    return tuple(np.complex64(cmath.rect(1, -math.tau * phase / 3)) for phase in range(phase_count))
 
 
 def create_flow(
@@ -77,57 +88,87 @@ def get_only_phase(phase_mask: int, phase_count: int) -> int:
 
 
 @inline_kernel
-def _compute_current(power_va: np.complex64, voltage_pu: np.complex64) -> np.complex64:
+def _compute_current(power_va: np.complex64, voltage_pu: np.complex64) -> Number:
     squared = max(square_magnitude(voltage_pu), np.float32(CONSTANT_POWER_MIN_PU**2))
     scale = np.float32(1) / squared
-    return np.complex64(complex(power_va.real * scale, -power_va.imag * scale)) * voltage_pu
+    return create_complex(power_va.real * scale, -power_va.imag * scale) * voltage_pu
 
 
 @inline_kernel
-def _add_fixed_power(fixed_power: Float32Array, start: int, stop: int, flow: Flow) -> None:
+def get_nodes(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> slice:
+    """Return the tree's part of the per-bus arrays of `flow`."""
+    start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
+    return slice((start - flow.first_bus) * len(phasors), (stop - flow.first_bus) * len(phasors))
+
+
+@inline_kernel
+def add_fixed_power(forest: Forest, tree: int, flow: Flow) -> None:
     load, generation = flow.fixed_shares
-    phase_count = fixed_power.shape[2]
-    for bus in range(start, stop):
+    phase_count = forest.fixed_power.shape[2] if forest.fixed_power.size else 0
+    for bus in range(forest.bus_start[tree], forest.bus_start[tree + 1] * (phase_count > 0)):
         for phase in range(phase_count):
-            power = fixed_power[:, bus, phase]
+            power = forest.fixed_power[:, bus, phase]
             active_w = generation * power[FIXED_GENERATION_W] - load * power[FIXED_LOAD_W]
             reactive_var = generation * power[FIXED_GENERATION_VAR] - load * power[FIXED_LOAD_VAR]
-            flow.power_va[bus * phase_count + phase] += complex(active_w, reactive_var)
+            node = (bus - flow.first_bus) * phase_count + phase
+            flow.power_va[node] += complex(active_w, reactive_var)
+
+
+@inline_kernel
+def add_connection_power(
+    forest: Forest, phasors: Phasors, connection: int, injected_va: Number, power_va: ComplexArray
+) -> None:
+    """`power_va` starts at the first bus of the connection's tree."""
+    phase_count, phase_mask = len(phasors), forest.connection_phases[connection]
+    first_node = forest.connection_bus[connection] * phase_count
+    only_phase = get_only_phase(phase_mask, phase_count)
+    if only_phase >= 0:
+        power_va[np.uint32(first_node + only_phase)] += injected_va
+        return
+    for phase in range(phase_count):
+        share = get_phase_share(phase_mask, phase, phase_count)
+        part_va = create_complex(injected_va.real * share, injected_va.imag * share)
+        power_va[np.uint32(first_node + phase)] += part_va
+
+
+@inline_kernel
+def average_over_phases(
+    forest: Forest, phasors: Phasors, connection: int, values: Float32Array
+) -> Number:
+    """Return the mean of `values`, which start at the tree's first bus, at a connection."""
+    phase_count, phase_mask = len(phasors), forest.connection_phases[connection]
+    first_node = forest.connection_bus[connection] * phase_count
+    only_phase = get_only_phase(phase_mask, phase_count)
+    if only_phase >= 0:
+        return values[np.uint32(first_node + only_phase)]
+    mean = np.float32(0)
+    for phase in range(phase_count):
+        share = get_phase_share(phase_mask, phase, phase_count)
+        mean += share * values[np.uint32(first_node + phase)]
+    return mean
 
 
 @inline_kernel
 def sum_bus_power(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> None:
     """Set the tree's part of `flow.power_va`."""
-    phase_count = len(phasors)
-    start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
-    power_va = flow.power_va[start * phase_count : stop * phase_count]
+    power_va = flow.power_va[get_nodes(forest, phasors, tree, flow)]
     for index in range(len(power_va)):
         power_va[index] = 0
     for connection in get_span(forest.connection_start, tree):
-        active_w, reactive_var = flow.active_w[connection], flow.reactive_var[connection]
-        first_node = forest.connection_bus[connection] * phase_count
-        only_phase = get_only_phase(forest.connection_phases[connection], phase_count)
-        if only_phase >= 0:
-            node = np.uint32(first_node + only_phase)
-            power_va[node] += np.complex64(complex(active_w, reactive_var))
-            continue
-        for phase in range(phase_count):
-            node = np.uint32(first_node + phase)
-            share = get_phase_share(forest.connection_phases[connection], phase, phase_count)
-            power_va[node] += np.complex64(complex(active_w * share, reactive_var * share))
-    if forest.fixed_power.size:
-        _add_fixed_power(forest.fixed_power, start, stop, flow)
+        injected_va = create_complex(flow.active_w[connection], flow.reactive_var[connection])
+        add_connection_power(forest, phasors, connection, injected_va, power_va)
+    add_fixed_power(forest, tree, flow)
 
 
 @inline_kernel
-def sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> complex:
+def sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> Number:
     """Compute the tree's currents. Return its complex export per unit of source voltage."""
     phase_count = len(phasors)
     start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
     parents = forest.parent[start:stop]
-    power_va = flow.power_va[start * phase_count : stop * phase_count]
-    voltage_pu = flow.voltage_pu[start * phase_count : stop * phase_count]
-    current_pu = flow.current_pu[start * phase_count : stop * phase_count]
+    nodes = get_nodes(forest, phasors, tree, flow)
+    power_va = flow.power_va[nodes]
+    voltage_pu, current_pu = flow.voltage_pu[nodes], flow.current_pu[nodes]
     for node in range(len(current_pu)):
         current_pu[node] = _compute_current(power_va[node], voltage_pu[node])
     export = 0j
@@ -139,7 +180,7 @@ def sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> c
                 export += phasors[phase] * current.conjugate()
             else:
                 current_pu[np.uint32(parents[bus] * phase_count + phase)] += current
-    return complex(export * forest.voltage_ratio[tree])
+    return widen_complex(export * forest.voltage_ratio[tree])
 
 
 @inline_kernel
@@ -154,9 +195,9 @@ def sweep_forward(
     start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
     parents = forest.parent[start:stop]
     resistance_pu, reactance_pu = forest.resistance_pu[start:stop], forest.reactance_pu[start:stop]
-    voltage_pu = flow.voltage_pu[start * phase_count : stop * phase_count]
-    current_pu = flow.current_pu[start * phase_count : stop * phase_count]
-    no_load_pu = np.complex64(source_pu * forest.voltage_ratio[tree])
+    nodes = get_nodes(forest, phasors, tree, flow)
+    voltage_pu, current_pu = flow.voltage_pu[nodes], flow.current_pu[nodes]
+    no_load_pu = create_complex(source_pu * forest.voltage_ratio[tree], 0.0)
     change, lowest, highest = np.float32(0), np.float32(np.inf), np.float32(0)
     for bus in range(len(parents)):
         for phase in range(phase_count):
@@ -168,11 +209,11 @@ def sweep_forward(
                 voltage = voltage_pu[np.uint32(parents[bus] * phase_count + phase)]
             for other in range(phase_count):
                 index = (bus, phase, other)
-                impedance = np.complex64(complex(resistance_pu[index], reactance_pu[index]))
+                impedance = create_complex(resistance_pu[index], reactance_pu[index])
                 voltage += impedance * current_pu[bus * phase_count + other]
             node = np.uint32(bus * phase_count + phase)
             change = max(change, square_magnitude(voltage - voltage_pu[node]))
             lowest = min(lowest, square_magnitude(voltage))
             highest = max(highest, square_magnitude(voltage))
             voltage_pu[node] = voltage
-    return math.sqrt(change), math.sqrt(lowest), math.sqrt(highest)
+    return compute_sqrt(change), compute_sqrt(lowest), compute_sqrt(highest)

@@ -6,7 +6,7 @@ the lower end. With three phases, power on one phase can move another the opposi
 combination of ends by phase is a corner.
 """
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -22,25 +22,28 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.batches import Number, compute_sqrt, round_down, select_if_greater
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
 
 # A corner is the sum of the bits of the homes at the upper end. The phases have the bits 1, 2, 4.
 SINGLE_PHASE_BITS: Final = 7
 POLYPHASE_BIT: Final = 8
 ALL_BITS: Final = SINGLE_PHASE_BITS | POLYPHASE_BIT
 
+_NO_INTEGERS, _NO_FLOATS = np.zeros(0, np.int32), np.zeros(0, np.float32)
+
 
 class Box(NamedTuple):
-    """Arrays have shape (homes,)."""
+    """Arrays have shape (homes,). The last three are empty if no home has that function."""
 
     home_bit: UInt8Array
     export_limit_w: Int32Array
     import_limit_w: Int32Array
     minimum_w: Int32Array  # of the devices
     maximum_w: Int32Array
-    absorbed_var_per_kw: Int32Array | None = None  # of net export inside the limit
-    curve_var: Float32Array | None = None  # exported by volt-var response
-    curve_va: Float32Array | None = None  # the rating of the running inverters with a curve
+    absorbed_var_per_kw: Int32Array = _NO_INTEGERS  # of net export inside the limit
+    curve_var: Float32Array = _NO_FLOATS  # exported by volt-var response
+    curve_va: Float32Array = _NO_FLOATS  # the rating of the running inverters with a curve
 
     @classmethod
     def from_ratings(cls, grid: Grid, limits_w: Int32Array) -> "Box":
@@ -54,36 +57,27 @@ class Box(NamedTuple):
         )
 
     def select_homes(self, homes: slice) -> "Box":
-        return Box._make(None if array is None else array[homes] for array in self)
+        return Box._make(array[homes] for array in self)
 
-    def add_responses(self, fractions: Float32Array) -> "Box":
-        """Export `fractions` of `curve_va` as var, which has priority within that rating.
-
-        A home whose limit is `DE_ENERGISED_W` exports none.
-        """
-        if (rating_va := self.curve_va) is None:
-            return self
-        rating_va = rating_va * (self.export_limit_w > DE_ENERGISED_W)
-        ceiling_w = np.where(rating_va > 0, rating_va * np.sqrt(1 - fractions**2), np.inf)
-        maximum_w = np.minimum(self.maximum_w, ceiling_w).astype(np.int32)
-        return self._replace(curve_var=fractions * rating_va, maximum_w=maximum_w)
+    def replace_arrays(self, **arrays: Any) -> "Box":
+        """Like `_replace`, but ignore each value that is None."""
+        return self._replace(**{name: each for name, each in arrays.items() if each is not None})
 
     def list_corners(self) -> list[int]:
         """Return all-import, then the mixed corners, then all-export."""
         present_bits = int(np.bitwise_or.reduce(self.home_bit))
         return sorted({corner & present_bits for corner in range(ALL_BITS + 1)})
 
-    def build_corner(self, corner: int, conditions: Conditions) -> Injections:
-        load_alone = conditions.load_alone
-        active_w = _compute_device_power_w(corner, conditions.load_w, *self[:5])
-        active_w += load_alone.active_w
-        reactive_var = load_alone.reactive_var
-        if self.absorbed_var_per_kw is not None:
-            var_per_w = np.multiply(self.absorbed_var_per_kw, 1e-3, dtype=np.float32)
-            obedient_w = np.minimum(active_w, self.export_limit_w, dtype=np.float32)
-            reactive_var = reactive_var - var_per_w * obedient_w.clip(min=0)
-        if self.curve_var is not None:
-            reactive_var = reactive_var + self.curve_var
+    def build_corner(
+        self, corner: int, conditions: Conditions, fractions: Float32Array = _NO_FLOATS
+    ) -> Injections:
+        """With `fractions`, the inverters export those of `curve_va` as var."""
+        load_alone, box = conditions.load_alone, self
+        if not len(fractions):
+            box = self._replace(curve_va=_NO_FLOATS)
+        loads = conditions.load_w, load_alone.active_w, load_alone.reactive_var
+        active_w, reactive_var = np.empty((2, len(self.home_bit)), np.float32)
+        _compute_corner(box, corner, loads, fractions, (active_w, reactive_var))
         return load_alone._replace(active_w=active_w, reactive_var=reactive_var)
 
 
@@ -106,20 +100,43 @@ def _assign_home_bits(grid: Grid) -> UInt8Array:
     return np.where(masks & (masks - 1), np.uint8(POLYPHASE_BIT), masks)
 
 
-@kernel
-def _compute_device_power_w(
+@inline_kernel
+def compute_injection(
+    box: Box, home: int, is_upper: Number, load: tuple[Number, Number, Number], fraction: Number
+) -> tuple[Number, Number]:
+    """Return a home's net active and reactive export. `is_upper` is 1 or 0.
+
+    `load` has the load, and the active and reactive export of load alone. The var of a curve has
+    priority within `curve_va`, and a home whose limit is `DE_ENERGISED_W` exports none.
+    """
+    zero, (load_w, active_w, reactive_var) = np.float32(0), load
+    export_limit_w = np.float32(box.export_limit_w[home])
+    upper_w = min(max(export_limit_w + load_w, zero), np.float32(box.maximum_w[home]))
+    curve_var = box.curve_var[home] if len(box.curve_var) else zero
+    if len(box.curve_va):
+        rating_va = box.curve_va[home] if box.export_limit_w[home] > DE_ENERGISED_W else zero
+        ceiling_w = round_down(rating_va * compute_sqrt(np.float32(1) - fraction * fraction))
+        if rating_va > 0:
+            upper_w = min(upper_w, ceiling_w)
+        curve_var = fraction * rating_va
+    lower_w = max(-np.float32(box.import_limit_w[home]), np.float32(box.minimum_w[home]))
+    active_w += select_if_greater(is_upper, zero, upper_w, lower_w)
+    if len(box.absorbed_var_per_kw):
+        var_per_w = np.float32(box.absorbed_var_per_kw[home]) * np.float32(1e-3)
+        reactive_var -= var_per_w * max(min(active_w, export_limit_w), zero)
+    return active_w, reactive_var + curve_var
+
+
+@noalias_kernel
+def _compute_corner(
+    box: Box,
     corner: int,
-    load_w: Float32Array,
-    home_bit: UInt8Array,
-    export_limit_w: Int32Array,
-    import_limit_w: Int32Array,
-    minimum_w: Int32Array,
-    maximum_w: Int32Array,
-) -> Float32Array:
-    power_w = np.empty_like(load_w)
-    for home in range(len(load_w)):
-        upper_w = max(np.float32(export_limit_w[home]) + load_w[home], np.float32(0))
-        upper_w = min(upper_w, np.float32(maximum_w[home]))
-        lower_w = max(-np.float32(import_limit_w[home]), np.float32(minimum_w[home]))
-        power_w[home] = upper_w if home_bit[home] & corner else lower_w
-    return power_w
+    loads: tuple[Float32Array, Float32Array, Float32Array],
+    fractions: Float32Array,
+    exports: tuple[Float32Array, Float32Array],
+) -> None:
+    for home in range(len(box.home_bit)):
+        is_upper = np.float32(box.home_bit[home] & corner != 0)
+        load = loads[0][home], loads[1][home], loads[2][home]
+        fraction = fractions[home] if len(fractions) else np.float32(0)
+        exports[0][home], exports[1][home] = compute_injection(box, home, is_upper, load, fraction)

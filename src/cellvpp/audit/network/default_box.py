@@ -11,6 +11,7 @@ in each case.
 """
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import pairwise, product
 from typing import Final
 
@@ -18,15 +19,17 @@ import numpy as np
 
 from cellvpp.audit.network.box import ALL_BITS, Box
 from cellvpp.audit.network.conditions import Conditions
+from cellvpp.audit.network.corner_screen import Cases, CornerScreen
 from cellvpp.audit.network.curves import settle_curves
 from cellvpp.audit.network.feeder import FEEDER_RATING, UPPER_VOLTAGE, Failure, Feeder
+from cellvpp.audit.network.screen import ScreenLimits
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Grid
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 
-_UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's bound
+_UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's bound; the last is 1
 
 
 def check_default_box(
@@ -42,8 +45,12 @@ def check_default_box(
         box = box._replace(curve_va=np.asarray(box.maximum_w * has_curve, np.float32))
     context = f"in the worst case of the {box_name}"
     limit_values = np.where(feeder.is_voltage, feeder.get_voltage_limits_pu(limits.normal), 1)
-    for corner, conditions, is_checked in iterate_planning_cases(feeder, limits, box):
+    cases = list(iterate_planning_cases(feeder, limits, box))
+    is_suspect = _screen_cases(feeder, limits, box, cases)
+    for index, (corner, conditions, is_checked) in enumerate(cases):
         yield None
+        if not is_suspect[index]:
+            continue
         case = feeder.measure_constraints(_settle_corner(feeder, box, corner, conditions))
         if (case.values <= limit_values).all():
             continue
@@ -55,12 +62,31 @@ def check_default_box(
                 yield failure
 
 
+def _screen_cases(
+    feeder: Feeder, limits: NetworkLimits, box: Box, cases: list[tuple[int, Conditions, BoolArray]]
+) -> BoolArray:
+    """Mark the cases of `iterate_planning_cases` that may be beyond a limit."""
+    screen = CornerScreen(feeder.grid, ScreenLimits.from_grid(feeder.grid, limits))
+    is_suspect, stop = np.empty(len(cases), np.bool_), -len(_UNIFORM_LOAD_FRACTIONS)
+    for edge in (MINIMUM, MAXIMUM):
+        corners, conditions, _ = zip(*cases[edge:stop:2], strict=True)
+        relief_va = np.array([each.load_alone.terminal_va for each in conditions])
+        batches = Cases.from_corners(corners, (1, 0), relief_va)
+        # In the first corner, every home has its load.
+        result = screen.screen_feeders(box, batches, conditions[0], range(1))
+        is_suspect[edge:stop:2] = result.is_suspect[0]
+    corners, conditions, _ = zip(*cases[stop:], strict=True)
+    batches = Cases.from_corners(corners, (0, _UNIFORM_LOAD_FRACTIONS))
+    is_suspect[stop:] = screen.screen_feeders(box, batches, conditions[-1], range(1)).is_suspect[0]
+    return is_suspect
+
+
 def _settle_corner(feeder: Feeder, box: Box, corner: int, conditions: Conditions) -> Injections:
     return settle_curves(
         box.curve_va,
-        lambda fractions: box.add_responses(fractions).build_corner(corner, conditions),
+        partial(box.build_corner, corner, conditions),
         feeder.solve_home_voltages_pu,
-        np.zeros(feeder.grid.home_count, np.float32),
+        np.zeros_like(box.curve_va),
     )
 
 

@@ -41,7 +41,7 @@ def compute_relief_pu(
     is_obedient = above_envelope_w <= 0  # a home that ignores its limit does not absorb either
     ratios, curve_var = world.absorbed_var_per_kw, world.curve_var
     box = Box.from_ratings(feeder.grid, np.full((2, len(power_w)), MAX_HOME_POWER_W, np.int32))
-    box = box._replace(
+    box = box.replace_arrays(
         minimum_w=np.minimum(power_w, limited_w),
         maximum_w=np.maximum(power_w, limited_w),
         absorbed_var_per_kw=None if ratios is None else ratios[feeder.homes] * is_obedient,

@@ -21,6 +21,7 @@ from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.audit.network.load_bounds import ExitCounter
 from cellvpp.audit.network.relief import compute_relief_pu, find_relievable
+from cellvpp.audit.network.screen import screen_solution
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import Injections, Solution
 from cellvpp.audit.recorder import Recorder
@@ -81,9 +82,11 @@ class StepChecker:
             voltages.add_extremes(cells, solution.extremes_pu[:, cells])
         self._window.add_voltages(solution.lv.voltage_pu, cells, self._elapsed_s)
         self.diverged_count += int(np.count_nonzero(solution.has_diverged))
-        is_suspect, peak_loading = network.screen_cells(solution, feeders, margin_pu=0.0)
+        suspects, peak_loading = screen_solution(
+            network.grid, network.screen_limits, solution, feeders
+        )
         self.peak_loading = max(self.peak_loading, peak_loading)
-        for feeder in network.list_feeders(cells, is_suspect):
+        for feeder in map(network.get_feeder, suspects):
             step = FeederStep(network, feeder, injections)
             if not step.load_alone.has_diverged:
                 yield from self._check_voltages(step)

@@ -90,7 +90,7 @@ class WorstCaseChecker:
         if network.history.is_empty:
             return
         box = create_live_box(network, self._capture_round(network.history.now_s))
-        box = box._replace(curve_var=network.world.curve_var)
+        box = box.replace_arrays(curve_var=network.world.curve_var)
         power_w = self._powers.actual_w.sum(axis=0, dtype=np.int32)
         actual = box._replace(minimum_w=power_w, maximum_w=power_w)
         is_extreme = np.zeros(network.grid.cell_count, np.bool_)

@@ -1,0 +1,297 @@
+"""Solves a batch of corners at once, with the sweeps of the power flow and the curves settled.
+
+It only clears corners: one that is near a limit, or on a feeder that does not converge, is a
+suspect for the precise check. Each feeder starts from nominal voltages, so nothing is kept by home.
+"""
+
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cellvpp.audit.imbalance import add_imbalance_currents
+from cellvpp.audit.network.box import ALL_BITS, Box, compute_injection
+from cellvpp.audit.network.conditions import Conditions
+from cellvpp.audit.network.curves import (
+    FRACTION_TOLERANCE,
+    MAX_ITERATION_COUNT,
+    adapt_gain,
+    compute_fraction,
+)
+from cellvpp.audit.network.screen import ScreenLimits, measure_feeder
+from cellvpp.audit.power_flow import (
+    CHANGE_PU,
+    MAXIMUM,
+    MINIMUM,
+    PowerFlow,
+    Solution,
+    sweep_cell_backward,
+    sweep_cell_forward,
+    sweep_mv,
+)
+from cellvpp.audit.sweeps import (
+    ComplexArray,
+    Flow,
+    Phasors,
+    add_connection_power,
+    add_fixed_power,
+    average_over_phases,
+    get_nodes,
+    square_magnitude,
+)
+from cellvpp.grid.model import Forest, Grid
+from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.batches import (
+    BATCH_SIZE,
+    BatchArray,
+    Number,
+    compute_sqrt,
+    create_batches,
+    create_complex,
+    is_below,
+    select_if_greater,
+)
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
+from cellvpp.numerics.vectorisation import get_span
+
+_MARGIN_PU: Final = 3e-4  # covers the error of the screen's power flow
+_INITIAL_GAIN: Final = 0.75
+
+
+class Cases(NamedTuple):
+    """Up to `BATCH_SIZE` cases. The first two arrays are indexed by `Box.home_bit`."""
+
+    is_upper: BatchArray  # 1 or 0
+    load_factor: BatchArray  # of the load, and of the powers of load alone
+    terminal_va: BatchArray  # (cells,) as in `Injections`, or empty
+    case_count: int
+
+    @classmethod
+    def from_corners(
+        cls,
+        corners: Sequence[int],
+        load_factors: tuple[ArrayLike, ArrayLike] = (1, 1),
+        terminal_va: ComplexArray | None = None,
+    ) -> list["Cases"]:
+        """Return batches, whose spare lanes repeat their cases.
+
+        `load_factors` are for the homes at the lower and the upper end, each a scalar or one value
+        for each corner. `terminal_va` has shape (corners, cells).
+        """
+        is_upper = np.arange(ALL_BITS + 1)[:, None] & np.array(corners) > 0
+        factors = np.where(is_upper, load_factors[1], load_factors[0])
+        if terminal_va is None:
+            terminal_va = np.zeros((len(corners), 0), np.complex64)
+        batches = []
+        for start in range(0, len(corners), BATCH_SIZE):
+            indices = np.arange(len(corners))[start : start + BATCH_SIZE]
+            lanes, by_bit = np.resize(indices, BATCH_SIZE), create_batches((2, ALL_BITS + 1))
+            by_bit.lanes[:] = is_upper[:, lanes], factors[:, lanes]
+            by_cell = create_batches(terminal_va.shape[1:], is_complex=True)
+            by_cell.lanes[:] = terminal_va[lanes].real.T
+            by_cell.imaginary_lanes[:] = terminal_va[lanes].imag.T
+            batches.append(cls(by_bit[0], by_bit[1], by_cell, len(indices)))
+        return batches
+
+
+class ScreenResult(NamedTuple):
+    is_suspect: BoolArray  # (feeders, cases)
+    extremes_pu: Float32Array  # (2, cells) over all cases; NaN on a feeder that did not converge
+
+
+class _Workspace(NamedTuple):
+    """For one feeder at a time."""
+
+    fractions: BatchArray  # (homes,)
+    magnitude_pu: BatchArray  # (LV nodes,) of one cell
+    is_suspect: BatchArray  # (feeders,) 1 or 0
+
+
+class CornerScreen:
+    def __init__(self, grid: Grid, limits: ScreenLimits) -> None:
+        self._grid, self._limits, self._flow = grid, limits, PowerFlow(grid)
+        phase_count, cell_start = len(self._flow.phasors), grid.mv.connection_start
+        self._node_counts = phase_count * np.diff(grid.lv.bus_start[cell_start])
+        self._home_counts = np.diff(grid.lv.connection_start[cell_start])
+        self._imbalance = self._flow.imbalance.create_batch()
+        self._by_cell = create_batches((4, grid.cell_count))
+        self._mv_nodes = create_batches((3, len(grid.mv.parent) * phase_count), is_complex=True)
+
+    def screen_feeders(
+        self, box: Box, batches: list[Cases], conditions: Conditions, feeders: range
+    ) -> ScreenResult:
+        """`box` and `conditions` cover the whole grid."""
+        flow, load_alone = self._flow, conditions.load_alone
+        cells = slice(*self._grid.mv.connection_start[[feeders.start, feeders.stop]])
+        extremes_pu = np.full((2, cells.stop - cells.start), np.nan, np.float32)
+        if flow.tapped.taps.size:
+            if load_alone.taps is None:  # each case has its own taps
+                case_count = sum(cases.case_count for cases in batches)
+                return ScreenResult(np.ones((len(feeders), case_count), np.bool_), extremes_pu)
+            flow.tapped.set_taps(load_alone.taps)
+        solution, workspace = self._create_workspace(box, load_alone.fixed_shares, feeders)
+        loads, masks = (conditions.load_w, load_alone.active_w, load_alone.reactive_var), []
+        for cases in batches:
+            _screen_feeders(
+                (flow.tapped.mv, flow.tapped.lv),
+                flow.phasors,
+                self._limits,
+                (box, cases, loads),
+                load_alone.source_pu,
+                (feeders.start, feeders.stop),
+                solution,
+                workspace,
+            )
+            masks.append(workspace.is_suspect.lanes[:, : cases.case_count] > 0)
+            lanes_pu = solution.extremes_pu.lanes[:, cells]  # type: ignore[attr-defined]
+            np.fmin(extremes_pu[MINIMUM], lanes_pu[MINIMUM].min(axis=1), out=extremes_pu[MINIMUM])
+            np.fmax(extremes_pu[MAXIMUM], lanes_pu[MAXIMUM].max(axis=1), out=extremes_pu[MAXIMUM])
+        return ScreenResult(np.hstack(masks), extremes_pu)
+
+    def _create_workspace(
+        self, box: Box, fixed_shares: tuple[float, float], feeders: range
+    ) -> tuple[Solution, _Workspace]:
+        own, by_cell, mv_nodes = slice(feeders.start, feeders.stop), self._by_cell, self._mv_nodes
+        node_count, no_flags = int(self._node_counts[own].max()), np.zeros(0, np.bool_)
+        voltage_pu, current_pu = create_batches((2, node_count), is_complex=True)
+        # A cell's powers are summed for each sweep, so its currents can overwrite them.
+        solution = Solution(
+            Flow(by_cell[0], by_cell[1], fixed_shares, *mv_nodes),
+            Flow(by_cell[0, :0], by_cell[1, :0], fixed_shares, current_pu, voltage_pu, current_pu),
+            by_cell[2:],
+            no_flags,
+            no_flags,
+            self._flow.tapped.gain,
+            self._imbalance,
+        )
+        sizes = int(self._home_counts[own].max()) * bool(len(box.curve_va)), node_count
+        return solution, _Workspace(*(create_batches((size,)) for size in (*sizes, len(feeders))))
+
+
+_Inputs = tuple[Box, Cases, tuple[Float32Array, Float32Array, Float32Array]]
+
+
+@borrowing_kernel
+def _screen_feeders(
+    forests: tuple[Forest, Forest],
+    phasors: Phasors,
+    limits: ScreenLimits,
+    inputs: _Inputs,
+    source_pu: Float32Array,
+    feeder_span: tuple[int, int],
+    shared: Solution,
+    workspace: _Workspace,
+) -> None:
+    mv, lv = forests
+    for index, feeder in enumerate(range(*feeder_span)):
+        first_bus = np.int64(lv.bus_start[mv.connection_start[feeder]])
+        flow = Flow(*shared.lv[:-1], first_bus)  # type: ignore[call-arg]
+        solution = Solution(shared.mv, flow, *shared[2:])
+        if _solve_feeder(forests, phasors, inputs, feeder, source_pu[feeder], solution, workspace):
+            excess_pu, loading = measure_feeder(
+                forests, len(phasors), limits, solution, feeder, True
+            )
+            excess = max(excess_pu + _MARGIN_PU, loading - 1)
+            workspace.is_suspect[index] = select_if_greater(excess, 0, 1, 0)
+        else:
+            workspace.is_suspect[index] = 1
+            for cell in get_span(mv.connection_start, feeder):
+                solution.extremes_pu[MINIMUM, cell] = solution.extremes_pu[MAXIMUM, cell] = np.nan
+
+
+@inner_kernel
+def _solve_feeder(
+    forests: tuple[Forest, Forest],
+    phasors: Phasors,
+    inputs: _Inputs,
+    feeder: int,
+    source_pu: np.float32,
+    solution: Solution,
+    workspace: _Workspace,
+) -> bool:
+    """Return whether every case converged. Each sweep also moves the fractions of the curves."""
+    (mv, lv), (box, cases, _) = forests, inputs
+    cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
+    first_home, mv_nodes = (
+        lv.connection_start[cells.start],
+        get_nodes(mv, phasors, feeder, solution.mv),
+    )
+    for node in range(mv_nodes.start, mv_nodes.stop):
+        solution.mv.voltage_pu[node] = phasors[node % len(phasors)] * source_pu
+    gain, previous_error = _INITIAL_GAIN, 2.0  # above every error
+    for iteration in range(MAX_ITERATION_COUNT):
+        error, is_converged = 0.0, iteration > 0
+        for cell in cells:
+            nodes = get_nodes(lv, phasors, cell, solution.lv)
+            voltage_pu = solution.lv.voltage_pu[nodes]
+            fractions = workspace.fractions[lv.connection_start[cell] - first_home :]
+            if iteration:
+                change, is_bounded = sweep_cell_forward(forests, phasors, feeder, cell, solution)
+                is_converged &= is_below(change, CHANGE_PU)
+                if not is_bounded:
+                    return False
+                if is_below(change, CHANGE_PU) and not len(box.curve_va):
+                    continue  # its currents stay one sweep behind, as in any solution
+            else:
+                no_load_pu = source_pu * mv.voltage_ratio[feeder] * lv.voltage_ratio[cell]
+                for node in range(len(voltage_pu)):
+                    voltage_pu[node] = phasors[node % len(phasors)] * no_load_pu
+            if len(box.curve_va):
+                for node in range(len(voltage_pu)):
+                    workspace.magnitude_pu[node] = compute_sqrt(square_magnitude(voltage_pu[node]))
+            step = gain * (iteration > 0)
+            cell_error = _sum_cell_power(
+                lv, phasors, cell, inputs, (workspace.magnitude_pu, fractions, step), solution.lv
+            )
+            error = max(error, cell_error)
+            terminal_va = cases.terminal_va[cell] if len(cases.terminal_va) else 0j
+            sweep_cell_backward(forests, phasors, feeder, cell, terminal_va, solution)
+        sweep_mv(forests, phasors, feeder, source_pu, solution)
+        if is_converged and is_below(error, FRACTION_TOLERANCE):
+            if len(phasors) > 1:
+                add_imbalance_currents(mv, feeder, solution.imbalance, solution.mv)
+            return True
+        if iteration > 1:
+            # A case that has settled keeps its gain, because rounding decides its error.
+            adapted = adapt_gain(gain, error, previous_error)
+            gain = select_if_greater(error, FRACTION_TOLERANCE, adapted, gain)
+            previous_error = error
+    return False
+
+
+@inner_kernel
+def _sum_cell_power(
+    lv: Forest,
+    phasors: Phasors,
+    cell: int,
+    inputs: _Inputs,
+    curves: tuple[BatchArray, BatchArray, Number],
+    flow: Flow,
+) -> Number:
+    """Move the fractions towards their curves, and set the cell's part of `flow.power_va`.
+
+    `curves` has the cell's voltage magnitudes, its fractions, and the gain, which resets the
+    fractions if it is 0. Return their largest error before the move.
+    """
+    (box, cases, loads), (magnitude_pu, fractions, gain) = inputs, curves
+    power_va, largest_error = flow.power_va[get_nodes(lv, phasors, cell, flow)], 0.0
+    for node in range(len(power_va)):
+        power_va[node] = 0
+    first_home = np.uint64(lv.connection_start[cell])
+    for home in get_span(lv.connection_start, cell):
+        fraction = np.float32(0)
+        if len(box.curve_va) and box.curve_va[home] > 0:
+            fraction = select_if_greater(gain, 0, fractions[home - first_home], 0)
+            error = (
+                compute_fraction(average_over_phases(lv, phasors, home, magnitude_pu)) - fraction
+            )
+            largest_error = max(largest_error, abs(error))
+            fractions[home - first_home] = fraction = fraction + gain * error
+        bit = box.home_bit[home]
+        factor = cases.load_factor[bit]
+        load = loads[0][home] * factor, loads[1][home] * factor, loads[2][home] * factor
+        active_w, reactive_var = compute_injection(box, home, cases.is_upper[bit], load, fraction)
+        add_connection_power(lv, phasors, home, create_complex(active_w, reactive_var), power_va)
+    add_fixed_power(lv, cell, flow)
+    return largest_error
