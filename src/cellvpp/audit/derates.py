@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.grid.model import UNRATED_VA, Forest, Grid
 from cellvpp.numerics.arrays import Float64Array
+from cellvpp.numerics.compiler import kernel
 
 _MAX_SWITCH_DROP_PU: Final = 3e-4  # at the branch's rating
 
@@ -80,20 +81,24 @@ def _compute_cell_ratings_va(grid: Grid, cell: int) -> tuple[float, float]:
     return rated_va + unrated_w / lv.resistance_pu.shape[1], np.inf if unrated_w else rated_va
 
 
+@kernel
 def _compute_carried_va(lv: Forest, cell: int) -> Float64Array:
     """Return the maximum flow of any one phase through each branch of `cell`."""
-    buses = slice(*lv.bus_start[cell : cell + 2])
-    parents, ratings_va = lv.parent[buses], lv.rating_va[buses]
-    phase_count = lv.resistance_pu.shape[1]
-    carried_va = np.zeros((len(parents), phase_count))
-    for home in range(*lv.connection_start[cell : cell + 2]):
-        mask = lv.connection_phases[home] if phase_count > 1 else 1
-        phases = [phase for phase in range(phase_count) if mask >> phase & 1]
-        carried_va[lv.connection_bus[home], phases] = np.inf
-    carried_va[np.nonzero(lv.fixed_power[:, buses].any(axis=0))] = np.inf
-    for bus in reversed(range(len(parents))):
-        if ratings_va[bus] < UNRATED_VA:
-            carried_va[bus] = np.minimum(carried_va[bus], ratings_va[bus])
-        if parents[bus] >= 0:
-            carried_va[parents[bus]] += carried_va[bus]
-    return np.asarray(carried_va.max(axis=1))
+    first_bus, phase_count = lv.bus_start[cell], lv.resistance_pu.shape[1]
+    carried_va = np.zeros((lv.bus_start[cell + 1] - first_bus, phase_count))
+    for home in range(lv.connection_start[cell], lv.connection_start[cell + 1]):
+        for phase in range(phase_count):
+            if phase_count == 1 or lv.connection_phases[home] >> phase & 1:
+                carried_va[lv.connection_bus[home], phase] = np.inf
+    highest_va = np.zeros(len(carried_va))
+    for bus in range(len(carried_va) - 1, -1, -1):
+        parent, rating_va = lv.parent[first_bus + bus], lv.rating_va[first_bus + bus]
+        for phase in range(phase_count):
+            flow_va = carried_va[bus, phase]
+            for row in range(len(lv.fixed_power) if lv.fixed_power.size else 0):
+                flow_va = np.inf if lv.fixed_power[row, first_bus + bus, phase] else flow_va
+            flow_va = min(flow_va, rating_va) if rating_va < UNRATED_VA else flow_va
+            highest_va[bus] = max(highest_va[bus], flow_va)
+            if parent >= 0:
+                carried_va[parent, phase] += flow_va
+    return highest_va

@@ -255,7 +255,7 @@ def sweep_mv(
     forests: tuple[Forest, Forest],
     phasors: Phasors,
     feeder: int,
-    source_pu: np.float32,
+    source_pu: Number,
     solution: Solution,
 ) -> None:
     """Update a feeder's MV currents and voltages from the exports of its cells."""

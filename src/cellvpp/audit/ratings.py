@@ -54,7 +54,7 @@ def _compute_loadings(
 
 
 @inline_kernel
-def _get_direction(flow: Flow, node: int) -> Number:
+def _get_direction(flow: Flow, node: np.uint64) -> Number:
     voltage_pu = flow.voltage_pu[node]
     return voltage_pu * (np.float32(1) / compute_sqrt(square_magnitude(voltage_pu)))
 

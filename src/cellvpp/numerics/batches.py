@@ -202,6 +202,14 @@ def _divide_by_real(first: Any, second: Any) -> Any:
     return _join((first.real / second, first.imag / second))
 
 
+def _select_larger(x: Any, y: Any) -> Any:
+    return _select((y, x, y, x))
+
+
+def _select_smaller(x: Any, y: Any) -> Any:
+    return _select((x, y, y, x))
+
+
 def _define_operations() -> None:
     _overload_operator("add", _add, _add_complex)
     _overload_operator("sub", _subtract, _subtract_complex)
@@ -210,12 +218,8 @@ def _define_operations() -> None:
     overload(abs, **_INLINE)(lambda x: (lambda x: _clear_sign((x,))) if x == _REAL else None)
     overload(operator.neg, **_INLINE)(lambda x: (lambda x: x * -1) if _has_batch(x) else None)
     # As in Python, a NaN in the second operand is ignored.
-    overload(max, **_INLINE)(
-        lambda x, y: (lambda x, y: _select((y, x, y, x))) if _has_batch(x, y) else None
-    )
-    overload(min, **_INLINE)(
-        lambda x, y: (lambda x, y: _select((x, y, y, x))) if _has_batch(x, y) else None
-    )
+    overload(max, **_INLINE)(lambda x, y: _select_larger if _has_batch(x, y) else None)
+    overload(min, **_INLINE)(lambda x, y: _select_smaller if _has_batch(x, y) else None)
     for name, get_part in (("real", _get_real), ("imag", _get_imag)):
         _overload_part(name, get_part)
     overload_method(_BatchType, "conjugate", **_INLINE)(

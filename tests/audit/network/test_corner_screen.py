@@ -29,7 +29,7 @@ def create_case(phase_count, has_curves, limit_w):
     box = box._replace(absorbed_var_per_kw=generator.integers(200, size=900, dtype=np.int32))
     if has_curves:
         box = box._replace(curve_va=np.float32(box.maximum_w * (generator.random(900) < 0.8)))
-    return grid, derive_network_limits(grid, Planning()), box
+    return grid, derive_network_limits(grid, Planning(voltage_max_pu=1.08)), box
 
 
 def compute_excess(feeder, limits, injections):

@@ -132,7 +132,7 @@ def test_wrong_phase_moves_a_single_phase_lateral_as_a_whole():
 def test_response_settles_on_the_australian_curves_or_on_a_home_s_own_thresholds():
     voltage_mpu = np.rint(np.array([200, 213.5, 230, 249, 256.5, 265, 230]) / 0.23).astype(np.int32)
     response = VoltageResponse(Register(*np.full((9, 7), 5000, np.int32)), np.full(7, True), True)
-    response.state.thresholds_pu[REDUCE_OUTPUT, :, 6] = 0.99, 1.01
+    response.set_thresholds(REDUCE_OUTPUT, slice(6, 7), 0.99, 1.01)
 
     for step in range(80):
         response.follow_voltages(voltage_mpu, step / 2)
@@ -172,7 +172,7 @@ def test_response_relieves_voltage_inside_the_ratings_and_the_envelopes(step_pu,
 def test_home_does_not_pass_on_the_charging_that_volt_watt_blocks():
     """The gateway protocol does not require a home's controller to know its inverter's curve."""
     head = ScriptedHead(field=FieldSettings(volt_watt=True, battery_state_of_charge=0.5))
-    head.homes.inverters.response.state.thresholds_pu[REDUCE_CHARGING] = [[1.6], [1.5]]
+    head.homes.inverters.response.set_thresholds(REDUCE_CHARGING, slice(None), 1.6, 1.5)
     head.renew_leases(duration_s=60)
     head.run_for(20)
     powers, rating_w = head.powers, head.homes.inverters.response.state.battery_va

@@ -186,7 +186,7 @@ def _screen_feeders(
     mv, lv = forests
     for index, feeder in enumerate(range(*feeder_span)):
         first_bus = np.int64(lv.bus_start[mv.connection_start[feeder]])
-        flow = Flow(*shared.lv[:-1], first_bus)  # type: ignore[call-arg]
+        flow = Flow(*shared.lv[:-1], int(first_bus))
         solution = Solution(shared.mv, flow, *shared[2:])
         if _solve_feeder(forests, phasors, inputs, feeder, source_pu[feeder], solution, workspace):
             excess_pu, loading = measure_feeder(
@@ -213,18 +213,12 @@ def _solve_feeder(
     """Return whether every case converged. Each sweep also moves the fractions of the curves."""
     (mv, lv), (box, cases, _) = forests, inputs
     cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
-    first_home, mv_nodes = (
-        lv.connection_start[cells.start],
-        get_nodes(mv, phasors, feeder, solution.mv),
-    )
-    for node in range(mv_nodes.start, mv_nodes.stop):
-        solution.mv.voltage_pu[node] = phasors[node % len(phasors)] * source_pu
+    first_home = lv.connection_start[cells.start]
+    _reset_voltages(mv, phasors, feeder, source_pu, solution.mv)
     gain, previous_error = _INITIAL_GAIN, 2.0  # above every error
     for iteration in range(MAX_ITERATION_COUNT):
         error, is_converged = 0.0, iteration > 0
         for cell in cells:
-            nodes = get_nodes(lv, phasors, cell, solution.lv)
-            voltage_pu = solution.lv.voltage_pu[nodes]
             fractions = workspace.fractions[lv.connection_start[cell] - first_home :]
             if iteration:
                 change, is_bounded = sweep_cell_forward(forests, phasors, feeder, cell, solution)
@@ -234,12 +228,8 @@ def _solve_feeder(
                 if is_below(change, CHANGE_PU) and not len(box.curve_va):
                     continue  # its currents stay one sweep behind, as in any solution
             else:
-                no_load_pu = source_pu * mv.voltage_ratio[feeder] * lv.voltage_ratio[cell]
-                for node in range(len(voltage_pu)):
-                    voltage_pu[node] = phasors[node % len(phasors)] * no_load_pu
-            if len(box.curve_va):
-                for node in range(len(voltage_pu)):
-                    workspace.magnitude_pu[node] = compute_sqrt(square_magnitude(voltage_pu[node]))
+                terminal_pu = source_pu * mv.voltage_ratio[feeder]
+                _reset_voltages(lv, phasors, cell, terminal_pu, solution.lv)
             step = gain * (iteration > 0)
             cell_error = _sum_cell_power(
                 lv, phasors, cell, inputs, (workspace.magnitude_pu, fractions, step), solution.lv
@@ -261,23 +251,35 @@ def _solve_feeder(
 
 
 @inner_kernel
+def _reset_voltages(
+    forest: Forest, phasors: Phasors, tree: int, source_pu: np.float32, flow: Flow
+) -> None:
+    voltage_pu = flow.voltage_pu[get_nodes(forest, phasors, tree, flow)]
+    for node in range(len(voltage_pu)):
+        voltage_pu[node] = phasors[node % len(phasors)] * (source_pu * forest.voltage_ratio[tree])
+
+
+@inner_kernel
 def _sum_cell_power(
     lv: Forest,
     phasors: Phasors,
     cell: int,
     inputs: _Inputs,
-    curves: tuple[BatchArray, BatchArray, Number],
+    curves: tuple[BatchArray, Float32Array, Number],
     flow: Flow,
 ) -> Number:
     """Move the fractions towards their curves, and set the cell's part of `flow.power_va`.
 
-    `curves` has the cell's voltage magnitudes, its fractions, and the gain, which resets the
-    fractions if it is 0. Return their largest error before the move.
+    `curves` has space for the voltage magnitudes, the cell's fractions, and the gain, which resets
+    them if it is 0. Return their largest error before the move.
     """
     (box, cases, loads), (magnitude_pu, fractions, gain) = inputs, curves
-    power_va, largest_error = flow.power_va[get_nodes(lv, phasors, cell, flow)], 0.0
+    nodes, largest_error = get_nodes(lv, phasors, cell, flow), 0.0
+    power_va, voltage_pu = flow.power_va[nodes], flow.voltage_pu[nodes]
     for node in range(len(power_va)):
         power_va[node] = 0
+        if len(box.curve_va):
+            magnitude_pu[node] = compute_sqrt(square_magnitude(voltage_pu[node]))
     first_home = np.uint64(lv.connection_start[cell])
     for home in get_span(lv.connection_start, cell):
         fraction = np.float32(0)

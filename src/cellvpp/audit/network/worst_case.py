@@ -93,9 +93,9 @@ class WorstCaseChecker:
         box = box.replace_arrays(curve_var=network.world.curve_var)
         power_w = self._powers.actual_w.sum(axis=0, dtype=np.int32)
         actual = box._replace(minimum_w=power_w, maximum_w=power_w)
-        is_extreme = np.zeros(network.grid.cell_count, np.bool_)
-        is_extreme[[voltages.minimum_pu.argmin(), voltages.maximum_pu.argmax()]] = True
-        for feeder in network.list_feeders(slice(0, None), is_extreme):
+        cells = voltages.minimum_pu.argmin(), voltages.maximum_pu.argmax()
+        for index in sorted({network.grid.mv.find_tree(int(cell)) for cell in cells}):
+            feeder = Feeder(network.grid, index, has_ratings=False)
             for result, powers in ((self.step_voltages, actual), (self.coincidence_voltages, box)):
                 inputs = powers.select_homes(feeder.homes), network.history.get_present(feeder)
                 for item_pu in iterate_disturbed_extremes_pu(feeder.grid, network.limits, *inputs):

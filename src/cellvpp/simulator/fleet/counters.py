@@ -7,7 +7,7 @@ import numpy as np
 
 from cellvpp.audit.true_state import ControllerState, HomePowers, compute_baseline_w, sum_devices
 from cellvpp.numerics.arrays import SOLAR, BoolArray, Int32Array
-from cellvpp.numerics.compiler import borrowing_kernel, kernel
+from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.gateway_frames import COUNTER_FIELDS, COUNTER_MODULUS
 from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
@@ -17,6 +17,9 @@ _NET_EXPORT: Final = 0
 _CHANGE: Final = 1
 _CURTAILED_DISPATCH: Final = 2
 _RECOVERED_FRACTION: Final = 0.97  # of its baseline, at which solar is back from a dispatch
+_BLOCK_LENGTH: Final = 512  # homes whose counters stay in the first-level cache
+
+_Homes = tuple[HomePowers, ControllerState]
 
 
 class EnergyCounters:
@@ -37,7 +40,7 @@ class EnergyCounters:
 
     def record_command(self, time_s: float) -> None:
         if not (self._has_lag or self._has_command):
-            self._integrate_powers(time_s)
+            self._advance_counters((time_s, time_s), None)
             self._has_command = True
 
     def update_powers(
@@ -46,11 +49,10 @@ class EnergyCounters:
         """Devices with a lag are measured only at physics steps, so each counts half a step."""
         if not (is_step or self._has_command):
             return
-        if not self._has_command:
-            self._integrate_powers((self.updated_s + now_s) / 2 if self._has_lag else now_s)
-        _measure_powers(measured, state, self._is_dispatched, self.power_w)
+        middle_s = (self.updated_s + now_s) / 2 if self._has_lag else now_s
+        ends_s = self.updated_s if self._has_command else middle_s, now_s
         self._has_command = False
-        self._integrate_powers(now_s)
+        self._advance_counters(ends_s, (measured, state))
         if is_step and not self._has_lag:
             self.read_ws[:] = self.energy_ws
 
@@ -58,36 +60,70 @@ class EnergyCounters:
         self.energy_ws[:, homes] = self.read_ws[:, homes] = 0
         self.reboot_count[homes] += 1
 
-    def _integrate_powers(self, end_s: float) -> None:
-        if end_s > self.updated_s:
-            start_s, self.updated_s = self.updated_s, end_s
-            change_ws = _add_energy(self.power_w, np.float32(end_s - start_s), self.energy_ws)
-            for observe_energy in self.observers:
-                observe_energy(change_ws, start_s, end_s)
+    def _advance_counters(self, ends_s: tuple[float, float], homes: _Homes | None) -> None:
+        """Integrate up to the first of `ends_s`, measure any `homes`, and go on to the second."""
+        start_s = self.updated_s
+        middle_s = max(start_s, ends_s[0])
+        end_s = self.updated_s = max(middle_s, ends_s[1])
+        if not homes and end_s == start_s:
+            return
+        spans_s, counters = ((start_s, middle_s), (middle_s, end_s)), (self.power_w, self.energy_ws)
+        change_ws = np.empty((2, len(self._is_dispatched)), np.int32)
+        durations_s = middle_s - start_s, end_s - middle_s
+        _advance_counters(homes, self._is_dispatched, durations_s, counters, change_ws)
+        for span_ws, span_s in zip(change_ws, spans_s, strict=True):
+            for observe_energy in self.observers if span_s[0] < span_s[1] else ():
+                observe_energy(span_ws, *span_s)
 
 
-@kernel
-def _add_energy(power_w: Int32Array, duration_s: np.float32, energy_ws: Int32Array) -> Int32Array:
-    """energy += power * duration, modulo `COUNTER_MODULUS`. Return the increments of the change."""
-    added_ws = np.empty(power_w.shape[1], np.int32)
+@noalias_kernel
+def _advance_counters(
+    homes: _Homes | None,
+    is_dispatched: BoolArray,
+    durations_s: tuple[float, float],
+    counters: tuple[Int32Array, Int32Array],
+    change_ws: Int32Array,
+) -> None:
+    """`change_ws`, of shape (2, homes), gets the increments of the change in both spans."""
+    for start in range(0, len(is_dispatched), _BLOCK_LENGTH):
+        block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(is_dispatched))))
+        if durations_s[0]:
+            _add_energy(counters, np.float32(durations_s[0]), block, change_ws[0])
+        if homes is not None:
+            _measure_powers(homes[0], homes[1], is_dispatched, block, counters[0])
+        if durations_s[1]:
+            _add_energy(counters, np.float32(durations_s[1]), block, change_ws[1])
+
+
+@inline_kernel
+def _add_energy(
+    counters: tuple[Int32Array, Int32Array],
+    duration_s: np.float32,
+    homes: range,
+    change_ws: Int32Array,
+) -> None:
+    """energy += power * duration, modulo `COUNTER_MODULUS`."""
+    power_w, energy_ws = counters
     for row in (_NET_EXPORT, _CURTAILED_DISPATCH, _CHANGE):
-        for home in range(len(added_ws)):
-            added_ws[home] = np.rint(np.float32(power_w[row, home]) * duration_s)
-            total_ws = narrow_int32(energy_ws[row, home] + added_ws[home])
+        for home in homes:
+            change_ws[home] = np.rint(np.float32(power_w[row, home]) * duration_s)
+            total_ws = narrow_int32(energy_ws[row, home] + change_ws[home])
             energy_ws[row, home] = total_ws & (COUNTER_MODULUS - 1)
-    return added_ws
 
 
-@borrowing_kernel
+@inline_kernel
 def _measure_powers(
-    measured: HomePowers, state: ControllerState, is_dispatched: BoolArray, power_w: Int32Array
+    measured: HomePowers,
+    state: ControllerState,
+    is_dispatched: BoolArray,
+    homes: range,
+    power_w: Int32Array,
 ) -> None:
     """A leased home is dispatched from its first setpoint until its solar power has recovered."""
-    for home in range(len(is_dispatched)):
+    for home in homes:
         total_w = sum_devices(measured.actual_w, home)
         power_w[_NET_EXPORT, home] = total_w - measured.load_w[home]
         power_w[_CHANGE, home] = total_w - compute_baseline_w(measured, state, home)
-    for home in range(len(is_dispatched)):
         baseline_w = compute_baseline(measured, state.applied_w, home).power_w[SOLAR]
         solar_w = measured.actual_w[SOLAR, home]
         is_recovering = np.float32(solar_w) < np.float32(_RECOVERED_FRACTION) * baseline_w

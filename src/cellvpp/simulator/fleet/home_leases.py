@@ -38,11 +38,11 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.absorption import Absorption
 from cellvpp.simulator.fleet.pulses import HomePulses
 from cellvpp.simulator.fleet.settling import Settling, settle_homes
+from cellvpp.simulator.fleet.timers import find_due_homes, finish_earliest_s, reduce_earliest_s
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
 _PACKED_SEQUENCE_COUNT: Final = (1 << 32) // REVISION_COUNT
 _DRIFT_SHARE: Final = 0.99
-_BLOCK_LENGTH: Final = 256
 
 
 class _Clocks(NamedTuple):
@@ -138,8 +138,11 @@ class HomeLeases:
     def accept_envelopes(
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
-        is_offered = is_delivered & (frame.export_limit_w != NO_LEASE) & (frame.import_limit_w >= 0)
-        is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
+        is_accepted: BoolArray = is_delivered & (frame.export_limit_w != NO_LEASE)
+        is_accepted &= frame.import_limit_w >= 0
+        self.next_lapse_s = self._offer_lease(
+            self._envelopes, frame, frame.duration_s, is_accepted, now_s
+        )
         _copy_limits(frame.export_limit_w, NO_LEASE, is_accepted, self.state.held_w[EXPORT])
         _copy_limits(frame.import_limit_w, 0, is_accepted, self.state.held_w[IMPORT])
         for direction, new_w, minimum_w in (
@@ -153,7 +156,6 @@ class HomeLeases:
         if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):
             self.state.is_leased[new_homes] = True
             self._oldest_token_s = min(self._oldest_token_s, self._clocks.token_s[new_homes].min())
-        _, self.next_lapse_s = _find_due(self._envelopes.expiry_s, now_s, now_s)
         self._settle_devices(None, now_s)
         return is_accepted
 
@@ -171,18 +173,16 @@ class HomeLeases:
     ) -> BoolArray:
         # Rounded down, so that the conversion to float32 never extends the lease.
         duration_s = np.full(len(frame.addressed), np.nextafter(np.float32(frame.duration_s), 0))
-        is_offered = is_delivered & self.state.is_leased
+        is_accepted, pulses = is_delivered & self.state.is_leased, self.pulses
         self._update_base_sequence(frame.lease_id)
-        is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
-        _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
-        self.pulses.is_running &= ~is_accepted
+        expiry_s = self._offer_lease(self._setpoints, frame, duration_s, is_accepted, now_s)
+        pulse_w = frame.change_w[:0] if frame.pulse_w is None else frame.pulse_w
+        targets_w = self.state.setpoint_w, pulses.held_w
+        _copy_setpoints(table, frame.change_w, pulse_w, (is_accepted, pulses.is_capable), targets_w)
+        pulses.is_running &= ~is_accepted
         if frame.pulse_w is not None:
-            is_pulsed = is_accepted & self.pulses.is_capable
-            _copy_setpoints(table, frame.change_w, is_pulsed, self.pulses.held_w)
-            _copy_setpoints(table, frame.pulse_w, is_pulsed, self.state.setpoint_w)
-            self.pulses.start_pulses(is_pulsed, frame.pulse_s, self.true_s_per_local_s, now_s)
+            pulses.start_pulses(is_accepted, frame.pulse_s, self.true_s_per_local_s, now_s)
         self.has_new_commands = True
-        _, expiry_s = _find_due(self._setpoints.expiry_s, now_s, now_s)
         self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
         self._expire_setpoints(now_s)
         return is_accepted
@@ -199,9 +199,9 @@ class HomeLeases:
         state, has_lapsed = self.state, None
         if now_s >= self.next_lapse_s:
             self._next_forget_s = min(self._next_forget_s, self.next_lapse_s + BASELINE_MEMORY_S)
-            has_lapsed, self.next_lapse_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s)
-            has_lapsed &= state.is_leased
-            homes = np.flatnonzero(has_lapsed)
+            homes, self.next_lapse_s = find_due_homes(self._envelopes.expiry_s, -np.inf, now_s)
+            homes, has_lapsed = homes[state.is_leased[homes]], np.zeros_like(state.is_leased)
+            has_lapsed[homes] = True
             state.is_leased[homes] = False
             self._drop_setpoints(homes)
             state.held_w[:, homes] = state.default_w[:, homes]
@@ -210,9 +210,9 @@ class HomeLeases:
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
         if self._is_settling and now_s > self._settled_s:
-            is_due, next_due_s = _find_due(self._settling.settled_at_s, -np.inf, now_s)
+            homes, next_due_s = find_due_homes(self._settling.settled_at_s, -np.inf, now_s)
             self._settled_s, self._is_settling = now_s, next_due_s < np.inf
-            self._settle_devices(np.flatnonzero(is_due), now_s)
+            self._settle_devices(homes, now_s)
         return has_lapsed
 
     def report_leases(self, homes: Int64Array) -> tuple[UInt8Array, Int32Array, Int32Array]:
@@ -240,16 +240,15 @@ class HomeLeases:
         duration_s: Float32Array,
         is_offered: BoolArray,
         now_s: float,
-    ) -> BoolArray:
-        """Reduce `is_offered` to the homes that accept, and return it."""
+    ) -> float:
+        """Reduce `is_offered` to the homes that accept. Return the next expiry of `holders`."""
         if isinstance(frame, Setpoints):
             packed_id = self._pack_setpoint_id(frame.lease_id) * REVISION_COUNT + frame.revision
         else:
             packed_id = frame.lease_id.pack()
         lease = (packed_id, float(frame.token.time_s))
         clocks = self._clocks._replace(token_s=self._get_tokens_s(frame))
-        _offer_lease(clocks, holders, lease, duration_s.copy(), is_offered, now_s)
-        return is_offered
+        return _offer_lease(clocks, holders, lease, duration_s.copy(), is_offered, now_s)
 
     def _get_tokens_s(self, frame: Envelopes | Setpoints) -> Float64Array:
         """Return each home's newest token that the gateway had at the token of `frame`."""
@@ -258,10 +257,10 @@ class HomeLeases:
 
     def _expire_setpoints(self, now_s: float) -> None:
         if now_s >= self._next_setpoint_expiry_s:
-            has_expired, self._next_setpoint_expiry_s = _find_due(
+            homes, self._next_setpoint_expiry_s = find_due_homes(
                 self._setpoints.expiry_s, self._next_setpoint_expiry_s, now_s
             )
-            self._drop_setpoints(np.flatnonzero(has_expired))
+            self._drop_setpoints(homes)
         self.has_new_commands |= self.pulses.end_due_pulses(self.state.setpoint_w, now_s)
 
     def _drop_setpoints(self, homes: Int32Array | Int64Array) -> None:
@@ -269,8 +268,8 @@ class HomeLeases:
         self.has_new_commands |= len(homes) > 0
 
     def _forget_envelopes(self, now_s: float) -> None:
-        is_old, expiry_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s - BASELINE_MEMORY_S)
-        homes = np.flatnonzero(is_old)
+        oldest_s = now_s - BASELINE_MEMORY_S
+        homes, expiry_s = find_due_homes(self._envelopes.expiry_s, -np.inf, oldest_s)
         self.state.remembered_w[:, homes] = self.state.default_w[:, homes]
         self._next_forget_s = expiry_s + BASELINE_MEMORY_S
 
@@ -291,10 +290,10 @@ def _offer_lease(
     duration_s: Float32Array,
     is_offered: BoolArray,
     now_s: float,
-) -> None:
+) -> float:
     """Each home times the lease from its own token, and ignores one that has already expired."""
     lease_id, gateway_token_s = lease
-    first_cell, home_start = 0, clocks.home_start
+    first_cell, home_start, next_expiry_s = 0, clocks.home_start, np.inf
     for cell in range(len(duration_s)):
         if cell + 1 < len(duration_s) and duration_s[cell + 1] == duration_s[cell]:
             continue  # one long loop has fewer scalar remainders
@@ -304,7 +303,10 @@ def _offer_lease(
             is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
             is_valid &= is_offered[home]
             is_offered[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
+            expiry_s = holders.expiry_s[home]
+            next_expiry_s = reduce_earliest_s(next_expiry_s, expiry_s, expiry_s > now_s)
         first_cell = cell + 1
+    return finish_earliest_s(next_expiry_s)
 
 
 @kernel
@@ -319,16 +321,31 @@ def _copy_limits(
 
 @kernel
 def _copy_setpoints(
-    table: DeviceTable, change_w: Int32Array, is_accepted: BoolArray, setpoint_w: Int32Array
+    table: DeviceTable,
+    change_w: Int32Array,
+    pulse_w: Int32Array,
+    flags: tuple[BoolArray, BoolArray],
+    targets_w: tuple[Int32Array, Int32Array],
 ) -> None:
-    """Copy from the protocol's device order to shape (KIND_COUNT, homes)."""
+    """Copy from the protocol's device order to shape (KIND_COUNT, homes). `pulse_w` may be empty.
+
+    `flags` mark the homes that accept and those that can pulse. `targets_w` are the setpoints, and
+    those that follow a pulse.
+    """
+    (is_accepted, is_capable), (setpoint_w, held_w) = flags, targets_w
+    devices = np.empty(len(is_accepted) + 1, np.uint32)  # the accepted ones of a band
     for band in range(len(table.band_start) - 1):
-        kind = np.uint64(band % KIND_COUNT)
+        kind, count = np.uint64(band % KIND_COUNT), np.uint64(0)
         for device in get_span(table.band_start, band):
+            devices[count] = device
+            count += np.uint64(is_accepted[np.uint32(table.home[device])])
+        for index in range(count):
+            device = devices[index]
             home = np.uint32(table.home[device])
-            setpoint_w[kind, home] += is_accepted[home] * (
-                change_w[device] - setpoint_w[kind, home]
-            )
+            if len(pulse_w) and is_capable[home]:
+                setpoint_w[kind, home], held_w[kind, home] = pulse_w[device], change_w[device]
+            else:
+                setpoint_w[kind, home] = change_w[device]
 
 
 @kernel
@@ -341,22 +358,6 @@ def _find_holders(
         has_setpoints |= has_pulse[home]
         is_holder[home] = has_setpoints & (holders.lease_id[home] // REVISION_COUNT == lease_id)
     return is_holder
-
-
-@kernel
-def _find_due(times_s: Float64Array, start_s: float, now_s: float) -> tuple[BoolArray, float]:
-    """Mark the times from `start_s` to `now_s`, and return the earliest time after those.
-
-    It keeps many running minima, because LLVM does not vectorise a reduction of floats.
-    """
-    is_due, minima_s = np.empty(len(times_s), np.bool_), np.full(_BLOCK_LENGTH, np.inf)
-    for start in range(0, len(times_s), _BLOCK_LENGTH):
-        for index in range(min(_BLOCK_LENGTH, len(times_s) - start)):
-            home = np.uint64(start + index)
-            time_s, minimum_s = times_s[home], minima_s[index]
-            is_due[home] = (start_s <= time_s) & (time_s <= now_s)
-            minima_s[index] = time_s if (now_s < time_s) & (time_s < minimum_s) else minimum_s
-    return is_due, float(minima_s.min())
 
 
 @kernel
@@ -373,9 +374,8 @@ def _record_tokens(
 def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
     oldest_s = np.inf
     for home in range(len(tokens_s)):
-        if is_leased[home] and tokens_s[home] < oldest_s:
-            oldest_s = tokens_s[home]
-    return oldest_s
+        oldest_s = reduce_earliest_s(oldest_s, tokens_s[home], is_leased[home])
+    return finish_earliest_s(oldest_s)
 
 
 @kernel

@@ -10,8 +10,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.numerics.compiler import kernel, noalias_kernel
 from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.numerics.vectorisation import get_span
 from cellvpp.simulator.field_settings import Span
@@ -30,13 +30,9 @@ class _Devices(NamedTuple):
     change_w: Float32Array  # the output of the lag
 
 
-class _Taps(NamedTuple):
-    """For each response time, the two ring rows that hold its input, and its lag's gain."""
-
-    older_row: NDArray[np.uint32]
-    newer_row: NDArray[np.uint32]
-    newer_weight: Float32Array
-    gain: Float32Array
+# Two arrays of shape (2, _SPEED_COUNT). For each response time: the older and the newer ring row
+# that hold its input, and then the weight of the newer row and the lag's gain.
+_Taps = tuple[NDArray[np.uint32], Float32Array]
 
 
 class DeviceResponse:
@@ -89,16 +85,13 @@ class DeviceResponse:
 
     def _compute_taps(self, now_s: float) -> _Taps:
         elapsed_s = max(now_s - max(self._time_s, self._times_s[0]), 1e-9)
-        dead_time_s = time_constant_s = self._response_s / 2
-        gain = -np.expm1(-elapsed_s / time_constant_s)
-        # The mean age of the input over `elapsed_s`, as the lag weights it.
-        age_s = time_constant_s - elapsed_s * (1 - gain) / gain
-        samples = np.arange(self._sample_count - len(self._times_s), self._sample_count)
-        position = np.interp(now_s - dead_time_s - age_s, self._times_s, samples)
-        rows = np.array((np.floor(position), np.ceil(position))) % len(self._commands)
-        older_row, newer_row = rows.astype(np.uint32)
-        return _Taps(
-            older_row, newer_row, (position % 1).astype(np.float32), gain.astype(np.float32)
+        time_constant_s = self._response_s / 2
+        return _compute_taps(
+            (time_constant_s, -np.expm1(-elapsed_s / time_constant_s)),
+            (now_s, elapsed_s),
+            np.array(self._times_s, np.float64),
+            self._sample_count,
+            len(self._commands),
         )
 
 
@@ -107,6 +100,36 @@ def compute_decay_s(longest_response_s: float, step_s: float) -> float:
     if not longest_response_s:
         return 0.0
     return longest_response_s / 2 * (1 + _DECAY_TIME_CONSTANTS) + 2 * step_s
+
+
+@kernel
+def _compute_taps(
+    lags: tuple[Float64Array, Float64Array],
+    clock_s: tuple[float, float],
+    times_s: Float64Array,
+    sample_count: int,
+    row_count: int,
+) -> _Taps:
+    """`lags` has the time constants and gains, and `clock_s` the time and the elapsed time."""
+    (time_constants_s, gains), (now_s, elapsed_s) = lags, clock_s
+    rows, weights = np.empty((2, _SPEED_COUNT), np.uint32), np.empty((2, _SPEED_COUNT), np.float32)
+    index, last = 0, len(times_s) - 1
+    for speed in range(_SPEED_COUNT - 1, -1, -1):
+        dead_time_s, gain = time_constants_s[speed], gains[speed]
+        # The mean age of the input over `elapsed_s`, as the lag weights it.
+        age_s = time_constants_s[speed] - elapsed_s * (1 - gain) / gain
+        input_s = now_s - dead_time_s - age_s
+        while index and times_s[index] > input_s:
+            index -= 1
+        while index < last and times_s[index + 1] <= input_s:
+            index += 1
+        position = float(sample_count - len(times_s) + index)
+        if index < last and input_s > times_s[index]:
+            position += 1 / (times_s[index + 1] - times_s[index]) * (input_s - times_s[index])
+        rows[0, speed] = np.uint32(math.floor(position)) % np.uint32(row_count)
+        rows[1, speed] = np.uint32(math.ceil(position)) % np.uint32(row_count)
+        weights[0, speed], weights[1, speed] = position - math.floor(position), gain
+    return rows, weights
 
 
 @kernel
@@ -121,7 +144,7 @@ def _sample_commands(
         row[device] = commands[np.uint32(devices.home[device])] * devices.is_responsive[device]
 
 
-@kernel
+@noalias_kernel
 def _apply_lag(
     devices: _Devices,
     commands: NDArray[np.int16],
@@ -130,12 +153,15 @@ def _apply_lag(
     change_w: Int32Array,
 ) -> None:
     """change += gain * (command(now - dead time) - change). `commands` is (rows, devices)."""
+    rows, weights = taps
     for speed in range(_SPEED_COUNT):
-        older, newer = commands[taps.older_row[speed]], commands[taps.newer_row[speed]]
-        newer_unit_w, gain = taps.newer_weight[speed] * unit_w, taps.gain[speed]
+        older, newer = rows[0, speed], rows[1, speed]
+        newer_unit_w, gain = weights[0, speed] * unit_w, weights[1, speed]
         older_unit_w = unit_w - newer_unit_w
         for device in get_span(devices.speed_start, speed):
-            input_w = older_unit_w * older[device] + newer_unit_w * newer[device]
+            input_w = (
+                older_unit_w * commands[older, device] + newer_unit_w * commands[newer, device]
+            )
             output_w = devices.change_w[device] + gain * (input_w - devices.change_w[device])
             # A decaying value would otherwise end as a subnormal number, which is slow to multiply.
             devices.change_w[device] = output_w * (abs(output_w) > np.float32(1e-3))

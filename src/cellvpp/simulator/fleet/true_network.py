@@ -72,9 +72,11 @@ def divide_fixed_power(lv: Forest) -> FixedPower:
 
     A home's power is equal on all its phases, so those with the most phases take theirs first.
     """
+    if not lv.fixed_power.size:
+        return FixedPower(*np.zeros((3, len(lv.connection_bus)), np.float32))
     buses, is_connected = _list_home_buses(lv), _find_home_phases(lv)
     power, remaining = np.zeros((FIXED_ROW_COUNT, len(buses)), np.float32), lv.fixed_power.copy()
-    for phase_count in (3, 2, 1) if remaining.size else ():
+    for phase_count in (3, 2, 1):
         homes = np.flatnonzero(is_connected.sum(axis=1) == phase_count)
         home_counts = np.zeros_like(remaining[0])
         np.add.at(home_counts, buses[homes], is_connected[homes])

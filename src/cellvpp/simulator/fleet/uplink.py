@@ -37,7 +37,7 @@ class Uplink:
         start = 0
         for sent_s, first, old_sums in samples:
             if start < self.bucket_count:
-                self._samples.append((sent_s, start, old_sums[start - first :].copy()))
+                self._samples.append((sent_s, start, old_sums[start - first :]))
             start = _count_arrived_buckets(samples[0][0] - sent_s)
 
     def sum_newest(self, now_s: float) -> Int32Array:
