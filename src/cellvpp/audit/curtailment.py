@@ -15,7 +15,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import noalias_kernel
 from cellvpp.numerics.vectorisation import narrow_int32
 
 
@@ -36,9 +36,9 @@ class CurtailmentMeter:
     ) -> None:
         """`solar_limit_w`, of shape (homes,), is what the inverters' voltage response allows."""
         elapsed_h = elapsed_s / 3600
-        _accumulate_curtailment(powers, np.float32(elapsed_h), self.available_wh, self.curtailed_wh)
+        energies_wh = self.available_wh, self.curtailed_wh, self.dispatch_curtailed_wh
         network_w, dispatch_w, lapse_w = _sum_by_cause(
-            powers, state, solar_limit_w, np.float32(elapsed_h), self.dispatch_curtailed_wh
+            powers, state, solar_limit_w, np.float32(elapsed_h), energies_wh
         )
         self._network_wh += network_w * elapsed_h
         self._dispatch_wh += dispatch_w * elapsed_h
@@ -61,35 +61,25 @@ class CurtailmentMeter:
         return np.histogram(shares, CURTAILMENT_BIN_COUNT, (0, 1))[0]
 
 
-@kernel
-def _accumulate_curtailment(
-    powers: HomePowers,
-    elapsed_h: np.float32,
-    available_wh: Float32Array,
-    curtailed_wh: Float32Array,
-) -> None:
-    for home in range(len(available_wh)):
-        available_w = np.float32(powers.maximum_w[SOLAR, home])
-        available_wh[home] += available_w * elapsed_h
-        curtailed_wh[home] += (available_w - np.float32(powers.actual_w[SOLAR, home])) * elapsed_h
-
-
-@kernel
+@noalias_kernel
 def _sum_by_cause(
     powers: HomePowers,
     state: ControllerState,
     solar_limit_w: Int32Array,
     elapsed_h: np.float32,
-    dispatch_wh: Float32Array,
+    energies_wh: tuple[Float32Array, Float32Array, Float32Array],
 ) -> tuple[int, int, int]:
-    """Return the curtailed power for each of `CURTAILMENT_CAUSES`, and add to `dispatch_wh`.
+    """Return the curtailed power for each of `CURTAILMENT_CAUSES`, and add to `energies_wh`.
 
     Undispatched, a home generates up to its export limit plus its load and its fastest charging.
     It loses the rest to the network if it has a lease, and otherwise to the lapse.
     """
+    available_wh, curtailed_wh, dispatch_wh = energies_wh
     total_w = forced_total_w = lapse_w = 0
     for home in range(len(solar_limit_w)):
         available_w, actual_w = powers.maximum_w[SOLAR, home], powers.actual_w[SOLAR, home]
+        available_wh[home] += np.float32(available_w) * elapsed_h
+        curtailed_wh[home] += (np.float32(available_w) - np.float32(actual_w)) * elapsed_h
         charging_w = -powers.minimum_w[BATTERY, home] - powers.minimum_w[EV_CHARGER, home]
         highest_w = narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home])
         usable_w = narrow_int32(max(highest_w, narrow_int32(0)) + charging_w)

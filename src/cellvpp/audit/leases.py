@@ -4,7 +4,7 @@ The checker is told which homes accepted each frame. It derives their limits and
 the frame alone, and compares those with the power that the devices really exchange.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,10 +27,13 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
+
+_MAX_LOWERED_COUNT: Final = 8  # parts, each of which costs a call in every check
+_BLOCK_LENGTH: Final = 128  # homes that are searched one by one if any has a lower limit
 
 
 class _Permissions(NamedTuple):
@@ -71,8 +74,9 @@ class LeaseChecker:
         new_homes = np.flatnonzero(is_accepted > permissions.has_lease)
         permissions.has_lease[new_homes] = True
         for direction, new_w in enumerate((frame.export_limit_w, frame.import_limit_w)):
-            homes = new_homes[new_w[new_homes] < permissions.default_w[direction, new_homes]]
-            self._keep_lowered(direction, homes, permissions.default_w[direction, homes], now_s)
+            if len(new_homes):
+                homes = new_homes[new_w[new_homes] < permissions.default_w[direction, new_homes]]
+                self._keep_lowered(direction, homes, permissions.default_w[direction, homes], now_s)
             homes, old_w = _replace_limits(new_w, is_accepted, permissions.limits_w[direction])
             self._keep_lowered(direction, homes, old_w, now_s, permissions.deadline_s[homes])
         for direction, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
@@ -154,13 +158,13 @@ class LeaseChecker:
         if not len(homes):
             return
         settled_s = np.minimum(deadline_s, np.full(len(homes), now_s)) + self._permissions.settle_s
-        if len(live := np.flatnonzero(settled_s >= now_s)):
-            lowered = LoweredLimits.from_times(direction, homes[live], old_w[live], settled_s[live])
-            self._lowered.append(lowered)
+        directions = np.full(len(homes), direction, np.uint8)
+        self._lowered.append(LoweredLimits(directions, homes.astype(np.int32), old_w, settled_s))
+        if len(self._lowered) > _MAX_LOWERED_COUNT:
+            self._lowered = [LoweredLimits.merge(self._lowered, now_s)]
 
     def _count_outside(self, powers: HomePowers, now_s: float) -> int:
         """Count the homes beyond every limit or default that they held within `settle_s`."""
-        self._lowered = [lowered for lowered in self._lowered if lowered.end_s >= now_s]
         permitted_w = np.full_like(self._permissions.default_w, -MAX_HOME_POWER_W)
         for lowered in self._lowered:
             raise_to_lowered_limits(lowered, now_s, permitted_w)
@@ -171,21 +175,33 @@ def _replace_limits(
     new_w: Int32Array, is_accepted: BoolArray, limits_w: Int32Array
 ) -> tuple[Int64Array, Int32Array]:
     """Return the homes whose limit falls, and their previous limits."""
-    is_lowered, previous_w = _store_limits(new_w, is_accepted, limits_w)
-    homes = np.flatnonzero(is_lowered)
-    return homes, previous_w[homes]
+    homes, previous_w = np.empty(len(limits_w) + 1, np.int64), np.empty(len(limits_w) + 1, np.int32)
+    count = _store_limits(new_w, is_accepted, limits_w, homes, previous_w)
+    return homes[:count], previous_w[:count].copy()
 
 
-@kernel
+@noalias_kernel
 def _store_limits(
-    new_w: Int32Array, is_accepted: BoolArray, limits_w: Int32Array
-) -> tuple[BoolArray, Int32Array]:
-    is_lowered, previous_w = np.empty_like(is_accepted), np.empty_like(limits_w)
-    for home in range(len(is_accepted)):
-        old_w, limit_w = limits_w[home], new_w[home]
-        limits_w[home] = limit_w = limit_w if is_accepted[home] else old_w
-        is_lowered[home], previous_w[home] = limit_w < old_w, old_w
-    return is_lowered, previous_w
+    new_w: Int32Array,
+    is_accepted: BoolArray,
+    limits_w: Int32Array,
+    homes: Int64Array,
+    previous_w: Int32Array,
+) -> int:
+    count = np.uint64(0)
+    for start in range(0, len(limits_w), _BLOCK_LENGTH):
+        block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits_w))))
+        has_lowered = False
+        for home in block:
+            has_lowered |= is_accepted[home] & (new_w[home] < limits_w[home])
+        if has_lowered:
+            for home in block:
+                homes[count], previous_w[count] = home, limits_w[home]
+                count += np.uint64(is_accepted[home] & (new_w[home] < limits_w[home]))
+        for home in block:
+            old_w, limit_w = limits_w[home], new_w[home]
+            limits_w[home] = limit_w if is_accepted[home] else old_w
+    return np.int64(count)  # type: ignore[return-value]
 
 
 @kernel

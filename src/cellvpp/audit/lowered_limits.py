@@ -4,39 +4,37 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array, Int64Array
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.arrays import Float64Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.numerics.compiler import noalias_kernel
 
 
 class LoweredLimits(NamedTuple):
-    """The previous limits in one direction, of the homes where one delivery lowered them."""
+    """Previous limits, with one element for each time that a delivery lowered one."""
 
-    direction: int
-    end_s: float  # by which every home has settled
+    directions: UInt8Array
     homes: Int32Array
     limits_w: Int32Array
-    settled_before_s: Float32Array  # counted back from `end_s`
+    settled_s: Float64Array
 
     @classmethod
-    def from_times(
-        cls, direction: int, homes: Int64Array, limits_w: Int32Array, settled_s: Float64Array
-    ) -> "LoweredLimits":
-        end_s = float(settled_s.max())
-        settled_before_s = (end_s - settled_s).astype(np.float32)
-        return cls(direction, end_s, homes.astype(np.int32), limits_w, settled_before_s)
+    def merge(cls, parts: list["LoweredLimits"], now_s: float) -> "LoweredLimits":
+        """Leave out the limits whose homes had to settle before `now_s`."""
+        merged = cls._make(map(np.concatenate, zip(*parts, strict=True)))
+        return merged._select(np.flatnonzero(merged.settled_s >= now_s))
 
     def renumber_homes(self, new_indices: Int64Array) -> "LoweredLimits":
         """`new_indices` is negative for a home that is gone."""
         homes = new_indices[self.homes].astype(np.int32)
-        kept = np.flatnonzero(homes >= 0)
-        arrays = homes[kept], self.limits_w[kept], self.settled_before_s[kept]
-        return LoweredLimits(self.direction, self.end_s, *arrays)
+        return self._replace(homes=homes)._select(np.flatnonzero(homes >= 0))
+
+    def _select(self, indices: Int64Array) -> "LoweredLimits":
+        return LoweredLimits._make(np.asarray(column)[indices] for column in self)
 
 
-@kernel
+@noalias_kernel
 def raise_to_lowered_limits(lowered: LoweredLimits, now_s: float, permitted_w: Int32Array) -> None:
     """Raise `permitted_w`, of shape (2, homes), at the homes that may still be settling."""
-    row_w, remaining_s = permitted_w[lowered.direction], np.float32(lowered.end_s - now_s)
-    for index, home in enumerate(lowered.homes):
-        if remaining_s >= lowered.settled_before_s[index]:
-            row_w[home] = max(row_w[home], lowered.limits_w[index])
+    for index in range(len(lowered.homes)):
+        if now_s <= lowered.settled_s[index]:
+            key = lowered.directions[index], np.uint32(lowered.homes[index])
+            permitted_w[key] = max(permitted_w[key], lowered.limits_w[index])

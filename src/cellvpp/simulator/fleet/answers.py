@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 from cellvpp.market.devices import DeviceTable
 from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
-from cellvpp.numerics.narrowing import encode_narrow
-from cellvpp.numerics.vectorisation import get_span
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, COUNTER_FIELDS, Telemetry
 
 READ_TIME: Final = "read_s"  # becomes `reading_age_ms`
 AXES: Final = {**ARRAY_AXES[Telemetry], READ_TIME: "homes"}
+
+_INT32: Final = np.dtype(np.int32)
 
 TelemetryArrays = dict[str, NDArray[Any]]  # by field name
 
@@ -35,9 +36,11 @@ class Answers(NamedTuple):
                 "devices": (_find_marked(is_new, table.home, self.devices), self.devices),
             }
             for name in self.arrays.keys() & target:
-                dtype = np.result_type(self.arrays[name], target[name])
-                target[name] = target[name].astype(dtype, copy=False)
-                values = self.arrays[name].astype(dtype, copy=False)
+                values = self.arrays[name]
+                if values.itemsize < target[name].itemsize:
+                    values = values.astype(target[name].dtype)
+                elif values.itemsize > target[name].itemsize:
+                    target[name] = target[name].astype(values.dtype)
                 _scatter_values(values, *selections[AXES[name]], target[name])
         return len(copied) == len(self.homes)
 
@@ -48,15 +51,39 @@ def compile_answer_kernels() -> None:
     for dtype in (np.uint8, np.int16, np.int32, np.float64):
         values = np.zeros(0, dtype)
         _scatter_values(values, np.zeros(0, np.int64), np.zeros(0, np.int32), values)
+        copy_marked(np.zeros(0, np.bool_), values, widen_values(values))
 
 
 def narrow_arrays(arrays: TelemetryArrays) -> TelemetryArrays:
-    """Convert each int32 array to int16 if its values fit."""
-    return arrays | {
-        name: np.frombuffer(payload, np.int16)
-        for name, values in arrays.items()
-        if values.dtype == np.int32 and (payload := encode_narrow(values)) is not None
-    }
+    """Convert each int32 array to int16 if its values fit. A counter's hardly ever do."""
+    narrowed = dict(arrays)
+    for name, values in arrays.items():
+        if values.dtype == _INT32 and name not in COUNTER_FIELDS:
+            narrow = np.empty(len(values), np.int16)
+            if _try_narrow_values(values, narrow):
+                narrowed[name] = narrow
+    return narrowed
+
+
+def widen_values(values: NDArray[Any], copy: bool = True) -> NDArray[Any]:
+    """Return the element type of a frame."""
+    return values.astype(_INT32 if values.itemsize == 2 else values.dtype, copy=copy)
+
+
+@kernel
+def _try_narrow_values(values: Int32Array, narrow: NDArray[np.int16]) -> bool:
+    differences = narrow_int32(0)
+    for index in range(len(values)):
+        narrow[index] = values[index]
+        differences = narrow_int32(differences | (values[index] ^ np.int16(values[index])))
+    return differences == 0
+
+
+@kernel
+def copy_marked(is_marked: BoolArray, source: NDArray[Any], target: NDArray[Any]) -> None:
+    for index in range(len(is_marked)):
+        new_value, old_value = source[index], target[index]
+        target[index] = new_value if is_marked[index] else old_value
 
 
 @kernel

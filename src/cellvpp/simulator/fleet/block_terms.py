@@ -9,12 +9,12 @@ from cellvpp.market.home import clip_to_envelope
 from cellvpp.numerics.arrays import (
     BATTERY,
     UNKNOWN,
-    BoolArray,
     Float32Array,
     Int32Array,
     Int64Array,
 )
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, BLOCK_TERMS, Envelopes
 from cellvpp.simulator.fleet.actuation import (
     compute_baseline,
@@ -29,31 +29,37 @@ _START: Final = 0
 _END: Final = 1
 _POWERS: Final = slice(2, None)
 
+_UNKNOWN: Final = np.int32(UNKNOWN)
+
 
 class HeldBlockTerms:
     """Arrays have a column for each of the homes `indices`."""
 
     def __init__(self, indices: Int64Array) -> None:
         self.indices = indices
-        self._terms = np.full(
-            (len(BLOCK_FIELDS), len(BLOCK_TERMS), len(indices)), UNKNOWN, np.int32
-        )
+        shape = len(BLOCK_FIELDS), len(BLOCK_TERMS), len(indices)
+        # Stored xor `UNKNOWN`, so that they take no memory until a lease has had any.
+        self._stored_terms, self._has_terms = create_sparse_zeros(shape, np.int32), False
         self._token_s = np.zeros(len(indices))  # from which the times count
         self.next_edge_s = -np.inf  # no start or end is earlier; at first, so the kernel loads
 
-    def record_terms(self, frame: Envelopes, is_new: BoolArray) -> None:
-        homes, self._token_s[is_new] = self.indices[is_new], frame.token.time_s
-        for terms, names in zip(self._terms, BLOCK_FIELDS, strict=True):
-            for row, name in zip(terms, names, strict=True):
-                values = getattr(frame, name)
-                row[is_new] = UNKNOWN if values is None else values[homes]
+    def record_terms(self, frame: Envelopes, columns: Int64Array) -> None:
+        homes, self._token_s[columns] = self.indices[columns], frame.token.time_s
+        for terms, names in zip(self._stored_terms, BLOCK_FIELDS, strict=True):
+            for row, name in zip(terms, names, strict=True) if len(columns) else ():
+                if (values := getattr(frame, name)) is not None:
+                    row[columns], self._has_terms = values[homes] ^ _UNKNOWN, True
+                elif self._has_terms:
+                    row[columns] = 0
         if frame.block_end_ms is not None or frame.next_block_end_ms is not None:
             self.next_edge_s = -np.inf
 
     def report_terms(self, now_s: float, home_count: int) -> dict[str, Int32Array]:
         """Return the fields of `Telemetry` that repeat the terms."""
+        if not self._has_terms:
+            return {}
         fields, age_ms = {}, np.rint(1000 * (now_s - self._token_s))
-        for terms, names in zip(self._terms, BLOCK_FIELDS, strict=True):
+        for terms, names in zip(self._stored_terms ^ _UNKNOWN, BLOCK_FIELDS, strict=True):
             is_held = (terms[_END] != UNKNOWN) & (age_ms < 86_400_000)
             for row, name in enumerate(names if is_held.any() else ()):
                 fields[name] = np.full(home_count, UNKNOWN, np.int32)
@@ -72,10 +78,11 @@ class HeldBlockTerms:
         if self.next_edge_s == np.inf:
             return
         seconds_per_ms = true_s_per_local_s[self.indices].astype(np.float64) / 1000
-        edges_s = self._token_s + self._terms[:, : _END + 1] * seconds_per_ms
+        terms = self._stored_terms ^ _UNKNOWN
+        edges_s = self._token_s + terms[:, : _END + 1] * seconds_per_ms
         is_active = (edges_s[:, _START] <= now_s) & (now_s < edges_s[:, _END])
         self.next_edge_s = float(edges_s.min(where=edges_s > now_s, initial=np.inf))
-        terms_w = np.select(list(is_active), list(self._terms[:, _POWERS]), np.int32(UNKNOWN))
+        terms_w = np.select(list(is_active), list(terms[:, _POWERS]), _UNKNOWN)
         _follow_terms(self.indices, terms_w, powers, state)
 
 

@@ -27,14 +27,14 @@ _FROM_MODEL: Final = frozenset(
         *("network", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
         *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s"),
         *("tree", "bound", "window", "checked_planned_w", "tariff_charge_w"),
-        *("solar_va", "battery_va", "ev_homes", "speed_start", "response_s"),
+        *("solar_va", "battery_va", "ev_homes", "speed_start", "response_s", "voltages_mpu"),
     }
 )
 # A home that changes shard restarts the order of its leases.
 _PER_SHARD: Final = frozenset({"lease_id", "settled_ids", "settled_epoch", "settled_sequence"})
 # Scalars that bound a value over all homes, and so must also cover those from other shards.
 _LOWER_BOUND: Final = re.compile("next_.*_s|oldest_.*_s|.*_live_until_s")
-_UPPER_BOUND: Final = re.compile("last_boot_s|is_settling")
+_UPPER_BOUND: Final = re.compile("last_boot_s|is_settling|has_terms")
 # Other arrays are per home, or are not carried over: a small grid can have as many cells as rows.
 _PER_CELL: Final = frozenset(
     {

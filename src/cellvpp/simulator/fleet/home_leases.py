@@ -302,8 +302,10 @@ def _offer_lease(
             true_s = np.float64(duration_s[cell]) * clocks.true_s_per_local_s[home]
             is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
             is_valid &= is_offered[home]
-            is_offered[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
             expiry_s = holders.expiry_s[home]
+            is_accepted = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
+            is_offered[home] = is_accepted
+            expiry_s = token_s + true_s if is_accepted else expiry_s
             next_expiry_s = reduce_earliest_s(next_expiry_s, expiry_s, expiry_s > now_s)
         first_cell = cell + 1
     return finish_earliest_s(next_expiry_s)

@@ -14,11 +14,11 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.actuation import get_devices, narrow_devices
-from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
+from cellvpp.simulator.fleet.batteries import Batteries, sum_energy_by_cell
 from cellvpp.simulator.fleet.equipment import Equipment
 
 
@@ -41,6 +41,7 @@ class Sensors:
         errors_mpu = np.rint(1000 * model.voltage_error_pu * voltage_errors)
         self._voltage_error_mpu = errors_mpu.astype(np.int8)
         self._false_voltages_mpu: dict[int, int] = {}  # by home
+        self._voltages_mpu: Int32Array | None = None
         self._net_export = np.zeros((2, len(gain)), np.float32)
 
     def measure_powers(self, availability_error_w: Int32Array, now_s: float) -> None:
@@ -49,11 +50,13 @@ class Sensors:
             _measure_powers(self._equipment.powers, availability_error_w, self._gain, self.powers)
 
     def measure_voltages_mpu(self) -> Int32Array:
-        voltages_mpu = self._equipment.network.measure_home_voltages_mpu()
-        voltages_mpu += self._voltage_error_mpu
-        for home, voltage_mpu in self._false_voltages_mpu.items():
-            voltages_mpu[home] = voltage_mpu
-        return voltages_mpu
+        """The result is shared until the next solution, so the caller must not modify it."""
+        if self._voltages_mpu is None:
+            self._voltages_mpu = self._equipment.network.measure_home_voltages_mpu()
+            self._voltages_mpu += self._voltage_error_mpu
+            for home, voltage_mpu in self._false_voltages_mpu.items():
+                self._voltages_mpu[home] = voltage_mpu
+        return self._voltages_mpu
 
     def measure_battery_energy_wh(self, is_counted: BoolArray) -> Int32Array:
         """Return the stored and the storable energy of the marked homes, of shape (2, cells)."""
@@ -62,25 +65,23 @@ class Sensors:
             batteries, self._battery_gain * is_counted.take(batteries.home), table.home_start
         )
 
-    def measure_usable_energy_wh(self, is_counted: BoolArray) -> Int32Array:
-        """Return the energy above the owner's reserve, for each battery in the marked homes."""
+    def measure_usable_energy_wh(self, is_read: BoolArray, flat_indices: Int64Array) -> Int32Array:
+        """Return the energy above the owner's reserve for the results of `find_devices`."""
         batteries = self._equipment.batteries
-        indices = np.flatnonzero(is_counted.take(batteries.home))
-        true_wh = (batteries.energy_wh[indices] - batteries.reserve_wh[indices]).clip(0)
-        return np.asarray(self._battery_gain[indices] * true_wh, np.int32)
+        return _measure_usable_energy_wh(batteries, self._battery_gain, is_read, flat_indices)
 
     def record_solution(self, injections: Injections, feeders: range) -> None:
         """A meter samples its power together with its voltage, which `feeders` have just got."""
-        grid = self._equipment.grid
-        cells = grid.mv.connection_start[[feeders.start, feeders.stop]]
-        homes = slice(*grid.lv.connection_start[cells])
+        grid, self._voltages_mpu = self._equipment.grid, None
+        cell_start, home_start = grid.mv.connection_start, grid.lv.connection_start
+        homes = slice(home_start[cell_start[feeders.start]], home_start[cell_start[feeders.stop]])
         self._net_export[0, homes] = injections.active_w[homes]
         self._net_export[1, homes] = injections.reactive_var[homes]
 
     def measure_net_export(self, homes: Int64Array) -> Int32Array:
         """Return the net active and reactive export of `homes`, of shape (2, homes)."""
-        gain = np.float32(1) if self._gain is None else self._gain.take(homes)
-        return np.asarray(gain * self._net_export.take(homes, axis=1), np.int32)
+        gains = self._battery_gain[:0] if self._gain is None else self._gain
+        return _measure_net_export(self._net_export, gains, homes)
 
     def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
         """Fix the readings of some homes. None keeps a home's present reading."""
@@ -88,6 +89,39 @@ class Sensors:
             home: self.measure_voltages_mpu()[home] if pu is None else round(1000 * pu)
             for home, pu in readings_pu.items()
         }
+        self._voltages_mpu = None
+
+
+@kernel
+def _measure_usable_energy_wh(
+    batteries: Batteries, gains: Float32Array, is_read: BoolArray, flat_indices: Int64Array
+) -> Int32Array:
+    """Batteries are the first row of (KIND_COUNT, homes), and the other devices have no energy."""
+    by_battery_wh, count = np.zeros(len(gains) + 1, np.int32), np.uint64(0)
+    for battery in range(len(gains)):
+        true_wh = max(batteries.energy_wh[battery] - batteries.reserve_wh[battery], 0.0)
+        by_battery_wh[count] = gains[battery] * true_wh
+        count += np.uint64(is_read[np.uint32(batteries.home[battery])])
+    energy_wh, count = np.empty(len(flat_indices), np.int32), np.uint64(0)
+    for device in range(len(energy_wh)):
+        is_battery = flat_indices[device] < len(is_read)
+        energy_wh[device] = by_battery_wh[count] * is_battery
+        count += np.uint64(is_battery)
+    return energy_wh
+
+
+@kernel
+def _measure_net_export(
+    net_export: Float32Array, gains: Float32Array, homes: Int64Array
+) -> Int32Array:
+    """`gains` is empty for exact meters."""
+    measured = np.empty((2, len(homes)), np.int32)
+    for index in range(len(homes)):
+        home = np.uint64(homes[index])
+        gain = gains[home] if len(gains) else np.float32(1)
+        measured[0, index] = gain * net_export[0, home]
+        measured[1, index] = gain * net_export[1, home]
+    return measured
 
 
 @inline_kernel

@@ -10,7 +10,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from cellvpp.leases.terms import NO_LEASE_ID, Token
-from cellvpp.numerics.arrays import BoolArray, Selection
+from cellvpp.numerics.arrays import BoolArray, Selection, UInt8Array
+from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import (
     AVAILABILITY_READING,
     BLOCK_CONTROL,
@@ -31,9 +32,11 @@ from cellvpp.simulator.fleet.answers import (
     Answers,
     TelemetryArrays,
     compile_answer_kernels,
+    copy_marked,
     find_devices,
     gather_values,
     narrow_arrays,
+    widen_values,
 )
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
@@ -104,7 +107,7 @@ class TelemetryCollector:
         self._polls[-1].transfer.start()
 
     def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
-        self.has_report = np.where(is_due, is_served, self.has_report)
+        self.has_report = (is_due & is_served) | (~is_due & self.has_report)
         answers = self._read_homes(is_served)
         self._add_missing_arrays(self._reports, answers)
         answers.copy_into(self._reports, self._homes.equipment.table, is_served)
@@ -114,9 +117,7 @@ class TelemetryCollector:
         if not self._link.max_delay_s:
             self._received = {}
         arrays: TelemetryArrays = {
-            name: values.astype(
-                np.int32 if values.dtype == np.int16 else values.dtype, copy=bool(self._received)
-            )
+            name: widen_values(values, copy=bool(self._received))
             for name, values in (self._received or self._read_shard()).items()
         }
         is_online, polled = self._is_online, self._homes.polled
@@ -166,11 +167,10 @@ class TelemetryCollector:
 
     def _insert_reports(self, arrays: TelemetryArrays) -> None:
         polled, table = self._homes.polled, self._homes.equipment.table
-        devices = np.flatnonzero(polled.is_polled.take(table.home))
-        by_axis = {"homes": polled.indices, "devices": devices}
+        masks = {"homes": polled.is_polled, "devices": polled.is_polled.take(table.home)}
         for name in self._reports.keys() & arrays:
-            if (indices := by_axis.get(AXES[name])) is not None:
-                arrays[name][indices] = self._reports[name][indices]
+            if (is_polled := masks.get(AXES[name])) is not None:
+                copy_marked(is_polled, self._reports[name], arrays[name])
 
     def _add_missing_arrays(self, target: TelemetryArrays, answers: Answers) -> None:
         if answers.arrays.keys() - target:
@@ -182,6 +182,11 @@ class TelemetryCollector:
     def _read_cell_sums(self) -> TelemetryArrays:
         stored_wh, storable_wh = self._homes.sensors.measure_battery_energy_wh(self.is_own)
         return {"stored_wh": stored_wh, "storable_wh": storable_wh}
+
+    def _list_capabilities(self) -> UInt8Array:
+        homes = self._homes
+        flags = homes.polled.is_polled, homes.inverters.has_volt_var, homes.leases.pulses.is_capable
+        return _list_capabilities(*flags, bool(homes.leases.absorption))
 
     def _read_homes(self, is_read: BoolArray) -> Answers:
         homes, sensors, indices = self._homes, self._homes.sensors, np.flatnonzero(is_read)
@@ -203,23 +208,27 @@ class TelemetryCollector:
         }
         if self._needs_device_readings:
             arrays["measured_w"] = gather_values(sensors.powers.actual_w.ravel(), flat_indices)
-            energy_wh = arrays["battery_energy_wh"] = np.zeros(len(devices), np.int32)
-            batteries = np.flatnonzero(flat_indices < len(is_read))  # they are the first row
-            energy_wh[batteries] = sensors.measure_usable_energy_wh(is_read)
+            arrays["battery_energy_wh"] = sensors.measure_usable_energy_wh(is_read, flat_indices)
         if self._needs_home_readings:
             arrays["net_export_w"], arrays["net_export_var"] = sensors.measure_net_export(indices)
             for name, energy_ws in zip(COUNTER_FIELDS, homes.counters.read_ws, strict=True):
                 arrays[name] = gather_values(energy_ws, indices)
             arrays["counter_epoch"] = homes.counters.reboot_count.take(indices).astype(np.int32)
-            # An inverter has one reactive mode at a time.
-            absorption = np.uint8(REACTIVE_CONTROL * bool(homes.leases.absorption))
-            capabilities = homes.polled.is_direct.take(indices) * absorption
-            capabilities |= np.uint8(VOLT_VAR_DISABLED)
-            arrays["capabilities"] = capabilities * ~homes.inverters.has_volt_var.take(indices)
-            block_control = np.uint8(BLOCK_CONTROL | AVAILABILITY_READING)
-            arrays["capabilities"] |= homes.polled.is_polled.take(indices) * block_control
-            has_pulses = homes.polled.is_direct & homes.leases.pulses.is_capable
-            arrays["capabilities"] |= has_pulses.take(indices) * np.uint8(PULSE_CONTROL)
+            arrays["capabilities"] = gather_values(self._list_capabilities(), indices)
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)
+
+
+@kernel
+def _list_capabilities(
+    is_polled: BoolArray, has_volt_var: BoolArray, has_pulses: BoolArray, can_absorb: bool
+) -> UInt8Array:
+    """An inverter has one reactive mode at a time."""
+    capabilities = np.empty(len(is_polled), np.uint8)
+    for home in range(len(is_polled)):
+        reactive = VOLT_VAR_DISABLED | REACTIVE_CONTROL * (can_absorb & (not is_polled[home]))
+        direct = PULSE_CONTROL * has_pulses[home]
+        control = BLOCK_CONTROL | AVAILABILITY_READING if is_polled[home] else direct
+        capabilities[home] = control | reactive * (not has_volt_var[home])
+    return capabilities
