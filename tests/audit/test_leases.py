@@ -62,7 +62,9 @@ def test_each_replaced_limit_is_permitted_for_exactly_the_settle_time(first_w):
 
 
 def test_lowered_limit_follows_its_home_into_the_next_model_version():
-    lowered = LoweredLimits.from_times(0, np.arange(3), np.int32([7, 8, 9]), np.array([5.0, 5, 1]))
+    lowered = LoweredLimits(
+        np.zeros(3, np.uint8), *np.int32([[0, 1, 2], [7, 8, 9]]), np.array([5.0, 5, 1])
+    )
     permitted_w = np.zeros((2, 2), np.int32)
 
     raise_to_lowered_limits(lowered.renumber_homes(np.array([1, -1, 0])), 2.0, permitted_w)

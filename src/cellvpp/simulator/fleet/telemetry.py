@@ -11,7 +11,6 @@ import numpy as np
 
 from cellvpp.leases.terms import NO_LEASE_ID, Token
 from cellvpp.numerics.arrays import BoolArray, Selection, UInt8Array
-from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.gateway_frames import (
     AVAILABILITY_READING,
     BLOCK_CONTROL,
@@ -184,9 +183,16 @@ class TelemetryCollector:
         return {"stored_wh": stored_wh, "storable_wh": storable_wh}
 
     def _list_capabilities(self) -> UInt8Array:
-        homes = self._homes
-        flags = homes.polled.is_polled, homes.inverters.has_volt_var, homes.leases.pulses.is_capable
-        return _list_capabilities(*flags, bool(homes.leases.absorption))
+        """An inverter has one reactive mode at a time."""
+        homes, polled = self._homes, self._homes.polled
+        capabilities = polled.is_direct * np.uint8(REACTIVE_CONTROL * bool(homes.leases.absorption))
+        capabilities |= np.uint8(VOLT_VAR_DISABLED)
+        capabilities *= ~homes.inverters.has_volt_var
+        capabilities |= polled.is_polled * np.uint8(BLOCK_CONTROL | AVAILABILITY_READING)
+        capabilities |= (polled.is_direct & homes.leases.pulses.is_capable) * np.uint8(
+            PULSE_CONTROL
+        )
+        return capabilities
 
     def _read_homes(self, is_read: BoolArray) -> Answers:
         homes, sensors, indices = self._homes, self._homes.sensors, np.flatnonzero(is_read)
@@ -218,17 +224,3 @@ class TelemetryCollector:
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)
-
-
-@kernel
-def _list_capabilities(
-    is_polled: BoolArray, has_volt_var: BoolArray, has_pulses: BoolArray, can_absorb: bool
-) -> UInt8Array:
-    """An inverter has one reactive mode at a time."""
-    capabilities = np.empty(len(is_polled), np.uint8)
-    for home in range(len(is_polled)):
-        reactive = VOLT_VAR_DISABLED | REACTIVE_CONTROL * (can_absorb & (not is_polled[home]))
-        direct = PULSE_CONTROL * has_pulses[home]
-        control = BLOCK_CONTROL | AVAILABILITY_READING if is_polled[home] else direct
-        capabilities[home] = control | reactive * (not has_volt_var[home])
-    return capabilities
