@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
+from cellvpp.control.cell.evidence.restoration import compile_restoration_kernels
 from cellvpp.control.cell.tracking.division import divide_pulse
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
@@ -66,6 +67,7 @@ def compile_kernels(phase_count: int) -> None:
             if output.has_background_work:
                 node.run_background(now_s)
     _compile_pulse_kernels()
+    compile_restoration_kernels()
 
 
 def _compile_pulse_kernels() -> None:

@@ -8,15 +8,18 @@ from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import clip_change, clip_to_envelope
 from cellvpp.market.offers import DOWN, UP, Offers
 from cellvpp.numerics.arrays import (
+    BATTERY,
+    EV_CHARGER,
     EXPORT,
     IMPORT,
     KIND_COUNT,
     MAX_HOME_POWER_W,
+    SOLAR,
     BoolArray,
     Float32Array,
     Int32Array,
 )
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
 
@@ -36,6 +39,28 @@ class Flexibility(NamedTuple):
     baseline_w: Int32Array  # (homes,) net export
     lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
     device_baseline_w: Int32Array  # (devices,)
+
+
+class _Rows(NamedTuple):
+    """One cell's devices, with an array per kind and an element per home, so that loops vectorise.
+
+    A missing device is 0. They become each device's baseline, and its offers down and up.
+    """
+
+    preferred_w: tuple[Int32Array, ...]
+    minimum_w: tuple[Int32Array, ...]
+    maximum_w: tuple[Int32Array, ...]
+    span_w: tuple[Int32Array, ...]  # by direction instead, what a home offers without any envelope
+
+
+class _Remainder(NamedTuple):
+    """What a home's earlier devices in the merit order leave for the next, and their ranges."""
+
+    shift_w: int
+    up_w: int
+    down_w: int
+    span_up_w: int  # without any envelope
+    span_down_w: int
 
 
 def create_flexibility(table: DeviceTable) -> Flexibility:
@@ -69,7 +94,6 @@ def scale_flexibility(
             offers.available_w[cell, direction, kind] = total_w
 
 
-@kernel
 def compute_flexibility(
     table: DeviceTable,
     powers: DeviceRanges,
@@ -84,83 +108,127 @@ def compute_flexibility(
     load). Its devices take up B - S in merit order. Then, again in merit order, each offers what
     it can of the room that is left between B and the two limits, if its home `is_dispatchable`.
     """
-    home_count = len(homes.load_w)
-    shift_w = np.zeros(home_count, np.int32)
-    up_headroom_w = np.empty(home_count, np.int32)
-    down_headroom_w = np.empty(home_count, np.int32)
-    for device in range(len(table.home)):
-        shift_w[np.uint32(table.home[device])] -= powers.preferred_w[device]
-    _compute_baselines(homes, is_dispatchable, (shift_w, up_headroom_w, down_headroom_w), result)
-    _sum_homes(table.home_start, homes.is_offering, result, offers)
-
-    device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
-    for band in range(len(table.band_start) - 1):
-        band_up_w = band_down_w = span_up_w = span_down_w = 0
-        for device in get_span(table.band_start, band):
-            home = np.uint32(table.home[device])
-            minimum_w, maximum_w = powers.minimum_w[device], powers.maximum_w[device]
-            step_w = clip_change(shift_w[home], powers.preferred_w[device], minimum_w, maximum_w)
-            power_w = powers.preferred_w[device] + step_w
-            up_w = clip_change(up_headroom_w[home], power_w, minimum_w, maximum_w)
-            down_w = -clip_change(-down_headroom_w[home], power_w, minimum_w, maximum_w)
-            shift_w[home] -= step_w
-            up_headroom_w[home] -= up_w
-            down_headroom_w[home] -= down_w
-            device_up_w[device], device_down_w[device] = up_w, down_w
-            result.device_baseline_w[device] = power_w
-            band_up_w += up_w
-            band_down_w += down_w
-            has_room = homes.is_offering[home] & is_dispatchable[home]
-            span_up_w += (maximum_w - power_w + max(step_w, 0)) * has_room
-            span_down_w += (power_w - minimum_w - min(step_w, 0)) * has_room
-        offers.withheld_w[band // KIND_COUNT, UP] += span_up_w - band_up_w
-        offers.withheld_w[band // KIND_COUNT, DOWN] += span_down_w - band_down_w
-        offers.available_w[band // KIND_COUNT, UP, band % KIND_COUNT] = band_up_w
-        offers.available_w[band // KIND_COUNT, DOWN, band % KIND_COUNT] = band_down_w
+    max_home_count = np.diff(table.home_start).max(initial=0)
+    preferred_w, minimum_w, maximum_w = np.empty((3, KIND_COUNT, max_home_count), np.int32)
+    rows = _Rows(
+        tuple(preferred_w), tuple(minimum_w), tuple(maximum_w), tuple(np.empty_like(maximum_w[:2]))
+    )
+    _compute_cells(table, powers, homes, is_dispatchable, rows, result, offers)
 
 
-@kernel
-def _compute_baselines(
+@noalias_kernel
+def _compute_cells(
+    table: DeviceTable,
+    powers: DeviceRanges,
     homes: HomeLimits,
     is_dispatchable: BoolArray,
-    work: tuple[Int32Array, Int32Array, Int32Array],
+    rows: _Rows,
+    result: Flexibility,
+    offers: Offers,
+) -> None:
+    for cell in range(len(table.home_start) - 1):
+        first_home, stop = table.home_start[cell], table.home_start[cell + 1]
+        for kind in range(KIND_COUNT):
+            preferred_w, minimum_w, maximum_w = rows[0][kind], rows[1][kind], rows[2][kind]
+            for index in range(stop - first_home):
+                preferred_w[index] = minimum_w[index] = maximum_w[index] = 0
+            for device in get_span(table.band_start, cell * KIND_COUNT + kind):
+                slot = np.uint32(table.home[device] - first_home)
+                # A plain assignment would become a vector scatter, which is slower.
+                preferred_w[slot] += powers.preferred_w[device]
+                minimum_w[slot] += powers.minimum_w[device]
+                maximum_w[slot] += powers.maximum_w[device]
+        _compute_homes(table, cell, homes, is_dispatchable, rows, result)
+        _sum_homes(table, cell, homes.is_offering, rows, result, offers)
+        for kind in range(KIND_COUNT):
+            baseline_w, down_w, up_w = rows[0][kind], rows[1][kind], rows[2][kind]
+            for device in get_span(table.band_start, cell * KIND_COUNT + kind):
+                slot = np.uint32(table.home[device] - first_home)
+                result.device_baseline_w[device] = baseline_w[slot]
+                result.device_w[UP, device], result.device_w[DOWN, device] = (
+                    up_w[slot],
+                    down_w[slot],
+                )
+            for direction in range(2):
+                band_w = 0
+                for device in get_span(table.band_start, cell * KIND_COUNT + kind):
+                    band_w += result.device_w[direction, device]
+                offers.available_w[cell, direction, kind] = band_w
+                offers.withheld_w[cell, direction] -= band_w
+
+
+@inline_kernel
+def _compute_homes(
+    table: DeviceTable,
+    cell: int,
+    homes: HomeLimits,
+    is_dispatchable: BoolArray,
+    rows: _Rows,
     result: Flexibility,
 ) -> None:
-    """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
-    shift_w, up_headroom_w, down_headroom_w = work
-    export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
-    default_export_w = homes.default_limits_w[EXPORT]
-    default_import_w = homes.default_limits_w[IMPORT]
-    for home in range(len(shift_w)):
-        preferred_w, load_w = -shift_w[home], homes.load_w[home]
-        power_w = clip_to_envelope(preferred_w, load_w, export_w[home], import_w[home])
-        lapsed_w = clip_to_envelope(
-            preferred_w, load_w, default_export_w[home], default_import_w[home]
-        )
-        min_headroom_w, max_headroom_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
-        up_w = min(
-            max(narrow_int32(export_w[home] + load_w - power_w), min_headroom_w),
-            max_headroom_w,
-        )
-        down_w = min(max(narrow_int32(power_w + import_w[home]), min_headroom_w), max_headroom_w)
-        is_offering = homes.is_offering[home]
-        shift_w[home] += power_w * is_offering
+    """Turn `rows` into the offers of `cell`. A sum in int64 would halve this loop's lanes."""
+    zero_w, max_headroom_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
+    for home in get_span(table.home_start, cell):
+        slot, load_w = home - np.uint64(table.home_start[cell]), homes.load_w[home]
+        export_w, import_w = homes.limits_w[EXPORT, home], homes.limits_w[IMPORT, home]
+        defaults_w = homes.default_limits_w[EXPORT, home], homes.default_limits_w[IMPORT, home]
+        total_w = rows.preferred_w[0][slot] + rows.preferred_w[1][slot] + rows.preferred_w[2][slot]
+        power_w = clip_to_envelope(total_w, load_w, export_w, import_w)
+        result.baseline_w[home], is_offering = power_w - load_w, homes.is_offering[home]
+        result.lapse_change_w[home] = clip_to_envelope(total_w, load_w, *defaults_w) - power_w
         has_room = is_offering & is_dispatchable[home]
-        up_headroom_w[home], down_headroom_w[home] = up_w * has_room, down_w * has_room
-        result.baseline_w[home] = power_w - load_w
-        result.lapse_change_w[home] = lapsed_w - power_w
+        headroom_w = max_headroom_w if has_room else zero_w
+        remainder = _Remainder(
+            narrow_int32((power_w if is_offering else zero_w) - total_w),
+            min(max(narrow_int32(export_w + load_w - power_w), zero_w), headroom_w),
+            min(max(narrow_int32(power_w + import_w), zero_w), headroom_w),
+            zero_w,
+            zero_w,
+        )
+        remainder = _offer_device(rows, BATTERY, slot, remainder)
+        remainder = _offer_device(rows, EV_CHARGER, slot, remainder)
+        remainder = _offer_device(rows, SOLAR, slot, remainder)
+        rows.span_w[UP][slot] = remainder.span_up_w if has_room else zero_w
+        rows.span_w[DOWN][slot] = remainder.span_down_w if has_room else zero_w
 
 
-@kernel
+@inline_kernel
 def _sum_homes(
-    home_start: Int32Array, is_offering: BoolArray, result: Flexibility, offers: Offers
+    table: DeviceTable,
+    cell: int,
+    is_offering: BoolArray,
+    rows: _Rows,
+    result: Flexibility,
+    offers: Offers,
 ) -> None:
-    for cell in range(len(home_start) - 1):
-        baseline_w = lapse_change_w = leased_count = 0
-        for home in get_span(home_start, cell):
-            baseline_w += result.baseline_w[home] * is_offering[home]
-            lapse_change_w += result.lapse_change_w[home] * is_offering[home]
-            leased_count += is_offering[home]
-        offers.baseline_w[cell] = baseline_w
-        offers.lapse_change_w[cell] = lapse_change_w
-        offers.leased_home_count[cell] = leased_count
+    """`withheld_w` gets the whole spans, from which the caller subtracts the offers."""
+    baseline_w = lapse_change_w = leased_count = span_up_w = span_down_w = 0
+    for home in get_span(table.home_start, cell):
+        slot = home - np.uint64(table.home_start[cell])
+        baseline_w += narrow_int32(result.baseline_w[home] * is_offering[home])
+        lapse_change_w += narrow_int32(result.lapse_change_w[home] * is_offering[home])
+        leased_count += is_offering[home]
+        span_up_w += rows.span_w[UP][slot]
+        span_down_w += rows.span_w[DOWN][slot]
+    offers.baseline_w[cell], offers.lapse_change_w[cell] = baseline_w, lapse_change_w
+    offers.leased_home_count[cell] = leased_count
+    offers.withheld_w[cell, UP] += span_up_w
+    offers.withheld_w[cell, DOWN] += span_down_w
+
+
+@inline_kernel
+def _offer_device(rows: _Rows, kind: int, slot: int, remainder: _Remainder) -> _Remainder:
+    minimum_w, maximum_w = rows.minimum_w[kind][slot], rows.maximum_w[kind][slot]
+    preferred_w = rows.preferred_w[kind][slot]
+    step_w = narrow_int32(clip_change(remainder.shift_w, preferred_w, minimum_w, maximum_w))
+    rows.preferred_w[kind][slot] = power_w = narrow_int32(preferred_w + step_w)
+    up_w = narrow_int32(clip_change(remainder.up_w, power_w, minimum_w, maximum_w))
+    down_w = narrow_int32(-clip_change(-remainder.down_w, power_w, minimum_w, maximum_w))
+    rows.maximum_w[kind][slot], rows.minimum_w[kind][slot] = up_w, down_w
+    return _Remainder(
+        narrow_int32(remainder.shift_w - step_w),
+        narrow_int32(remainder.up_w - up_w),
+        narrow_int32(remainder.down_w - down_w),
+        narrow_int32(remainder.span_up_w + maximum_w - min(power_w, preferred_w)),
+        narrow_int32(remainder.span_down_w + max(power_w, preferred_w) - minimum_w),
+    )

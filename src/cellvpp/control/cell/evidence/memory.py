@@ -11,6 +11,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.control.cell.evidence import restoration
 from cellvpp.control.cell.evidence.arrays import Leases
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
 from cellvpp.control.cell.logged_evidence import HOME_TIME_COUNT
@@ -19,12 +20,8 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.grid.ids import ABSENT
 from cellvpp.leases.image import is_empty
-from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import (
-    EXPORT,
-    IMPORT,
     KIND_COUNT,
-    SOLAR,
     BoolArray,
     Float64Array,
     Int32Array,
@@ -41,7 +38,6 @@ _TIME_TOLERANCE_S: Final = 0.5  # by which a gateway's ages move a polled home's
 _LAPSE_CHANGE: Final = 3
 _RESTART_TIME: Final = 7
 _GROUP_COLUMN_COUNT: Final = 11
-_LEASE_MARGIN: Final = 1.1  # of a lease over its lapse change, so that weather can raise that
 
 
 class EvidenceMemory:
@@ -52,11 +48,11 @@ class EvidenceMemory:
     ) -> None:
         self._context, self._state, self._record = context, state, record
         self._register, self._home_ids = model.register, model.shard.homes
-        self._cells = np.arange(len(model.shard.cells)).repeat(np.diff(model.devices.home_start))
-        keys = np.asarray(model.shard.cells, np.int64)[self._cells] << 32
+        cells = np.arange(len(model.shard.cells)).repeat(np.diff(model.devices.home_start))
+        keys = np.asarray(model.shard.cells, np.int64)[cells] << 32
         keys |= 2 * self._register.gateway + self._register.is_polled
         self._keys, first_homes, self._groups = np.unique(keys, True, True)
-        self._group_cells = self._cells[first_homes]
+        self._group_cells = cells[first_homes]
         self._group_columns = np.zeros((_GROUP_COLUMN_COUNT, 0))
         self._sent_id, self._started_s = state.sent_id, context.now_s
         self._has_leases = not is_empty(state.ledger)
@@ -67,8 +63,8 @@ class EvidenceMemory:
         if not self._has_leases:
             return
         table, record = self._state.homes, self._record
-        self._restore_groups(sent)
         homes = self._home_ids.find_positions(table.ids)
+        self._restore_groups(sent, homes[homes != ABSENT])
         columns, homes = (
             table.columns[:, homes != ABSENT].astype(np.float64),
             homes[homes != ABSENT],
@@ -141,10 +137,9 @@ class EvidenceMemory:
             *(*readings.battery_range_w, *readings.weather),
         ]
 
-    def _restore_groups(self, sent: SentLeases) -> None:
+    def _restore_groups(self, sent: SentLeases, listed_homes: Int32Array) -> None:
         """Make every home a leased one whose reading has its part of its group's lapse change."""
         record, entry, groups = self._record, self._state.homes.entry, self._groups
-        _, leases, readings, _ = record.evidence
         columns = np.full((_GROUP_COLUMN_COUNT, len(self._keys)), np.nan)
         if entry:
             logged = unpack_columns(entry.group_columns, _GROUP_COLUMN_COUNT)
@@ -161,28 +156,22 @@ class EvidenceMemory:
         record.weather.update_values()
         # A round that `entry` lacks was sent at some time before this head started.
         polled = self._context.timing.polled
-        latest_s = self._started_s + record.lease_s[self._cells]
-        latest_s += self._register.is_polled * (polled.lease_s if polled else 0)
-        expiries_s, is_known = columns[:_LAPSE_CHANGE, groups], ~np.isnan(columns[1, groups])
+        latest_s = self._started_s + record.lease_s[self._group_cells]
+        latest_s += (self._keys & 1) * (polled.lease_s if polled else 0)
+        is_known = ~np.isnan(columns[1])
         is_newest = is_known & bool(entry and entry.sent_id == self._sent_id)
-        leases.earliest_expiry_s[:] = np.where(is_known, expiries_s[0], -np.inf)
-        leases.expected_expiry_s[:] = np.where(is_known, expiries_s[1], latest_s)
-        leases.latest_expiry_s[:] = np.where(is_newest, expiries_s[2], latest_s)
-        margin_w = (sent.charges_w - sent.default_limits_w)[[IMPORT, EXPORT]]
-        installed_w = self._register.installed_w[[IMPORT, EXPORT]]
-        leases.lapse_range_w[:] = np.where(is_known, np.minimum(margin_w, installed_w), installed_w)
-        total_w = np.nan_to_num(columns[_LAPSE_CHANGE, groups])
-        weights = np.where(total_w < 0, leases.lapse_range_w[DOWN], leases.lapse_range_w[UP]).clip(
-            1
+        restored = restoration.Groups(
+            is_known,
+            np.where(is_known, columns[0], -np.inf),
+            np.where(is_known, columns[1], latest_s),
+            np.where(is_newest, columns[2], latest_s),
+            np.nan_to_num(columns[_LAPSE_CHANGE]),
         )
-        weights *= ~np.isin(self._home_ids, self._state.homes.ids)
-        change_w = total_w * weights / np.bincount(groups, weights).clip(1)[groups]
-        readings.default_w[:] = default_w = sent.default_limits_w.clip(0)
-        needed_w = np.outer((-1, 1), _LEASE_MARGIN * change_w)
-        leases.margin_w[:] = np.maximum(sent.limits_w - default_w, needed_w).clip(0)
-        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT])
-        readings.preferred_w[SOLAR] = np.rint(limit_w - change_w)
-        readings.status[:], record.is_offering[:] = LEASED, True
+        is_listed = np.zeros(len(groups), np.bool_)
+        is_listed[listed_homes] = True
+        limits_w = sent.limits_w, sent.default_limits_w, sent.charges_w, self._register.installed_w
+        restoration.restore_leases(groups, restored, is_listed, limits_w, record.evidence)
+        record.evidence.readings.status[:], record.is_offering[:] = LEASED, True
 
     def _restore_commands(self, may_hold: BoolArray, listed_homes: Int32Array) -> None:
         """Divide the unexpired commands by the ratings of the homes that `may_hold` setpoints.
@@ -207,25 +196,16 @@ class EvidenceMemory:
         else:
             may_hold &= ~register.is_opted_out
         # A battery can go from charging at its rating to discharging at it.
-        ratings_w = np.array([2 * register.battery_w, register.ev_charger_w, register.solar_w])
-        ratings_w *= may_hold
-        cells, is_new = self._cells, may_hold.copy()
+        ratings_w = 2 * register.battery_w, register.ev_charger_w, register.solar_w
+        cells, is_new = self._group_cells, may_hold.copy()
         is_new[listed_homes] = False
-        np.copyto(commands.held_w, _divide_bands(held_w[cells], ratings_w, cells), where=is_new)
-        np.copyto(commands.held_expiry_s, held_expiry_s[cells], where=is_new)
-        for values, extend, bound in (
-            (commands.low_w, np.minimum, _divide_bands(low_w[cells], ratings_w, self._groups)),
-            (commands.high_w, np.maximum, _divide_bands(high_w[cells], ratings_w, self._groups)),
-            (commands.sent_expiry_s, np.maximum, sent_expiry_s[cells]),
-        ):
-            extend(values, bound, out=values, where=may_hold)
-
-
-def _divide_bands(band_w: Float64Array, ratings_w: Int32Array, sets: Int64Array) -> Int32Array:
-    """Return each home's part of its set's `band_w` (homes, kinds), up to its `ratings_w`."""
-    totals_w = np.array([np.bincount(sets, rating_w)[sets] for rating_w in ratings_w])
-    fractions = (band_w.T / totals_w.clip(1)).clip(-1, 1)
-    return np.asarray(np.rint((fractions * ratings_w).sum(axis=0)), np.int32)
+        group_w = restoration.sum_ratings(self._groups, len(cells), ratings_w, may_hold)
+        cell_w = np.column_stack([np.bincount(cells, each)[cells] for each in group_w.T])
+        fractions = np.array([held_w[cells], low_w[cells], high_w[cells]])
+        fractions = (fractions / np.clip([cell_w, group_w, group_w], 1, None)).clip(-1, 1)
+        expiries_s = held_expiry_s[cells], sent_expiry_s[cells]
+        homes = self._groups, may_hold, is_new
+        restoration.restore_commands(homes, ratings_w, fractions, expiries_s, commands)
 
 
 @kernel

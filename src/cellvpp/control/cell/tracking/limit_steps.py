@@ -10,7 +10,8 @@ from typing import Final
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.market.home import clip_to_envelope
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int32Array
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import noalias_kernel
+from cellvpp.numerics.vectorisation import narrow_int32
 
 _STEP_COUNT: Final = 3  # rounds, which outlast the longest round trip
 
@@ -46,20 +47,22 @@ class LimitSteps:
         return self._total_w + step_w * min(max(progress, 0), 1)
 
 
-@kernel
+@noalias_kernel
 def _apply_limits(
     homes: HomeLimits, is_direct: BoolArray, baseline_w: Int32Array, applied_w: Int32Array
 ) -> int:
     """Sum the baseline beyond `applied_w`. Then raise that to the limits, or lower it half way."""
-    step_w, is_counted = 0, homes.is_offering & is_direct
-    export_w, import_w = applied_w[EXPORT], applied_w[IMPORT]
-    for home, load_w in enumerate(homes.load_w):
-        power_w = baseline_w[home] + load_w
-        excess_w = power_w - clip_to_envelope(power_w, load_w, export_w[home], import_w[home])
-        step_w += excess_w * is_counted[home]
-    for side in (EXPORT, IMPORT):
-        old_w, new_w = applied_w[side], homes.limits_w[side]
-        for home in range(len(old_w)):
-            change_w = (new_w[home] - old_w[home]) * is_counted[home]
-            old_w[home] += max(change_w, change_w >> 1)
+    step_w = 0
+    for home in range(len(is_direct)):
+        load_w, is_counted = homes.load_w[home], homes.is_offering[home] & is_direct[home]
+        power_w, old_w = (
+            baseline_w[home] + load_w,
+            (applied_w[EXPORT, home], applied_w[IMPORT, home]),
+        )
+        step_w += narrow_int32(power_w - clip_to_envelope(power_w, load_w, *old_w)) * is_counted
+        for side in range(2):
+            change_w = narrow_int32(
+                (homes.limits_w[side, home] - applied_w[side, home]) * is_counted
+            )
+            applied_w[side, home] += max(change_w, narrow_int32(change_w >> 1))
     return step_w
