@@ -8,6 +8,7 @@ import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control.cell.evidence.restoration import compile_restoration_kernels
+from cellvpp.control.cell.polled.issuer import compile_order_kernels
 from cellvpp.control.cell.tracking.division import divide_pulse
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
@@ -27,6 +28,7 @@ from cellvpp.protocol.timing import Timing
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
 _FAULTS_FROM_S: Final = 4.5  # after both targets; overvoltage and offline homes have own kernels
+_BLOCK_MS: Final = 60_000
 _POLLED_FRACTION: Final = 0.4
 _LATE_ANSWERS_FROM_S: Final = 3.0  # for the second target, which starts the closed loop
 _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
@@ -68,6 +70,7 @@ def compile_kernels(phase_count: int) -> None:
                 node.run_background(now_s)
     _compile_pulse_kernels()
     compile_restoration_kernels()
+    compile_order_kernels()
 
 
 def _compile_pulse_kernels() -> None:
@@ -109,4 +112,7 @@ def _answer_frame(
         storable_wh=np.zeros(1, np.int32),
         net_export_w=zeros,
         fetch_age_ms=zeros,
+        fetched_duration_ms=zeros + _BLOCK_MS,
+        block_start_ms=zeros,
+        block_end_ms=zeros + _BLOCK_MS,
     )

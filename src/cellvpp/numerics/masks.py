@@ -32,6 +32,27 @@ def sum_marked(values: Int32Array, is_marked: BoolArray, start: Int32Array) -> I
 
 
 @kernel
+def expand_marks(is_marked: BoolArray, start: Int32Array) -> BoolArray:
+    """Repeat each mark from its element of `start` to the next."""
+    expanded = np.empty(start[-1], np.bool_)
+    for span, mark in enumerate(is_marked):
+        for index in get_span(start, span):
+            expanded[index] = mark
+    return expanded
+
+
+@kernel
+def find_spans(indices: Int64Array, start: Int32Array) -> Int64Array:
+    """Return the span of `start` that contains each of the ascending `indices`."""
+    spans, span = np.empty_like(indices), 0
+    for position, index in enumerate(indices):
+        while index >= start[span + 1]:
+            span += 1
+        spans[position] = span
+    return spans
+
+
+@kernel
 def select_known(values: Int32Array, is_marked: BoolArray) -> Int32Array:
     """Return `values`, with 0 for those that are unmarked or `UNKNOWN`."""
     selected = np.empty_like(values)

@@ -15,6 +15,7 @@ from cellvpp.protocol.timing import Timing
 
 HOME_COLUMN_COUNT: Final = 26
 HOME_TIME_COUNT: Final = 5  # the first columns are times
+_MAX_ID_TABLE_BYTES: Final = 1 << 22
 
 LoggedCommands = list[tuple[CommandTerms, Int32Array]]  # each with its `band_w`; oldest first
 
@@ -64,7 +65,12 @@ class HomeTable:
         kept = np.zeros(0, np.intp)
         if self.entry and entry.returned_ids is not None:
             changed_ids = np.concatenate([entry.home_ids, entry.returned_ids])
-            kept = np.flatnonzero(np.isin(self.ids, changed_ids, invert=True))
+            # NumPy's own choice sorts, unless the ids are far denser than offline homes are.
+            is_dense = len(changed_ids) and np.ptp(changed_ids) < _MAX_ID_TABLE_BYTES
+            is_kept = np.isin(
+                self.ids, changed_ids, invert=True, kind="table" if is_dense else None
+            )
+            kept = np.flatnonzero(is_kept)
             for times_s in self.columns[:HOME_TIME_COUNT]:
                 times_s -= entry.logged_at.time_s - self.entry.logged_at.time_s
         rows = np.empty((len(kept) + len(entry.home_ids), HOME_COLUMN_COUNT), np.float32)

@@ -19,7 +19,13 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
-from cellvpp.numerics.masks import count_marked, get_contiguous_start, get_selected_index
+from cellvpp.numerics.masks import (
+    count_marked,
+    expand_marks,
+    find_spans,
+    get_contiguous_start,
+    get_selected_index,
+)
 from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.energisation import merge_flags
 from cellvpp.protocol.gateway_frames import (
@@ -196,11 +202,10 @@ class TelemetryStore:
 
     def find_cells(self, homes: Int64Array) -> Int64Array:
         """Return the cell of each of `homes`, which must be sorted."""
-        counts = np.diff(homes.searchsorted(self.table.home_start))
-        return np.arange(len(counts)).repeat(counts)
+        return find_spans(homes, self.table.home_start)
 
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
-        return np.repeat(cell_flags, self.home_counts)
+        return expand_marks(np.ascontiguousarray(cell_flags), self.table.home_start)
 
     def _store_fetches(
         self, gateway: Gateway, frame: Telemetry, age_ms: Int32Array, now_s: float
@@ -225,13 +230,12 @@ class TelemetryStore:
             if frame.block_end_ms is None and frame.next_block_end_ms is None:
                 return
             self.fetched_blocks = np.full((*np.shape(BLOCK_FIELDS), len(self.status)), np.nan)
-        known = np.flatnonzero(age_ms != UNKNOWN)
-        homes = gateway.home_indices[known]
+        absent = np.full_like(age_ms, UNKNOWN)
         for rows, names in zip(self.fetched_blocks, BLOCK_FIELDS, strict=True):
             for row, name in zip(rows, names, strict=True):
-                values = UNKNOWN if (array := getattr(frame, name)) is None else array[known]
-                values = np.where(values == UNKNOWN, np.nan, values)
-                row[homes] = now_s + values / 1000 if name.endswith("_ms") else values
+                values = absent if (array := getattr(frame, name)) is None else array
+                scale = (float(now_s), 1000.0) if name.endswith("_ms") else (0.0, 1.0)
+                _store_terms(gateway.home_indices, age_ms, values, scale, row)
 
     def _store_optional_readings(self, gateway: Gateway, frame: Telemetry) -> None:
         for name, absent_value in _ABSENT_VALUES.items():
@@ -301,3 +305,19 @@ def _store_reading_times(
     for index in range(len(homes)):
         home = get_selected_index(homes, first_home, index)
         read_s[home] = np.nan if age_ms[home] == UNKNOWN else received_s - age_ms[home] / 1000
+
+
+@noalias_kernel
+def _store_terms(
+    homes: Int64Array,
+    age_ms: Int32Array,
+    values: Int32Array,
+    scale: tuple[float, float],
+    row: Float64Array,
+) -> None:
+    """Store `values` for the `homes` with a known fetch. `scale` has an offset and a divisor."""
+    first_home = get_contiguous_start(homes)
+    for index in range(len(homes)):
+        if age_ms[index] != UNKNOWN:
+            value = np.nan if values[index] == UNKNOWN else scale[0] + values[index] / scale[1]
+            row[get_selected_index(homes, first_home, index)] = value

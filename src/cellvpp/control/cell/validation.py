@@ -31,6 +31,7 @@ from cellvpp.market.devices import DeviceRanges
 from cellvpp.model.gateway_scope import find_shard_indices
 from cellvpp.model.valid_ranges import (
     ABSOLUTE_TOLERANCE,
+    RELATIVE_TOLERANCE,
     FieldRange,
     RatedRange,
     ValidRanges,
@@ -46,7 +47,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import kernel, noalias_kernel
 from cellvpp.numerics.masks import select_known
 from cellvpp.numerics.vectorisation import narrow_int32
 from cellvpp.protocol.checksums import list_false_ids
@@ -98,6 +99,7 @@ _CAPABILITIES: Final = (
     | PULSE_CONTROL
     | GATEWAY_DEPENDENCE
 )
+_TOLERANCE_256THS: Final = int(256 * RELATIVE_TOLERANCE)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch
 
@@ -279,14 +281,21 @@ class FrameValidator:
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> DeviceRanges:
         rated_w = self._ranges.device_w.select_rows(gateway.devices)
-        if _count_disordered(frame.preferred_w, frame.minimum_w, frame.maximum_w):
-            frame = _replace_unknown_powers(frame)
-            offered_w = create_exact_range(frame.minimum_w, frame.maximum_w)
-            self._report_faults(gateway, frame, "preferred_w", offered_w, is_online)
-        for name in ("minimum_w", "maximum_w"):
-            self._report_faults(gateway, frame, name, rated_w, is_online)
         powers = DeviceRanges(frame.preferred_w, frame.minimum_w, frame.maximum_w)
-        return DeviceRanges(*_clip_powers(powers, rated_w.minimum, rated_w.maximum))
+        clipped = DeviceRanges(*np.empty((len(powers), len(frame.preferred_w)), np.int32))
+        if not _clip_powers(powers, rated_w.minimum, rated_w.maximum, clipped):
+            return clipped
+        frame = _replace_unknown_powers(frame)
+        offered_w = create_exact_range(frame.minimum_w, frame.maximum_w)
+        for name, valid in (
+            ("preferred_w", offered_w),
+            ("minimum_w", rated_w),
+            ("maximum_w", rated_w),
+        ):
+            self._report_faults(gateway, frame, name, valid, is_online)
+        powers = DeviceRanges(frame.preferred_w, frame.minimum_w, frame.maximum_w)
+        _clip_powers(powers, rated_w.minimum, rated_w.maximum, clipped)
+        return clipped
 
     def _validate_acknowledgement(
         self, gateway: Gateway, frame: Acknowledgement
@@ -426,27 +435,26 @@ def _count_larger(values: Int32Array, bounds: Int32Array) -> int:
     return count
 
 
-@kernel
-def _count_disordered(preferred_w: Int32Array, minimum_w: Int32Array, maximum_w: Int32Array) -> int:
-    """Count the devices that violate `UNKNOWN` < minimum <= preferred <= maximum."""
+@noalias_kernel
+def _clip_powers(
+    powers: DeviceRanges, lowest_w: Int32Array, highest_w: Int32Array, clipped: DeviceRanges
+) -> int:
+    """Fill `clipped` with `powers` inside the ratings, and with ranges around the preferred power.
+
+    Return the number of devices that may have a fault or an `UNKNOWN` power.
+    """
     count = narrow_int32(0)
-    for index, power_w in enumerate(preferred_w):
-        is_outside = (power_w < minimum_w[index]) | (power_w > maximum_w[index])
-        count = narrow_int32(count + (is_outside | (minimum_w[index] == UNKNOWN)))
-    return count
-
-
-@kernel
-def _clip_powers(powers: DeviceRanges, lowest_w: Int32Array, highest_w: Int32Array) -> Int32Array:
-    """Return the rows of `powers` inside the ratings, with ranges around the preferred power."""
-    clipped_w = np.empty((3, len(lowest_w)), np.int32)
-    preferred_w, minimum_w, maximum_w = clipped_w[0], clipped_w[1], clipped_w[2]
     for index in range(len(lowest_w)):
-        low_w, high_w = lowest_w[index], highest_w[index]
-        preferred_w[index] = power_w = min(max(powers.preferred_w[index], low_w), high_w)
-        minimum_w[index] = min(max(powers.minimum_w[index], low_w), power_w)
-        maximum_w[index] = max(min(powers.maximum_w[index], high_w), power_w)
-    return clipped_w
+        low_w, high_w, power_w = lowest_w[index], highest_w[index], powers.preferred_w[index]
+        minimum_w, maximum_w = powers.minimum_w[index], powers.maximum_w[index]
+        margin_w = narrow_int32(max(narrow_int32(-low_w), high_w) * _TOLERANCE_256THS) >> 8
+        is_suspect = (power_w < minimum_w) | (power_w > maximum_w)
+        is_suspect |= minimum_w < narrow_int32(low_w - margin_w)
+        count = narrow_int32(count + (is_suspect | (maximum_w > narrow_int32(high_w + margin_w))))
+        clipped.preferred_w[index] = power_w = min(max(power_w, low_w), high_w)
+        clipped.minimum_w[index] = min(max(minimum_w, low_w), power_w)
+        clipped.maximum_w[index] = max(min(maximum_w, high_w), power_w)
+    return count
 
 
 @kernel

@@ -85,21 +85,23 @@ class EvidenceRecord:
     def record_round(self, leases: SentLeases) -> HomeLimits:
         """Store the newest telemetry and `leases`, and return the limits that the homes hold."""
         timing, now_s, telemetry = self._context.timing, self._context.now_s, self._telemetry
-        status, received_s = telemetry.status.copy(), np.full(len(self.is_offering), -np.inf)
-        for gateway, request in telemetry.list_requests():
-            received_s[gateway.homes] = request.received_s
+        status, delay_s = telemetry.status.copy(), self.compute_status_delay_s()
+        shown_s, is_fresh = np.empty(len(status)), np.zeros(len(status), np.bool_)
+        for gateway in telemetry.gateways.values():
+            received_s = gateway.request.received_s if gateway.request else -np.inf
+            shown_s[gateway.homes] = received_s - (timing.renewal_s / 2 + delay_s)
+            # A home that proves to be offline has received the rounds just after its telemetry.
+            is_fresh[gateway.homes] = received_s > min(self.round_s, now_s - timing.retry_s / 5)
+        for gateway, _ in telemetry.list_requests():
             self._record_arrivals(gateway)
             if not gateway.is_responsive:
                 status[gateway.homes] = OFFLINE
-        delay_s = self.compute_status_delay_s()
-        shown_s = received_s - (timing.renewal_s / 2 + delay_s)
         is_offering = self.series.record_round(leases.is_leased, status, shown_s, now_s)
         load_w = telemetry.compute_expected_load_w()
         limits = HomeLimits(is_offering, load_w, leases.limits_w, leases.default_limits_w)
-        known_s = self.evidence.leases.latest_expiry_s
-        expiry_s = np.where(leases.expiry_s > -np.inf, leases.expiry_s, known_s)
-        # A home that proves to be offline has received the rounds just after its telemetry.
-        is_fresh = received_s > min(self.round_s, now_s - timing.retry_s / 5)
+        expiry_s = leases.expiry_s
+        if expiry_s.min() == -np.inf:
+            expiry_s = np.where(expiry_s > -np.inf, expiry_s, self.evidence.leases.latest_expiry_s)
         has_limits = is_fresh & is_offering & (status == LEASED)
         ratings_w = self._register.solar_w, self._register.ev_charger_w
         state = arrays.Round(limits, leases.charges_w, status, has_limits, expiry_s, *ratings_w)

@@ -66,7 +66,7 @@ class Weather:
         self.update_values()
         self._irradiances.append(self.values[IRRADIANCE].copy())
         if self._loads_w.maxlen:
-            loads_w = readings.load_w[self._is_counted & (readings.status != OFFLINE)]
+            loads_w = readings.load_w.compress(self._is_counted & (readings.status != OFFLINE))
             if len(loads_w):
                 self._loads_w.append(float(loads_w.mean()))
                 self._load_noise_w = _HOME_LOAD_NOISE_W / len(loads_w) ** 0.5

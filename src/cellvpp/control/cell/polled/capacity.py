@@ -3,22 +3,32 @@
 A limit is a fraction of the home's envelope or rating, so it depends on no reading that it hides.
 """
 
-from typing import Any, NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from cellvpp.control.cell.polled.terms import PolledPowers
+from cellvpp.control.cell.polled.terms import (
+    BlockTerms,
+    PolledPowers,
+    clip_power_w,
+    compute_baseline_w,
+    compute_power_w,
+    raise_import_limit_w,
+)
 from cellvpp.market.endurance import BATTERY_EFFICIENCY
-from cellvpp.market.offers import DOWN, HORIZONS_S, UP, map_fields
+from cellvpp.market.offers import DOWN, HORIZONS_S, UP
 from cellvpp.numerics.arrays import (
     EXPORT,
     IMPORT,
     UNKNOWN,
+    BoolArray,
     Float64Array,
     Int32Array,
 )
+from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, kernel
 from cellvpp.protocol.schedule import LIMIT_LEVEL_COUNT
+
+_LEVELS: Final = np.linspace(0, 1, LIMIT_LEVEL_COUNT)
 
 
 class BlockCapacity(NamedTuple):
@@ -30,44 +40,108 @@ class BlockCapacity(NamedTuple):
     rated_wh: Int32Array
     usable_fraction: float  # of `rated_wh`, above the owners' mean reserve
 
-    def select_homes(self, homes: slice) -> "BlockCapacity":
-        def copy_columns(values: NDArray[Any]) -> NDArray[Any]:
-            return values[..., homes].copy()
 
-        powers = map_fields(copy_columns, self.powers)
-        return BlockCapacity._make([powers, *map(copy_columns, self[1:-1]), self.usable_fraction])
+class BlockRow(NamedTuple):
+    """One part of an order, with its period on the head's clock."""
 
-    def compute_limits_w(self, side: int, level: Float64Array | float) -> list[Float64Array]:
-        """Return the export and the import limit that remove `level` for a change to `side`."""
-        powers, (export_w, import_w) = self.powers, self.limits_w
-        if side == DOWN:
-            limit_w = np.rint((1 - level) * np.minimum(export_w, self.installed_w[EXPORT]).clip(0))
-            return [limit_w, limit_w * np.nan]
-        largest_w = np.minimum(import_w, self.installed_w[IMPORT] + powers.counted_load_w)
-        limit_w = powers.raise_import_limit_w(np.rint((1 - level) * largest_w))
-        return [limit_w * np.nan, np.minimum(limit_w, import_w).clip(0)]
+    index_in_order: int
+    side: int
+    battery_fraction: float
+    limit_level: float  # a magnitude
+    horizon_s: float
+    start_s: float
+    start_ramp_s: float
+    end_s: float
+    end_ramp_s: float
 
-    def compute_sustained_w(self, side: int, horizon_s: Float64Array | float) -> Float64Array:
-        """Return the magnitude of the change that each battery can hold for `horizon_s`."""
-        powers, sign = self.powers, 1 if side == UP else -1
-        energy_wh = self.stored_wh.clip(0) * BATTERY_EFFICIENCY
-        if side == DOWN:
-            energy_wh = (self.rated_wh * self.usable_fraction - self.stored_wh).clip(0)
-            energy_wh *= self.stored_wh != UNKNOWN
-        power_w = 3600 * energy_wh / np.clip(horizon_s, HORIZONS_S[0], None)
-        # The baseline's own power uses the same energy.
-        power_w = (power_w - sign * self.battery_w).clip(0) * (energy_wh > 0)
-        return sign * (powers.compute_power_w(sign * power_w) - powers.compute_power_w())
 
-    def compute_offers_w(self, side: int, horizon_s: float) -> tuple[Float64Array, Float64Array]:
-        """Return the rows of `BlockOffers` by home. Limits add to batteries over `horizon_s`."""
-        sign, levels = 1 if side == UP else -1, np.linspace(0, 1, LIMIT_LEVEL_COUNT)[:, None]
-        battery_w = sign * self.compute_sustained_w(side, horizon_s)
-        next_powers = self.powers._replace(limits_w=self.limits_w)
-        limited_w = next_powers.clip_power_w(
-            next_powers.compute_power_w(battery_w), *self.compute_limits_w(side, levels)
+@kernel
+def compute_offers_w(
+    capacity: BlockCapacity, stride: int, side: int, horizon_s: float
+) -> tuple[Float64Array, Float64Array]:
+    """Return the rows of `BlockOffers` for every `stride`-th home.
+
+    Limits add to batteries over `horizon_s`.
+    """
+    powers, sign = capacity.powers, 1 if side == UP else -1
+    count = -(-len(powers.load_w) // stride)
+    sustained_w, limited_w = np.empty((len(HORIZONS_S), count)), np.empty((len(_LEVELS), count))
+    for column in range(count):
+        home = column * stride
+        for row in range(len(HORIZONS_S)):
+            sustained_w[row, column] = _compute_sustained_w(
+                capacity, home, side, float(HORIZONS_S[row])
+            )
+        battery_w = sign * _compute_sustained_w(capacity, home, side, horizon_s)
+        held_w = compute_power_w(powers, powers.limits_w, home, battery_w)
+        next_w = compute_power_w(powers, capacity.limits_w, home, battery_w)
+        for row in range(len(_LEVELS)):
+            limits_w = _compute_limits_w(capacity, home, side, _LEVELS[row])
+            limited_w[row, column] = sign * (clip_power_w(powers, home, next_w, *limits_w) - held_w)
+    return sustained_w, limited_w
+
+
+@borrowing_kernel
+def store_terms(
+    capacity: BlockCapacity,
+    block: BlockRow,
+    homes: tuple[BoolArray, Float64Array],
+    time_s: float,
+    is_shifted: BoolArray,
+    terms: BlockTerms,
+) -> None:
+    """Write `block` to `terms`. `homes` marks the eligible ones, and has their positions in a ramp.
+
+    A home that the first block has left by `time_s`, or omits, `is_shifted`: its others move up.
+    """
+    is_eligible, phases = homes
+    for home, phase in enumerate(phases):
+        row = block.index_in_order - is_shifted[home]
+        if not is_eligible[home] or row >= len(terms.end_s):
+            continue
+        battery_w, end_s = 0.0, block.end_s + block.end_ramp_s * phase
+        if block.battery_fraction:
+            sustained_w = _compute_sustained_w(capacity, home, block.side, block.horizon_s)
+            battery_w = np.rint(block.battery_fraction * sustained_w)
+        if not (battery_w or block.limit_level) or (row < 0 and end_s <= time_s):
+            continue
+        if row < 0:
+            row, is_shifted[home] = 0, False
+        terms.start_s[row, home] = block.start_s + block.start_ramp_s * phase
+        terms.end_s[row, home], terms.battery_w[row, home] = (
+            end_s,
+            battery_w if battery_w else np.nan,
         )
-        return (
-            self.compute_sustained_w(side, np.array(HORIZONS_S)[:, None]),
-            sign * (limited_w - self.powers.compute_power_w(battery_w)),
-        )
+        if block.limit_level:
+            limits_w = _compute_limits_w(capacity, home, block.side, block.limit_level)
+            terms.export_limit_w[row, home], terms.import_limit_w[row, home] = limits_w
+
+
+@inline_kernel
+def _compute_limits_w(
+    capacity: BlockCapacity, home: int, side: int, level: float
+) -> tuple[float, float]:
+    """Return the export and the import limit that remove `level` for a change to `side`."""
+    powers, limits_w, installed_w = capacity.powers, capacity.limits_w, capacity.installed_w
+    if side == DOWN:
+        largest_w = max(min(limits_w[EXPORT, home], installed_w[EXPORT, home]), 0)
+        return float(np.rint((1 - level) * largest_w)), np.nan
+    import_w = limits_w[IMPORT, home]
+    largest_w = min(import_w, installed_w[IMPORT, home] + powers.counted_load_w[home])
+    limit_w = raise_import_limit_w(powers, home, np.rint((1 - level) * largest_w))
+    return np.nan, max(min(limit_w, import_w), 0.0)
+
+
+@inline_kernel
+def _compute_sustained_w(capacity: BlockCapacity, home: int, side: int, horizon_s: float) -> float:
+    """Return the magnitude of the change that the home's battery can hold for `horizon_s`."""
+    powers, stored_wh, sign = capacity.powers, capacity.stored_wh[home], 1 if side == UP else -1
+    energy_wh = stored_wh * BATTERY_EFFICIENCY
+    if side == DOWN:
+        energy_wh = capacity.rated_wh[home] * capacity.usable_fraction - stored_wh
+    if energy_wh <= 0 or stored_wh == UNKNOWN:
+        return 0.0
+    # The baseline's own power uses the same energy.
+    power_w = 3600 * energy_wh / max(horizon_s, HORIZONS_S[0]) - sign * capacity.battery_w[home]
+    changed_w = compute_power_w(powers, powers.limits_w, home, sign * max(power_w, 0.0))
+    return sign * (changed_w - compute_baseline_w(powers, powers.limits_w, home))

@@ -8,6 +8,7 @@ held terms to each head. For a home that no gateway has described, the log has t
 The evidence code estimates the homes' known lapses.
 """
 
+from functools import reduce
 from typing import Final
 
 import numpy as np
@@ -18,6 +19,12 @@ from cellvpp.control.cell.poll_prediction import create_poll_times
 from cellvpp.control.cell.polled import kernels
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.fetched_limits import FetchedLimits
+from cellvpp.control.cell.polled.ramps import (
+    apply_active_terms,
+    create_ramps,
+    forecast_cells_w,
+    weigh_changes_w,
+)
 from cellvpp.control.cell.polled.responses import ResponseMonitor
 from cellvpp.control.cell.polled.terms import (
     BlockTerms,
@@ -30,7 +37,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.flexibility import Flexibility, HomeLimits
-from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
+from cellvpp.market.offers import Offers, split_by_side
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -42,6 +49,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.numerics.masks import count_marked
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
@@ -50,7 +58,6 @@ from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
 # second independent between them. A home is *verified* once a reading has shown its response.
 _VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
 _UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
-_BATTERY_RAMP_S: Final = 2.0  # about twice the measured dead time of home batteries
 _SLOWEST_RAMP_FACTOR: Final = 2.0  # `settle_s` bounds only the time to follow a lower limit
 
 
@@ -88,6 +95,7 @@ class PolledEstimator:
         )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
+        self._ramps = create_ramps(self._terms, context.timing.margins.settle_s)
         self._fetched_limits = FetchedLimits(self.devices, context.timing, lease_class.renewal_s)
         # (cells,) by which the baseline moves with each watt of the direct homes' available solar.
         self.sun_gains = np.zeros(len(telemetry.home_counts))
@@ -155,11 +163,12 @@ class PolledEstimator:
         self._terms, powers = join_terms(held, following), self.powers._replace(limits_w=limits_w)
         changes_w = self.powers.compute_changes_w(held), powers.compute_changes_w(following)
         self._changes_w = np.concatenate(changes_w) * self.responses.gains
+        self._ramps = create_ramps(self._terms, self._context.timing.margins.settle_s)
 
     def add_blocks(self, offers: Offers, forecast: Forecast) -> None:
         if len(self._changes_w) or self._inherited:
             times_s = self._context.now_s + compute_leads_s(self._context.timing)
-            forecast.polled_w[:] = np.column_stack([*map(self._predict_cells_w, times_s)])
+            forecast.polled_w[:] = self._predict_cells_w(times_s)
             offers.committed_w[:] = self._compute_committed_w()
         self._fetched_limits.add_movement(
             forecast.expired_w, self.powers, self._sent_limits_w, self._fetch_leads_s
@@ -186,12 +195,7 @@ class PolledEstimator:
             load_w = telemetry.compute_expected_load_w()[homes]
             counted_w = load_w * telemetry.import_limit_includes_load[homes]
             powers = self.powers._replace(load_w=load_w, counted_load_w=counted_w)
-            export_w, import_w, battery_w = (
-                np.fmin.reduce(np.where(terms.find_active(now_s), values, np.nan))
-                for values in terms[2:]
-            )
-            power_w = preferred_w[homes] + np.nan_to_num(battery_w)
-            preferred_w[homes] = powers.clip_power_w(power_w, export_w, import_w)
+            apply_active_terms(powers, terms, float(now_s), homes, preferred_w)
 
     def describe_held_blocks(self) -> HeldBlocks | None:
         """Return what a new head needs to estimate the homes whose gateway it cannot reach."""
@@ -204,7 +208,9 @@ class PolledEstimator:
         duration_s = float(weights.sum(axis=0) @ end_s / max(weights.sum(), 1))
         if not weights.any() and self._inherited and self._inherited_s:
             duration_s = self._inherited_s.expected_s + self._inherited.duration_s - now_s
-        change_w, committed_w = np.rint([self._predict_cells_w(now_s), committed_w])
+        change_w, committed_w = np.rint(
+            [self._predict_cells_w(np.array([now_s]))[:, 0], committed_w]
+        )
         return HeldBlocks(
             self._context.create_log_time(),
             duration_s,
@@ -250,14 +256,13 @@ class PolledEstimator:
         sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
         estimate.common_w[:] += self._sum_spans_w((sent_w - change_w) * ~self._is_online)
         variants = self._reported, *self.devices.list_hidden_extremes(self._reported)
-        weights = self._compute_weights(time_s) * self.responses.gains
-        outcomes_w = (
-            (each.compute_changes_w(self._terms) * weights).sum(axis=0) for each in variants
-        )
-        hidden_w = _span_outcomes_w(change_w, *outcomes_w)
         lagged = self.powers._replace(limits_w=self._lagged_limits_w.astype(np.int32))
-        lagged_w = (lagged.compute_changes_w(self._terms) * weights).sum(axis=0)
-        hidden_w += _span_outcomes_w(change_w, lagged_w)
+        *outcomes_w, lagged_w = (
+            weigh_changes_w(self._ramps, each.compute_changes_w(self._terms), float(time_s), 1.0)
+            * self.responses.gains
+            for each in (*variants, lagged)
+        )
+        hidden_w = _span_outcomes_w(change_w, *outcomes_w) + _span_outcomes_w(change_w, lagged_w)
         hidden_w = np.column_stack([sum_by_cell(side_w) for side_w in hidden_w.T])
         estimate.hidden_w[:] += hidden_w
         estimate.polled_error_w[:] += hidden_w
@@ -346,42 +351,35 @@ class PolledEstimator:
         terms = BlockTerms(*blocks.take(self.devices.homes, axis=2).swapaxes(0, 1))
         return terms.clip_period(from_s, until_s)
 
-    def _compute_weights(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
-        """Return how far each of `_terms` acts, if devices follow each step linearly."""
-        terms, settle_s = self._terms, self._context.timing.margins.settle_s
-        has_limit = ~np.isnan(np.fmin(terms.export_limit_w, terms.import_limit_w)).all(axis=0)
-        ramp_s = np.where(has_limit | (ramp_factor > 1), settle_s, min(settle_s, _BATTERY_RAMP_S))
-        ramp_s = np.maximum(ramp_factor * ramp_s, 1e-3)
-        started, ended = (((time_s - edge_s) / ramp_s).clip(0, 1) for edge_s in terms[:2])
-        return np.asarray(np.nan_to_num(started - ended))
-
     def _predict_homes_w(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
         if not len(self._changes_w):
             return np.zeros(len(self.fetched_s))
-        weights = self._compute_weights(time_s, ramp_factor)
-        return np.asarray((self._changes_w * weights).sum(axis=0))
+        return weigh_changes_w(self._ramps, self._changes_w, float(time_s), float(ramp_factor))
 
-    def _predict_cells_w(self, time_s: float) -> Float64Array:
-        change_w = self.devices.sum_by_cell(self._predict_homes_w(time_s))
-        return np.asarray(change_w + self._compute_inherited_w(time_s)[0])
+    def _predict_cells_w(self, times_s: Float64Array) -> Float64Array:
+        change_w = forecast_cells_w(self._ramps, self._changes_w, self.devices.start, times_s)
+        change_w += np.column_stack([self._compute_inherited_w(each)[0] for each in times_s])
+        return change_w
 
     def _compute_inherited_w(self, time_s: float) -> Float64Array:
         """Return the expected and the largest change, by cell, of homes with no known fetch."""
         held, logged = self._inherited, self._inherited_s
-        timing, sum_by_cell = self._context.timing, self.devices.sum_by_cell
+        timing = self._context.timing
         lifetime_s = timing.target_validity_s + timing.compute_lifetime_s(self._class)
         if not (held and logged and time_s < logged.latest_s + lifetime_s):
             return np.zeros((2, len(self._telemetry.home_counts)))
-        fractions = sum_by_cell(np.isinf(self.fetched_s))
-        fractions /= sum_by_cell(np.ones_like(self.fetched_s)).clip(1)
+        fractions = count_marked(np.isinf(self.fetched_s), self.devices.start) / np.diff(
+            self.devices.start
+        ).clip(1)
         is_active = time_s < logged.expected_s + held.duration_s
         return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
 
     def _sum_spans_w(self, change_w: Float64Array) -> Float64Array:
-        spans_w = split_by_side(change_w)
-        return np.column_stack([self.devices.sum_by_cell(spans_w[:, side]) for side in (UP, DOWN)])
+        spans_w = np.maximum(change_w, 0), np.maximum(-change_w, 0)
+        return np.column_stack([*map(self.devices.sum_by_cell, spans_w)])
 
 
 def _span_outcomes_w(expected_w: Float64Array, *outcomes_w: Float64Array) -> Float64Array:
     """Return how far `outcomes_w` reach above and below `expected_w`, in shape (rows, 2)."""
-    return np.asarray(np.max([split_by_side(each - expected_w) for each in outcomes_w], axis=0))
+    above_w = reduce(np.maximum, outcomes_w, expected_w) - expected_w
+    return np.stack([above_w, expected_w - reduce(np.minimum, outcomes_w, expected_w)]).T

@@ -11,22 +11,30 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.control.cell.polled.capacity import BlockCapacity
+from cellvpp.control.cell.polled.capacity import (
+    BlockCapacity,
+    BlockRow,
+    compute_offers_w,
+    store_terms,
+)
 from cellvpp.control.cell.polled.estimator import PolledEstimator
-from cellvpp.control.cell.polled.terms import BlockTerms, create_terms, select_terms
+from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers, create_terms, select_terms
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.terms import LeaseId, LeaseRequest
-from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers, map_fields
+from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import (
     BATTERY,
     UNKNOWN,
     BoolArray,
+    Float64Array,
     Int32Array,
+    Int64Array,
 )
+from cellvpp.numerics.compiler import borrowing_kernel
 from cellvpp.protocol.entries import AcceptedBlocks
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, Envelopes
 from cellvpp.protocol.messages import BlockOrder, BlockRequest
@@ -51,7 +59,7 @@ class BlockIssuer:
         register, homes = model.register, self._devices.homes
         self._is_dispatchable = ~register.is_opted_out[homes]
         self._installed_w, self._battery_wh = (
-            register.installed_w[:, homes],
+            register.installed_w.take(homes, axis=1),
             register.battery_wh[homes],
         )
         self._total_battery_wh = int(register.battery_wh.sum())
@@ -80,7 +88,7 @@ class BlockIssuer:
         self._is_eligible = is_allowed & (is_capable & self._is_dispatchable)
         self._capacity = self._measure_capacity(limits_w)
         stride = -(-len(devices.homes) // _MAX_SAMPLED_HOME_COUNT)
-        sample, cells = self._capacity.select_homes(np.s_[::stride]), devices.cells[::stride]
+        cells = devices.cells[::stride]
         # An unreachable home keeps its terms, so its offer stays in the order. Otherwise the first
         # round after a gateway's outage would end the block.
         is_offering = is_offering[devices.homes[::stride]]
@@ -94,9 +102,8 @@ class BlockIssuer:
             for count in (len(HORIZONS_S), LIMIT_LEVEL_COUNT)
         )
         for side in (UP, DOWN):
-            sustained_w, change_w = sample.compute_offers_w(
-                side, periods[0].end_s if periods else 0
-            )
+            horizon_s = float(periods[0].end_s if periods else 0)
+            sustained_w, change_w = compute_offers_w(self._capacity, stride, side, horizon_s)
             feeder_weights = is_on_feeder * weights[side]
             battery_w[:, side] = feeder_weights @ sustained_w.T
             limit_w[:, side] = feeder_weights @ change_w.T
@@ -132,16 +139,11 @@ class BlockIssuer:
             self._estimator.sent_terms = self._terms = self._compute_terms(self._context.now_s)
         if self._terms is self._no_terms:
             return frame
-        times_ms = (
-            (1000 * (time_s - request.received_s)).clip(-_MAX_TIME_MS, _MAX_TIME_MS)
-            for time_s in self._terms[:2]
-        )
-        arrays = {}
-        for names, *block in zip(BLOCK_FIELDS, *times_ms, *self._terms[2:], strict=True):
+        arrays, received_s = {}, float(request.received_s)
+        for names, *block in zip(BLOCK_FIELDS, *self._terms, strict=True):
             for name, values in zip(names, block, strict=True):
-                if not np.isnan(values).all():
-                    row = np.full(len(self._telemetry.status), UNKNOWN, np.int32)
-                    row[homes] = np.nan_to_num(values, nan=UNKNOWN)
+                row = np.full(len(self._telemetry.status), UNKNOWN, np.int32)
+                if _encode_terms(values, homes, name.endswith("_ms"), received_s, row):
                     arrays[name] = row[gateway.homes]
         return replace(frame, **arrays)
 
@@ -166,28 +168,25 @@ class BlockIssuer:
         time_s: float,
     ) -> BlockTerms:
         """Return the terms of one resource's parts, as if it had all homes."""
-        terms = create_terms(len(BLOCK_FIELDS) + 1, len(self._phases))
+        terms = create_terms(len(BLOCK_FIELDS), len(self._phases))
+        is_shifted = np.ones(len(self._phases), np.bool_)
         for row, (part, period) in enumerate(pairs):
             side = UP if part.battery_fraction + part.limit_level > 0 else DOWN
-            is_eligible = self._is_eligible[side]
-            if part.limit_level:
-                limits_w = capacity.compute_limits_w(side, abs(part.limit_level))
-                terms.export_limit_w[row], terms.import_limit_w[row] = limits_w
-            horizon_s = period.end_s - max(period.start_s, 0)
-            battery_w = np.rint(
-                part.battery_fraction * capacity.compute_sustained_w(side, horizon_s)
+            values = (
+                *(
+                    part.battery_fraction,
+                    abs(part.limit_level),
+                    period.end_s - max(period.start_s, 0),
+                ),
+                *(origin_s + period.start_s, period.start_ramp_s),
+                *(origin_s + period.end_s, period.end_ramp_s),
             )
-            np.copyto(terms.battery_w[row], battery_w, where=battery_w != 0)
-            terms.start_s[row] = origin_s + period.start_s + period.start_ramp_s * self._phases
-            terms.end_s[row] = origin_s + period.end_s + period.end_ramp_s * self._phases
-            has_terms = is_eligible & ((battery_w != 0) | bool(part.limit_level))
-            for values in terms:
-                values[row, ~has_terms] = np.nan
-        first, last = (
-            map_fields(lambda rows: rows[:-1], terms),
-            map_fields(lambda rows: rows[1:], terms),
-        )
-        return select_terms(terms.end_s[0] > time_s, first, last)
+            block, homes = (
+                BlockRow(row, side, *map(float, values)),
+                (self._is_eligible[side], self._phases),
+            )
+            store_terms(capacity, block, homes, float(time_s), is_shifted, terms)
+        return terms
 
     def _measure_capacity(self, limits_w: Int32Array) -> BlockCapacity:
         """Telemetry has the owners' reserves only as sums, so all batteries have the mean one."""
@@ -230,3 +229,26 @@ class BlockIssuer:
         if self._order is None and self._state.blocks and self._state.blocks.parts:
             self._request_order()
             self._context.call_later(self._context.timing.retry_s, self._request_first_order)
+
+
+@borrowing_kernel
+def _encode_terms(
+    values: Float64Array, homes: Int64Array, is_time: bool, token_s: float, row: Int32Array
+) -> bool:
+    """Write the known `values` to the elements `homes` of `row`. Return whether there are any."""
+    has_value = False
+    for index, value in enumerate(values):
+        if not np.isnan(value):
+            time_ms = min(max(1000 * (value - token_s), -_MAX_TIME_MS), _MAX_TIME_MS)
+            row[np.uint64(homes[index])], has_value = time_ms if is_time else value, True
+    return has_value
+
+
+def compile_order_kernels() -> None:
+    """A head first needs them with its first order that has a part, which no warm-up sends."""
+    values, limits_w = np.zeros(0, np.int32), np.zeros((2, 0), np.int32)
+    powers = PolledPowers(values, values, values, limits_w, limits_w, values)
+    capacity = BlockCapacity(powers, limits_w, limits_w, values, values, values, 1.0)
+    flags, phases, block = np.zeros(0, np.bool_), np.zeros(0), BlockRow(0, UP, *[0.0] * 7)
+    store_terms(capacity, block, (flags, phases), 0.0, flags, create_terms(2, 0))
+    _encode_terms(phases, np.zeros(0, np.int64), False, 0.0, values)

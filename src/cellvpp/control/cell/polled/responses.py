@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.cell.polled.devices import PolledDevices
-from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers
+from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers, compute_baselines_w
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array
 
@@ -46,7 +46,7 @@ class ResponseMonitor:
         asked_w = np.minimum(np.abs(first_w), last_w * np.sign(first_w))
         is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
         is_usable &= self._gap_s < read_s - self._interval_s / 2
-        made_w = (measured_w.sum(axis=0) - reported.compute_power_w()) * np.sign(first_w)
+        made_w = (measured_w.sum(axis=0) - compute_baselines_w(reported)) * np.sign(first_w)
         np.copyto(self._responses, made_w > asked_w / 2, where=is_usable)
 
     def update_gains(self, unlisted_fraction: float) -> None:

@@ -16,7 +16,7 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
 )
-from cellvpp.numerics.compiler import inline_kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.vectorisation import narrow_int32
 
 
@@ -46,11 +46,17 @@ def create_terms(block_count: int, home_count: int) -> BlockTerms:
 
 
 def join_terms(*terms: BlockTerms) -> BlockTerms:
-    """Return the rows of all `terms` in which any home has a block."""
-    is_used = np.concatenate([(each.start_s < each.end_s).any(axis=1) for each in terms])
-    if not is_used.any():
-        return map_fields(lambda rows: rows[:0], terms[0])
-    return map_fields(lambda *fields: np.concatenate(fields)[is_used], *terms)
+    """Return the rows of all `terms` in which any home has a block, as kernels need them."""
+    rows = [
+        (each, row)
+        for each in terms
+        for row in np.flatnonzero((each.start_s < each.end_s).any(axis=1))
+    ]
+    joined = np.empty((len(BlockTerms._fields), len(rows), terms[0].end_s.shape[1]))
+    for index, (each, row) in enumerate(rows):
+        for target, values in zip(joined, each, strict=True):
+            target[index] = values[row]
+    return BlockTerms(*joined)
 
 
 def select_terms(is_first: BoolArray, first: BlockTerms, second: BlockTerms) -> BlockTerms:
@@ -67,30 +73,9 @@ class PolledPowers(NamedTuple):
     battery_range_w: Int32Array  # (2, homes) magnitudes, up and down from the battery's baseline
     highest_w: Int32Array  # negative if a vehicle must charge for its departure
 
-    def clip_power_w(
-        self, power_w: Float64Array, export_w: Float64Array, import_w: Float64Array
-    ) -> Float64Array:
-        """Return `power_w` inside two net limits. A limit of NaN does not apply."""
-        power_w = np.fmax(power_w, -np.maximum(import_w - self.counted_load_w, 0))
-        return np.asarray(np.fmin(power_w, np.maximum(export_w + self.load_w, 0)))
-
-    def raise_import_limit_w(self, import_w: Float64Array) -> Float64Array:
-        """Return a block's import limit, or the least that leaves the charging that is needed."""
-        needed_w = (self.counted_load_w - self.highest_w) * (self.highest_w < 0)
-        return np.asarray(np.maximum(import_w, needed_w))
-
-    def compute_power_w(self, battery_w: Float64Array | float = 0.0) -> Float64Array:
-        """Return the baseline, plus the part of the change `battery_w` that is possible."""
-        baseline_w = self.clip_power_w(self.preferred_w.astype(np.float64), *self.limits_w)
-        battery_w = np.clip(battery_w, -self.battery_range_w[DOWN], self.battery_range_w[UP])
-        return self.clip_power_w(baseline_w + battery_w, *self.limits_w)
-
     def compute_changes_w(self, terms: BlockTerms) -> Float64Array:
         """Return the change from the baseline while each of `terms` is active."""
-        power_w = self.compute_power_w(np.nan_to_num(terms.battery_w))
-        import_w = self.raise_import_limit_w(terms.import_limit_w)
-        power_w = self.clip_power_w(power_w, terms.export_limit_w, import_w)
-        return (power_w - self.compute_power_w()) * (terms.start_s < terms.end_s)
+        return _compute_changes_w(self, terms)
 
 
 @inline_kernel
@@ -102,3 +87,59 @@ def compute_baseline_w(powers: PolledPowers, limits_w: Int32Array, home: int) ->
     return clip_to_envelope(
         powers.preferred_w[home], powers.load_w[home], limits_w[EXPORT, home], import_w
     )
+
+
+@inline_kernel
+def clip_power_w(
+    powers: PolledPowers, home: int, power_w: float, export_w: float, import_w: float
+) -> float:
+    """Return `power_w` inside two net limits. A limit of NaN does not apply."""
+    if not np.isnan(import_w):
+        power_w = max(power_w, -max(import_w - powers.counted_load_w[home], 0.0))
+    if not np.isnan(export_w):
+        power_w = min(power_w, max(export_w + powers.load_w[home], 0.0))
+    return power_w
+
+
+@inline_kernel
+def raise_import_limit_w(powers: PolledPowers, home: int, import_w: float) -> float:
+    """Return a block's import limit, or the least that leaves the charging that is needed."""
+    needed_w = (powers.counted_load_w[home] - powers.highest_w[home]) * (powers.highest_w[home] < 0)
+    return float(needed_w) if needed_w > import_w else import_w
+
+
+@inline_kernel
+def compute_power_w(
+    powers: PolledPowers, limits_w: Int32Array, home: int, battery_w: float
+) -> float:
+    """Return the baseline inside `limits_w`, plus the possible part of the change `battery_w`."""
+    range_w = powers.battery_range_w
+    battery_w = min(max(battery_w, -range_w[DOWN, home]), range_w[UP, home])
+    power_w = compute_baseline_w(powers, limits_w, home) + battery_w
+    return clip_power_w(
+        powers, home, power_w, float(limits_w[EXPORT, home]), float(limits_w[IMPORT, home])
+    )
+
+
+@kernel
+def compute_baselines_w(powers: PolledPowers) -> Int32Array:
+    baselines_w = np.empty_like(powers.load_w)
+    for home in range(len(baselines_w)):
+        baselines_w[home] = compute_baseline_w(powers, powers.limits_w, home)
+    return baselines_w
+
+
+@kernel
+def _compute_changes_w(powers: PolledPowers, terms: BlockTerms) -> Float64Array:
+    changes_w = np.empty_like(terms.end_s)
+    for row in range(len(changes_w)):
+        for home in range(len(powers.load_w)):
+            battery_w = terms.battery_w[row, home]
+            power_w = compute_power_w(
+                powers, powers.limits_w, home, 0.0 if np.isnan(battery_w) else battery_w
+            )
+            import_w = raise_import_limit_w(powers, home, terms.import_limit_w[row, home])
+            power_w = clip_power_w(powers, home, power_w, terms.export_limit_w[row, home], import_w)
+            change_w = power_w - compute_baseline_w(powers, powers.limits_w, home)
+            changes_w[row, home] = change_w * (terms.start_s[row, home] < terms.end_s[row, home])
+    return changes_w
