@@ -1,5 +1,14 @@
+from itertools import product
+
+import numpy as np
 import pytest
 
+from cellvpp.control.cell.load_bound import find_excess_load
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.network import build_network
+from cellvpp.grid.source import GeneratedGrid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.requests import GetCell
 from cellvpp.protocol.views import CellView
 from tests.control.support import start_cluster
@@ -43,7 +52,7 @@ def test_every_branch_and_set_of_phases_is_compared_with_the_bound():
     bound_kw = planning.load_kw, planning.load_diversity_kw, planning.load_appliance_kw
     status = np.full(len(load_w), LEASED, np.uint8)
 
-    network = create_network(forest, planning)
+    network = build_network(forest, None, np.ones(40), planning)
     is_over = find_excess_load(network, (0, 40), status, load_w, tuple(map(float, bound_kw)))
 
     assert 5 < is_over.sum() < 35

@@ -103,7 +103,7 @@ class TelemetryStore:
         self.net_export_ws, self.change_ws, self.curtailed_dispatch_ws = self.counters[:-1]
         self.counter_epoch = self.counters[-1]
         self.is_solar_hidden = np.zeros(home_count, np.bool_)
-        # (blocks, terms, homes) as `BLOCK_FIELDS`, with times on this clock and NaN for `UNKNOWN`.
+        # (terms, blocks, homes) as `BLOCK_FIELDS`, with times on this clock and NaN for `UNKNOWN`.
         self.fetched_blocks: Float64Array | None = None  # until a home has fetched any
         self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
 
@@ -229,9 +229,9 @@ class TelemetryStore:
         if self.fetched_blocks is None:
             if frame.block_end_ms is None and frame.next_block_end_ms is None:
                 return
-            self.fetched_blocks = np.full((*np.shape(BLOCK_FIELDS), len(self.status)), np.nan)
+            self.fetched_blocks = np.full((*np.shape(BLOCK_FIELDS)[::-1], len(self.status)), np.nan)
         absent = np.full_like(age_ms, UNKNOWN)
-        for rows, names in zip(self.fetched_blocks, BLOCK_FIELDS, strict=True):
+        for rows, names in zip(self.fetched_blocks.swapaxes(0, 1), BLOCK_FIELDS, strict=True):
             for row, name in zip(rows, names, strict=True):
                 values = absent if (array := getattr(frame, name)) is None else array
                 scale = (float(now_s), 1000.0) if name.endswith("_ms") else (0.0, 1.0)

@@ -134,8 +134,8 @@ class PolledDevices:
         """Return `reported` with the lowest and the highest powers that a limit may hide."""
         is_hidden, preferred_w = self._is_hidden | ~self._was_online, self._ranges.preferred_w
         if not is_hidden.any():
-            return []
-        known_w = np.where(self.measured_w == UNKNOWN, 0, self.measured_w)
+            return [reported, reported]
+        known_w = self.measured_w * (self.measured_w != UNKNOWN)
         return [
             reported._replace(
                 preferred_w=reported.preferred_w

@@ -8,9 +8,6 @@ held terms to each head. For a home that no gateway has described, the log has t
 The evidence code estimates the homes' known lapses.
 """
 
-from functools import reduce
-from typing import Final
-
 import numpy as np
 
 from cellvpp.control.cell.evidence.record import EvidenceRecord
@@ -20,9 +17,11 @@ from cellvpp.control.cell.polled import kernels
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.fetched_limits import FetchedLimits
 from cellvpp.control.cell.polled.ramps import (
+    BlockHomes,
     apply_active_terms,
     create_ramps,
     forecast_cells_w,
+    sum_outcomes,
     weigh_changes_w,
 )
 from cellvpp.control.cell.polled.responses import ResponseMonitor
@@ -37,7 +36,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.market.flexibility import Flexibility, HomeLimits
-from cellvpp.market.offers import Offers, split_by_side
+from cellvpp.market.offers import Offers, map_fields, split_by_side
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -53,12 +52,6 @@ from cellvpp.numerics.masks import count_marked
 from cellvpp.protocol.entries import HeldBlocks
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
 from cellvpp.protocol.gateway_frames import BLOCK_FIELDS, LAPSED, OFFLINE
-
-# Errors, relative to a home's change. The first of each pair is common to all homes, and the
-# second independent between them. A home is *verified* once a reading has shown its response.
-_VERIFIED_ERRORS: Final = np.array([[0.02], [0.3]])
-_UNVERIFIED_ERRORS: Final = np.array([[0.08], [1.0]])
-_SLOWEST_RAMP_FACTOR: Final = 2.0  # `settle_s` bounds only the time to follow a lower limit
 
 
 class PolledEstimator:
@@ -157,11 +150,16 @@ class PolledEstimator:
         next_round_s = self._record.round_s + self._context.timing.renewal_s
         sent = self.sent_terms or self._held_terms
         following = select_terms(self._polls_s < next_round_s, sent, planned)
-        following = join_terms(following.clip_period(self._polls_s, np.inf))
+        following = following.clip_period(self._polls_s, np.inf)
         held = self._held_terms.clip_period(-np.inf, self._polls_s)
-        held = join_terms(self._previous_terms, held)
-        self._terms, powers = join_terms(held, following), self.powers._replace(limits_w=limits_w)
-        changes_w = self.powers.compute_changes_w(held), powers.compute_changes_w(following)
+        self._terms = join_terms(self._previous_terms, held, following)
+        held_count = len(self._terms.end_s) - len(following.list_used_rows())
+        changes_w = (
+            self.powers.compute_changes_w(self._terms.select_rows(np.s_[:held_count])),
+            self.powers._replace(limits_w=limits_w).compute_changes_w(
+                self._terms.select_rows(np.s_[held_count:])
+            ),
+        )
         self._changes_w = np.concatenate(changes_w) * self.responses.gains
         self._ramps = create_ramps(self._terms, self._context.timing.margins.settle_s)
 
@@ -220,7 +218,7 @@ class PolledEstimator:
 
     def add_estimate(self, estimate: Estimate, time_s: float) -> None:
         """Add the change at `time_s`. A start or an end may be one interval early or late."""
-        sum_by_cell, change_w = self.devices.sum_by_cell, self._predict_homes_w(time_s)
+        change_w = weigh_changes_w(self._ramps, self._changes_w, float(time_s))
         record, reachable = self._record, np.empty(len(change_w))
         reboots = kernels.Reboots(
             *(self.devices.start, self.devices.homes, self._is_leased),
@@ -232,40 +230,47 @@ class PolledEstimator:
         inherited_w, committed_w = self._compute_inherited_w(time_s)
         estimate.expected_w[:] += inherited_w
         estimate.common_w[:] += _span_outcomes_w(inherited_w, 0 * committed_w, committed_w)
-        if not len(self._changes_w):
-            return
-        estimate.expected_w[:] += (expected_w := sum_by_cell(change_w))
-        estimate.polled_w[:] += sum_by_cell(change_w * reachable)
-        errors = np.where(self.responses.is_verified, _VERIFIED_ERRORS, _UNVERIFIED_ERRORS)
-        common_w, independent_w = errors * np.abs(change_w)
-        margin_s = self._context.timing.dispatch_interval_s
-        early_w = self._predict_homes_w(time_s + margin_s, 0)
-        late_w = self._predict_homes_w(time_s - margin_s, _SLOWEST_RAMP_FACTOR)
-        estimate.saturation_w2[:] += sum_by_cell(independent_w**2 + (early_w - late_w) ** 2)
-        estimate.bias_w[:] += sum_by_cell(common_w)[:, None]
-        estimate.bias_w[:] += _span_outcomes_w(expected_w, *map(sum_by_cell, (early_w, late_w)))
-        # A span is two standard deviations.
-        error_w = np.hypot(
-            common_w.sum(), kernels.DEVIATION_COUNT * np.linalg.norm(independent_w) / 2
+        if len(self._changes_w):
+            self._add_block_outcomes(estimate, time_s, change_w, reachable)
+            self._add_unseen_fetches(estimate, time_s, change_w)
+
+    def _add_block_outcomes(
+        self, estimate: Estimate, time_s: float, change_w: Float64Array, reachable: Float64Array
+    ) -> None:
+        homes = BlockHomes(
+            *(self.devices.start, self._terms, self._changes_w, change_w),
+            *(self.responses.gains, self.responses.is_verified, reachable),
         )
-        cell_error_w = error_w * sum_by_cell(common_w) / max(common_w.sum(), 1)
-        slow_w = sum_by_cell(self._predict_homes_w(time_s, _SLOWEST_RAMP_FACTOR))
-        estimate.polled_error_w[:] += cell_error_w[:, None] + _span_outcomes_w(expected_w, slow_w)
-        # A home that seems offline may still fetch its gateway's last round.
-        sent = join_terms(self.sent_terms or self.no_terms)
-        sent_w = (self.powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
-        estimate.common_w[:] += self._sum_spans_w((sent_w - change_w) * ~self._is_online)
-        variants = self._reported, *self.devices.list_hidden_extremes(self._reported)
         lagged = self.powers._replace(limits_w=self._lagged_limits_w.astype(np.int32))
-        *outcomes_w, lagged_w = (
-            weigh_changes_w(self._ramps, each.compute_changes_w(self._terms), float(time_s), 1.0)
-            * self.responses.gains
-            for each in (*variants, lagged)
-        )
-        hidden_w = _span_outcomes_w(change_w, *outcomes_w) + _span_outcomes_w(change_w, lagged_w)
-        hidden_w = np.column_stack([sum_by_cell(side_w) for side_w in hidden_w.T])
+        variants = self._reported, *self.devices.list_hidden_extremes(self._reported), lagged
+        times_s = float(time_s), float(self._context.timing.dispatch_interval_s)
+        sums = sum_outcomes(self._ramps, homes, variants, times_s)
+        estimate.expected_w[:] += sums.expected_w
+        estimate.polled_w[:] += sums.reachable_w
+        estimate.saturation_w2[:] += sums.independent_w2 + sums.timing_w2
+        estimate.bias_w[:] += sums.common_w[:, None]
+        estimate.bias_w[:] += _span_outcomes_w(sums.expected_w, sums.early_w, sums.late_w)
+        # A span is two standard deviations.
+        common_w, independent_w = sums.common_w.sum(), sums.independent_w2.sum() ** 0.5
+        error_w = np.hypot(common_w, kernels.DEVIATION_COUNT * independent_w / 2)
+        hidden_w = np.column_stack([sums.hidden_up_w, sums.hidden_down_w])
         estimate.hidden_w[:] += hidden_w
-        estimate.polled_error_w[:] += hidden_w
+        estimate.polled_error_w[:] += (error_w * sums.common_w / max(common_w, 1))[:, None]
+        estimate.polled_error_w[:] += _span_outcomes_w(sums.expected_w, sums.slow_w) + hidden_w
+
+    def _add_unseen_fetches(
+        self, estimate: Estimate, time_s: float, change_w: Float64Array
+    ) -> None:
+        """A home that seems offline may still fetch its gateway's last round."""
+        homes = np.flatnonzero(~self._is_online)
+        sent = self.sent_terms or self.no_terms
+        sent = map_fields(lambda values: np.ascontiguousarray(values[:, homes]), sent)
+        powers = map_fields(lambda values: values.take(homes, axis=-1), self.powers)
+        sent_w = (powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
+        for side, span_w in enumerate(split_by_side(sent_w - change_w[homes]).T):
+            estimate.common_w[:, side] += np.bincount(
+                self.devices.cells[homes], span_w, len(estimate.common_w)
+            )
 
     def _compute_committed_w(self) -> Float64Array:
         """Return `Offers.committed_w`, from the largest change that each home may still make."""
@@ -348,13 +353,8 @@ class PolledEstimator:
     ) -> BlockTerms:
         if (blocks := self._telemetry.fetched_blocks) is None:
             return self.no_terms
-        terms = BlockTerms(*blocks.take(self.devices.homes, axis=2).swapaxes(0, 1))
+        terms = BlockTerms(*blocks.take(self.devices.homes, axis=2))
         return terms.clip_period(from_s, until_s)
-
-    def _predict_homes_w(self, time_s: float, ramp_factor: float = 1.0) -> Float64Array:
-        if not len(self._changes_w):
-            return np.zeros(len(self.fetched_s))
-        return weigh_changes_w(self._ramps, self._changes_w, float(time_s), float(ramp_factor))
 
     def _predict_cells_w(self, times_s: Float64Array) -> Float64Array:
         change_w = forecast_cells_w(self._ramps, self._changes_w, self.devices.start, times_s)
@@ -374,12 +374,7 @@ class PolledEstimator:
         is_active = time_s < logged.expected_s + held.duration_s
         return np.asarray(fractions * [held.change_w * is_active, held.committed_w])
 
-    def _sum_spans_w(self, change_w: Float64Array) -> Float64Array:
-        spans_w = np.maximum(change_w, 0), np.maximum(-change_w, 0)
-        return np.column_stack([*map(self.devices.sum_by_cell, spans_w)])
-
 
 def _span_outcomes_w(expected_w: Float64Array, *outcomes_w: Float64Array) -> Float64Array:
     """Return how far `outcomes_w` reach above and below `expected_w`, in shape (rows, 2)."""
-    above_w = reduce(np.maximum, outcomes_w, expected_w) - expected_w
-    return np.stack([above_w, expected_w - reduce(np.minimum, outcomes_w, expected_w)]).T
+    return np.asarray(np.max([split_by_side(each - expected_w) for each in outcomes_w], axis=0))

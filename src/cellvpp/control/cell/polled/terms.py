@@ -36,6 +36,13 @@ class BlockTerms(NamedTuple):
             start_s=np.maximum(self.start_s, from_s), end_s=np.minimum(self.end_s, until_s)
         )
 
+    def select_rows(self, rows: slice) -> "BlockTerms":
+        return map_fields(lambda values: values[rows], self)
+
+    def list_used_rows(self) -> list[int]:
+        """Return the rows in which any home has a block."""
+        return [row for row, end_s in enumerate(self.end_s) if (self.start_s[row] < end_s).any()]
+
     def find_active(self, time_s: Float64Array | float) -> BoolArray:
         return np.asarray((self.start_s <= time_s) & (time_s < self.end_s))
 
@@ -46,12 +53,10 @@ def create_terms(block_count: int, home_count: int) -> BlockTerms:
 
 
 def join_terms(*terms: BlockTerms) -> BlockTerms:
-    """Return the rows of all `terms` in which any home has a block, as kernels need them."""
-    rows = [
-        (each, row)
-        for each in terms
-        for row in np.flatnonzero((each.start_s < each.end_s).any(axis=1))
-    ]
+    """Return the rows of all `terms` in which any home has a block. They may be a view."""
+    rows = [(each, row) for each in terms for row in each.list_used_rows()]
+    if len(terms) == 1 and rows and rows[-1][1] == len(rows) - 1:
+        return terms[0].select_rows(np.s_[: len(rows)])
     joined = np.empty((len(BlockTerms._fields), len(rows), terms[0].end_s.shape[1]))
     for index, (each, row) in enumerate(rows):
         for target, values in zip(joined, each, strict=True):
@@ -60,7 +65,7 @@ def join_terms(*terms: BlockTerms) -> BlockTerms:
 
 
 def select_terms(is_first: BoolArray, first: BlockTerms, second: BlockTerms) -> BlockTerms:
-    if first is second:
+    if first is second or is_first.all():
         return first
     return map_fields(lambda *values: np.where(is_first, *values), first, second)
 
@@ -134,12 +139,15 @@ def _compute_changes_w(powers: PolledPowers, terms: BlockTerms) -> Float64Array:
     changes_w = np.empty_like(terms.end_s)
     for row in range(len(changes_w)):
         for home in range(len(powers.load_w)):
-            battery_w = terms.battery_w[row, home]
-            power_w = compute_power_w(
-                powers, powers.limits_w, home, 0.0 if np.isnan(battery_w) else battery_w
-            )
-            import_w = raise_import_limit_w(powers, home, terms.import_limit_w[row, home])
-            power_w = clip_power_w(powers, home, power_w, terms.export_limit_w[row, home], import_w)
-            change_w = power_w - compute_baseline_w(powers, powers.limits_w, home)
-            changes_w[row, home] = change_w * (terms.start_s[row, home] < terms.end_s[row, home])
+            changes_w[row, home] = compute_change_w(powers, terms, row, home)
     return changes_w
+
+
+@inline_kernel
+def compute_change_w(powers: PolledPowers, terms: BlockTerms, row: int, home: int) -> float:
+    battery_w = 0.0 if np.isnan(terms.battery_w[row, home]) else terms.battery_w[row, home]
+    power_w = compute_power_w(powers, powers.limits_w, home, battery_w)
+    import_w = raise_import_limit_w(powers, home, terms.import_limit_w[row, home])
+    power_w = clip_power_w(powers, home, power_w, terms.export_limit_w[row, home], import_w)
+    change_w = power_w - compute_baseline_w(powers, powers.limits_w, home)
+    return change_w if terms.start_s[row, home] < terms.end_s[row, home] else 0.0
