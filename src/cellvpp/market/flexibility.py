@@ -217,7 +217,7 @@ def _sum_homes(
 
 
 @inline_kernel
-def _offer_device(rows: _Rows, kind: int, slot: int, remainder: _Remainder) -> _Remainder:
+def _offer_device(rows: _Rows, kind: int, slot: np.uint64, remainder: _Remainder) -> _Remainder:
     minimum_w, maximum_w = rows.minimum_w[kind][slot], rows.maximum_w[kind][slot]
     preferred_w = rows.preferred_w[kind][slot]
     step_w = narrow_int32(clip_change(remainder.shift_w, preferred_w, minimum_w, maximum_w))

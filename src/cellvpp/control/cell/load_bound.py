@@ -47,10 +47,10 @@ def find_excess_load(
         branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
         below[: len(branches) + 1] = 0
         for home in get_span(network.connection_start, cell):
-            bus, phases = np.uint32(network.connection_bus[home]), network.connection_set[home] + 1
+            row, phases = np.uint32(network.connection_bus[home]), network.connection_set[home] + 1
             packed = np.int64(load_w[home] * (status[home] != OFFLINE)) << _COUNT_BITS | 1
             for mask in range(_MASK_COUNT):
-                below[bus, mask] += packed * (phases & mask == phases)
+                below[row, mask] += packed * (phases & mask == phases)
         for bus in range(len(branches) - 1, -1, -1):
             parent, over_count = branches[bus].parent, 0
             for mask in range(_MASK_COUNT):

@@ -64,7 +64,7 @@ class BlockIssuer:
         )
         self._total_battery_wh = int(register.battery_wh.sum())
         # Each home's position in a ramp, from 0 to 1.
-        self._phases = np.asarray(model.shard.homes)[homes] * _GOLDEN_RATIO % 1
+        self._phases: Float64Array = np.asarray(model.shard.homes, float)[homes] * _GOLDEN_RATIO % 1
         cell_start = model.grid.mv.connection_start
         self._feeder_ids = np.asarray(model.shard.feeders)
         self._feeders = cell_start.searchsorted(self._devices.cells, "right") - 1  # of each home

@@ -65,7 +65,7 @@ class OutcomeSums(NamedTuple):
 
 def create_ramps(terms: BlockTerms, settle_s: float) -> Ramps:
     has_limit = ~(np.isnan(terms.export_limit_w) & np.isnan(terms.import_limit_w)).all(axis=0)
-    return Ramps(terms.start_s, terms.end_s, has_limit, float(settle_s))
+    return Ramps(terms.start_s, terms.end_s, np.asarray(has_limit), float(settle_s))
 
 
 @kernel
