@@ -334,8 +334,8 @@ MUTANTS = {
     ),
     "range-omits-reboots": Mutant(
         "control.cell.evidence.estimator",
-        "may_have_rebooted=(status == OFFLINE) | is_dependent",
-        "may_have_rebooted=status != status",
+        "return holders, default_w",
+        "return holders._replace(may_have_rebooted=homes != homes), default_w",
         "acceptance/test_cases.py::test_case_gives_its_expected_values[mass-reboot:bounds]",
     ),
     "shortfall-credits-unobserved-lapses": Mutant(
