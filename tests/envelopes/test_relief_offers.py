@@ -4,9 +4,7 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.plans.joint_rows import JointRows
 from cellvpp.envelopes.plans.relief_offers import compute_relief_fractions
-from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.rows import CellRows, Gains
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import IMPORT
@@ -19,10 +17,8 @@ GRID, LOAD_W = build_single_cell([-1], [8e-6], [0]), np.array([9000])
 def compute_downward_fraction(solar_w):
     tiers, need_w = Tiers(GRID, Planning()), np.int32([[solar_w], [0]])
     cells = CellRows(tiers, estimate_load_state(tiers, LOAD_W), need_w.astype("f4"), Gains(tiers))
-    zero_w = 0 * need_w
-    requests = Requests(zero_w, zero_w, need_w, need_w, zero_w, np.ones((2, 1), np.float32))
-    rows = JointRows(cells, requests, np.ones(1, np.float32))
-    return compute_relief_fractions(rows, need_w, zero_w, zero_w)[0, IMPORT]
+    zero_w, is_outside = 0 * need_w, np.array([[False, True]])
+    return compute_relief_fractions(cells, need_w, zero_w, zero_w, is_outside)[0, IMPORT]
 
 
 @pytest.mark.parametrize("solar_w", [6000, 9000])

@@ -1,21 +1,17 @@
 """Linear sweeps over one MV tree together with its cells, and their transpose.
 
-Scratch arrays have the tree's LV buses or slots first, and then its MV ones.
+A slot has a *pair* of lanes for each column: all power, and needs alone. A bus's lanes are padded
+to a power of two, so that one instruction moves them. Padding is finite, and has no meaning.
+Arrays of buses have the tree's LV buses first, and then its MV ones.
 """
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.safety.network import Record, RecordArray
-from cellvpp.envelopes.safety.sweeps import (
-    FLOW,
-    NO_COLUMNS,
-    VOLTAGE,
-    add_vector,
-    create_bus_zeros,
-    sweep_effects,
-)
+from cellvpp.envelopes.safety.network import Record
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, add_vector, create_bus_zeros
 from cellvpp.envelopes.safety.trees import ABSORBING, COLUMN_COUNT, EITHER, Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
 from cellvpp.numerics.compiler import inline_kernel, inner_kernel
@@ -24,112 +20,289 @@ from cellvpp.numerics.simd import (
     blend_pairs,
     create_vector,
     load_vector,
+    multiply_add,
+    pad_lanes,
     repeat_lanes,
+    replace_lane,
+    resize_vector,
     store_vector,
+    sum_each_vector,
     swap_pairs,
 )
 from cellvpp.numerics.vectorisation import get_span
 
-STEP: Final = 2  # a third kind of row, after those of `sweeps`
+# More kinds of row, after those of `sweeps`. The step row counts needs with their signs, and other
+# power only in the direction of its side.
+STEP: Final = 2
+DISPATCHED: Final = 3  # the step row, with no power in the other direction
 
-# `share` of one column of a cell's root slot flows into one column of a port's slot.
-LINK: Final = np.dtype([("root", np.uint32), ("port", np.uint32), ("share", np.float32)])
+NO_PAIR: Final = (np.float32(0),) * 2
+NO_PAIRS: Final = NO_PAIR * COLUMN_COUNT
+# What the slots of a bus add to it, besides `FLOW`:
+_EXPORT_POWER, _IMPORT_POWER, _EXPORT_NEED, _IMPORT_NEED = 0, 2, 3, 4
 
 
 class Layout(NamedTuple):
-    """The cells of one MV tree, and the ranges of their buses and slots."""
+    """The cells of one MV tree, and the ranges of their buses."""
 
     tree: int
     first_cell: int
-    cell_count: int
+    end_cell: int
     first_bus: int
+    lv_bus_count: int
     bus_count: int
-    first_slot: int
-    slot_count: int
+    mv_offset: int  # from the index of an MV bus in the tree, to its index among all rows
 
 
-@inner_kernel
+class SweepSpace(NamedTuple):
+    """Scratch arrays for any one MV tree."""
+
+    cell_w: Float32Array  # (slots of a cell, columns, 2) zero between sweeps
+    feeder_w: Float32Array  # (MV slots, columns, 2) likewise
+    port_w: Float32Array  # (ports, columns, 2)
+    sums: Float32Array  # (buses of a cell or of the MV tree, 5, lanes) zero between sweeps
+    usage: Float32Array  # (buses, 4, lanes) by kind of row; a cell's excludes the MV tree's effect
+
+    @classmethod
+    def from_trees(cls, cells: Trees, feeders: Trees) -> "SweepSpace":
+        cell_start = feeders.connection_start // cells.phase_count
+        lane_count = 1 << (2 * cells.phase_count - 1).bit_length()
+        cell_slots, mv_slots, ports, cell_buses, mv_buses, buses = (
+            np.diff(starts).max()
+            for starts in (
+                cells.slot_start,
+                feeders.slot_start,
+                feeders.connection_start,
+                cells.bus_start,
+                feeders.bus_start,
+                cells.bus_start[cell_start] + feeders.bus_start,
+            )
+        )
+        return cls(
+            create_aligned_zeros(cell_slots, COLUMN_COUNT, 2),
+            create_aligned_zeros(mv_slots, COLUMN_COUNT, 2),
+            create_aligned_zeros(ports, COLUMN_COUNT, 2),
+            create_aligned_zeros(max(cell_buses, mv_buses), 5, lane_count),
+            create_aligned_zeros(buses, 4, lane_count),
+        )
+
+
+def create_aligned_zeros(*shape: int) -> Float32Array:
+    """Return an array that starts at a cache line, so that no padded vector spans two."""
+    size, line_size = math.prod(shape), 16
+    buffer = np.zeros(size + line_size, np.float32)
+    start = -buffer.ctypes.data // buffer.itemsize % line_size
+    return buffer[start : start + size].reshape(shape)
+
+
+@inline_kernel
+def create_padded_zeros(trees: Trees) -> Vector:
+    return pad_lanes(create_bus_zeros(trees))
+
+
+@inline_kernel
 def locate_tree(cells: Trees, feeders: Trees, tree: int) -> Layout:
     phase_count = len(cells.slots[0].share)
     first = feeders.connection_start[tree] // phase_count
     end = feeders.connection_start[tree + 1] // phase_count
-    bus, slot = cells.bus_start[first] + 0, cells.slot_start[first] + 0
-    bus_count, slot_count = cells.bus_start[end] - bus, cells.slot_start[end] - slot
-    return Layout(tree, first, end - first, bus, bus_count, slot, slot_count)
+    first_bus, first_mv_bus = cells.bus_start[first] + 0, feeders.bus_start[tree] + 0
+    lv_count, mv_count = (
+        cells.bus_start[end] - first_bus,
+        feeders.bus_start[tree + 1] - first_mv_bus,
+    )
+    mv_offset = len(cells.branches) + first_mv_bus - lv_count
+    return Layout(tree, first, end, first_bus, lv_count, lv_count + mv_count, mv_offset)
+
+
+@inline_kernel
+def get_port_node(feeders: Trees, layout: Layout, cell: int, phase: int) -> tuple[int, int]:
+    """Return the MV bus, and the lane of its upper side, for one phase of `cell`."""
+    port = np.uint64(cell * len(feeders.slots[0].share) + phase)
+    lane = (feeders.connection_set[port] + 1) & ~1
+    return layout.lv_bus_count + feeders.connection_bus[port], lane
+
+
+@inline_kernel
+def load_terminal(
+    feeders: Trees, layout: Layout, cell: int, kind: int, space: SweepSpace
+) -> Vector:
+    """Return the usage of the `kind` rows at the MV bus of `cell`, by the cell's phases."""
+    terminal = create_padded_zeros(feeders)
+    for phase in range(len(feeders.slots[0].share)):
+        bus, lane = get_port_node(feeders, layout, cell, phase)
+        for side in range(2):
+            usage = space.usage[np.uint64(bus), kind, np.uint64(lane + side)]
+            terminal = replace_lane(terminal, 2 * phase + side, usage)
+    return terminal
 
 
 @inner_kernel
-def list_links(cells: Trees, feeders: Trees, layout: Layout, links: RecordArray) -> int:
-    count, phase_count = 0, len(cells.slots[0].share)
-    offset = layout.slot_count - feeders.slot_start[layout.tree]
-    for port in get_span(feeders.connection_start, layout.tree):
-        cell, phase = divmod(np.int64(port), phase_count)
-        for slot in range(cells.slot_start[cell], cells.slot_start[cell + 1]):
-            if cells.slots[slot].parent != slot:
-                break
-            for column in range(COLUMN_COUNT * (cells.slots[slot].share[phase] > 0)):
-                link, count = links[count], count + 1
-                link.share = cells.slots[slot].share[phase]
-                link.root = (slot - layout.first_slot) * COLUMN_COUNT + column
-                link.port = (offset + feeders.connection_slot[port]) * COLUMN_COUNT
-                link.port += feeders.base_column[port] if column == EXPORT else column
-    return count
+def sweep_cell(cells: Trees, layout: Layout, cell: int, space: SweepSpace) -> None:
+    """Set the usage and the ports of `cell` from `space.cell_w`."""
+    phase_count, no_power_w = len(cells.slots[0].share), create_vector(NO_PAIRS)
+    offset = cells.bus_start[cell] - layout.first_bus
+    _sweep_usage(cells, cell, space.cell_w, space.sums, space.usage[offset:])
+    first_port = (cell - layout.first_cell) * phase_count
+    for phase in range(phase_count):
+        store_vector(space.port_w, (first_port + phase,), no_power_w)
+    for index, slot in enumerate(get_span(cells.slot_start, cell)):
+        if cells.slots[slot].parent != slot:
+            break
+        power_w = load_vector(space.cell_w, (index,), no_power_w)
+        store_vector(space.cell_w, (index,), no_power_w)
+        for phase in range(phase_count):
+            add_vector(
+                space.port_w, (first_port + phase,), power_w * cells.slots[slot].share[phase]
+            )
 
 
 @inner_kernel
-def sweep_joint_effects(
-    tiers: tuple[Trees, Trees],
-    layout: Layout,
-    links: RecordArray,
-    slot_w: Float32Array,
-    effects: Float32Array,
+def sweep_feeder(feeders: Trees, layout: Layout, space: SweepSpace) -> None:
+    """Set the usage of the MV buses from `space.port_w`."""
+    tree, no_power_w = layout.tree, create_vector(NO_PAIR)
+    for index, port in enumerate(get_span(feeders.connection_start, tree)):
+        slot = feeders.connection_slot[port] - feeders.slot_start[tree]
+        for column in range(COLUMN_COUNT):
+            power_w = load_vector(space.port_w, (index, column), no_power_w)
+            add_vector(space.feeder_w, (slot, _get_port_column(feeders, port, column)), power_w)
+    _sweep_usage(feeders, tree, space.feeder_w, space.sums, space.usage[layout.lv_bus_count :])
+    for slot in range(feeders.slot_start[tree + 1] - feeders.slot_start[tree]):
+        store_vector(space.feeder_w, (slot,), create_vector(NO_PAIRS))
+
+
+@inline_kernel
+def _get_port_column(feeders: Trees, port: int, column: int) -> int:
+    """Return the column of the MV tree that carries `column` of a cell."""
+    return int(feeders.base_column[np.uint64(port)]) if column == EXPORT else column
+
+
+@inline_kernel
+def _load_shares(slot: Record, zeros: Vector) -> Vector:
+    return resize_vector(repeat_lanes(load_vector(slot.share, (0,), zeros)), zeros)
+
+
+@inner_kernel
+def _sweep_usage(
+    trees: Trees, tree: int, slot_w: Float32Array, sums: Float32Array, usage: Float32Array
 ) -> None:
-    """Apply `sweep_effects` to both tiers. A cell's effects exclude those of the MV tree."""
-    cells, feeders = tiers
-    for cell in range(layout.first_cell, layout.first_cell + layout.cell_count):
-        slot = cells.slot_start[cell] - layout.first_slot
-        bus = cells.bus_start[cell] - layout.first_bus
-        sweep_effects(cells, cell, slot_w[slot:], effects[:, bus:])
-    for link in links:
-        slot_w.flat[link.port] += link.share * slot_w.flat[link.root]
-    sweep_effects(feeders, layout.tree, slot_w[layout.slot_count :], effects[:, layout.bus_count :])
+    """Write one tree's `usage` from `slot_w`, and move that to the root slots."""
+    zeros, no_power_w = create_padded_zeros(trees), create_vector(NO_PAIRS)
+    first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
+    for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
+        slot, power_w = trees.slots[np.uint64(first_slot + index)], slot_w[np.uint64(index)]
+        bus = slot.bus - first_bus
+        plain = load_vector(slot.effect, (EXPORT,), zeros)
+        imported = load_vector(slot.effect, (IMPORT,), zeros)
+        absorbing = load_vector(slot.effect, (ABSORBING,), zeros)
+        either = load_vector(slot.effect, (EITHER,), zeros)
+        for part, by_export, by_import in (
+            (0, _EXPORT_POWER, _IMPORT_POWER),
+            (1, _EXPORT_NEED, _IMPORT_NEED),
+        ):
+            effect = load_vector(sums, (bus, by_export), zeros)
+            effect = multiply_add(plain, power_w[EXPORT, part], effect)
+            effect = multiply_add(absorbing, power_w[ABSORBING, part], effect)
+            effect = multiply_add(either, power_w[EITHER, part], effect)
+            import_effect = load_vector(sums, (bus, by_import), zeros)
+            import_effect = multiply_add(imported, power_w[IMPORT, part], import_effect)
+            store_vector(sums, (bus, by_export), effect)
+            store_vector(sums, (bus, by_import), import_effect)
+        export_w = power_w[EXPORT, 0] + power_w[ABSORBING, 0] + power_w[EITHER, 0]
+        flow_w = blend_pairs(zeros + export_w, power_w[IMPORT, 0])
+        add_vector(sums, (bus, FLOW), _load_shares(slot, zeros) * flow_w)
+        below_w = load_vector(slot_w, (index,), no_power_w)
+        store_vector(slot_w, (index,), no_power_w)
+        add_vector(slot_w, (slot.parent - first_slot,), below_w)
+    for bus in range(trees.bus_start[tree + 1] - first_bus):
+        export_pu = load_vector(sums, (bus, _EXPORT_POWER), zeros)
+        import_pu = load_vector(sums, (bus, _IMPORT_POWER), zeros)
+        export_need_pu = load_vector(sums, (bus, _EXPORT_NEED), zeros)
+        import_need_pu = load_vector(sums, (bus, _IMPORT_NEED), zeros)
+        store_vector(usage, (bus, FLOW), load_vector(sums, (bus, FLOW), zeros))
+        for kind in range(5):
+            store_vector(sums, (bus, kind), zeros)
+        aligned_pu = blend_pairs(export_pu, import_pu)
+        opposed_pu = blend_pairs(import_need_pu, export_need_pu)
+        box_pu, dispatched_pu = export_pu + import_pu, aligned_pu - swap_pairs(opposed_pu)
+        step_pu = aligned_pu + opposed_pu - swap_pairs(export_need_pu + import_need_pu)
+        parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
+        if parent != bus:
+            box_pu += load_vector(usage, (parent, VOLTAGE), zeros)
+            step_pu += load_vector(usage, (parent, STEP), zeros)
+            dispatched_pu += load_vector(usage, (parent, DISPATCHED), zeros)
+        store_vector(usage, (bus, VOLTAGE), box_pu)
+        store_vector(usage, (bus, STEP), step_pu)
+        store_vector(usage, (bus, DISPATCHED), dispatched_pu)
+
+
+@inline_kernel
+def load_port_prices(feeders: Trees, layout: Layout, port: int, prices: Float32Array) -> Vector:
+    """Return the price of each column of a cell's `port`, from the `prices` of the MV slots."""
+    slot = feeders.connection_slot[np.uint64(port)] - feeders.slot_start[layout.tree]
+    columns = load_vector(prices, (slot,), create_vector(NO_PAIRS))
+    for part in range(2):
+        price = prices[slot, _get_port_column(feeders, port, EXPORT), part]
+        columns = replace_lane(columns, 2 * EXPORT + part, price)
+    return columns
+
+
+@inner_kernel
+def price_cell(
+    cells: Trees,
+    cell: int,
+    port_prices: Float32Array,
+    row_prices: Float32Array,
+    slot_prices: Float32Array,
+) -> None:
+    """Transpose `sweep_cell`, into `slot_prices`. This overwrites `row_prices`."""
+    for index, slot in enumerate(get_span(cells.slot_start, cell)):
+        if cells.slots[slot].parent != slot:
+            break
+        total = create_vector(NO_PAIRS)
+        for phase, share in enumerate(cells.slots[slot].share):
+            total += load_vector(port_prices, (phase,), total) * share
+        store_vector(slot_prices, (index,), total)
+    sweep_prices(cells, cell, row_prices, slot_prices)
 
 
 @inner_kernel
 def sweep_prices(trees: Trees, tree: int, prices: Float32Array, slot_prices: Float32Array) -> None:
-    """Transpose `sweep_effects`, overwriting `prices`. Root slots add to their previous price."""
-    zeros, no_prices = create_bus_zeros(trees), create_vector(NO_COLUMNS)
-    first_slot, first_bus = trees.slot_start[tree], trees.bus_start[tree]
+    """Transpose `_sweep_usage`, overwriting `prices`, whose padding must be zero.
+
+    Root slots add to their previous price.
+    """
+    zeros, no_prices = create_padded_zeros(trees), create_vector(NO_PAIRS)
+    first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
     for bus in range(trees.bus_start[tree + 1] - first_bus - 1, 0, -1):
-        parent = trees.branches[np.uint32(first_bus + bus)].parent - first_bus
-        for kind in (VOLTAGE, STEP):
-            add_vector(prices, (kind, parent), load_vector(prices, (kind, bus), zeros))
+        parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
+        add_vector(prices, (parent, VOLTAGE), load_vector(prices, (bus, VOLTAGE), zeros))
+        add_vector(prices, (parent, STEP), load_vector(prices, (bus, STEP), zeros))
     for index in range(trees.slot_start[tree + 1] - first_slot):
-        slot = trees.slots[np.uint32(first_slot + index)]
-        bus, parent = slot.bus - first_bus, slot.parent - first_slot
-        voltage = load_vector(prices, (VOLTAGE, bus), zeros)
-        step = load_vector(prices, (STEP, bus), zeros)
-        share = repeat_lanes(load_vector(slot.share, (0,), slot.share))
-        flow = sum_sides(share * load_vector(prices, (FLOW, bus), zeros))
-        every = create_vector((flow[EXPORT], flow[IMPORT], flow[EXPORT], flow[EXPORT]))
-        every += _price_columns(slot, voltage + step, voltage)
-        every += load_vector(slot_prices, (0, parent), no_prices)
-        needs = _price_columns(slot, zeros, step) + load_vector(slot_prices, (1, parent), no_prices)
-        store_vector(slot_prices, (0, index), every)
-        store_vector(slot_prices, (1, index), needs)
-
-
-@inline_kernel
-def _price_columns(slot: Record, aligned: Vector, opposed: Vector) -> Vector:
-    """Return the price of each column's effect on the voltage along the slot's branch."""
-    by_export, by_import = blend_pairs(aligned, opposed), blend_pairs(opposed, aligned)
-    plain = load_vector(slot.effect, (EXPORT,), aligned) * by_export
-    imported = load_vector(slot.effect, (IMPORT,), aligned) * by_import
-    absorbing = load_vector(slot.effect, (ABSORBING,), aligned) * by_export
-    either = load_vector(slot.effect, (EITHER,), aligned) * by_export
-    first = sum_sides(blend_pairs(plain, imported) + swap_pairs(blend_pairs(imported, plain)))
-    last = sum_sides(blend_pairs(absorbing, either) + swap_pairs(blend_pairs(either, absorbing)))
-    return create_vector((first[0], first[1], last[0], last[1]))
+        slot = trees.slots[np.uint64(first_slot + index)]
+        bus = slot.bus - first_bus
+        voltage = load_vector(prices, (bus, VOLTAGE), zeros)
+        step = load_vector(prices, (bus, STEP), zeros)
+        flow = _load_shares(slot, zeros) * load_vector(prices, (bus, FLOW), zeros)
+        upper, lower = blend_pairs(step, zeros), blend_pairs(zeros, step)
+        by_export, export_flow = voltage + upper, blend_pairs(flow, zeros)
+        plain = load_vector(slot.effect, (EXPORT,), zeros)
+        imported = load_vector(slot.effect, (IMPORT,), zeros)
+        absorbing = load_vector(slot.effect, (ABSORBING,), zeros)
+        either = load_vector(slot.effect, (EITHER,), zeros)
+        own = sum_each_vector(
+            (
+                multiply_add(plain, by_export, export_flow),
+                plain * lower,
+                multiply_add(imported, voltage + lower, blend_pairs(zeros, flow)),
+                imported * upper,
+                multiply_add(absorbing, by_export, export_flow),
+                absorbing * lower,
+                multiply_add(either, by_export, export_flow),
+                either * lower,
+            )
+        )
+        above = load_vector(slot_prices, (slot.parent - first_slot,), no_prices)
+        store_vector(slot_prices, (index,), own + above)
 
 
 @inline_kernel

@@ -6,6 +6,9 @@ the sum of weight * log(power): proportional fairness.
 
 A claim's *need* is the power that it is expected to use. The rest is flexibility for a dispatch.
 The step row counts needs with their signs, and flexibility only in the direction of its side.
+
+A cell whose rows have converged keeps its prices and its powers, until other cells move its rows or
+the prices of its ports.
 """
 
 from collections.abc import Iterator
@@ -14,31 +17,41 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.plans.joint_sweeps import (
-    LINK,
+    NO_PAIR,
+    NO_PAIRS,
     STEP,
     Layout,
-    list_links,
+    SweepSpace,
+    create_aligned_zeros,
+    create_padded_zeros,
+    get_port_node,
+    load_port_prices,
+    load_terminal,
     locate_tree,
+    price_cell,
     sum_sides,
-    sweep_joint_effects,
+    sweep_cell,
+    sweep_feeder,
     sweep_prices,
 )
 from cellvpp.envelopes.safety.network import Record, RecordArray
-from cellvpp.envelopes.safety.sweeps import FLOW, NO_COLUMNS, VOLTAGE, add_vector, create_bus_zeros
-from cellvpp.envelopes.safety.trees import ABSORBING, ALIGNED, COLUMN_COUNT, OPPOSED, THROUGH, Trees
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, add_vector, create_bus_zeros
+from cellvpp.envelopes.safety.trees import ABSORBING, COLUMN_COUNT, Trees
 from cellvpp.numerics.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, inner_kernel
 from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
+    compute_absolute,
     create_vector,
     create_zeros,
+    get_largest_lane,
     load_vector,
+    resize_vector,
     select_by_sign,
     select_larger,
     select_smaller,
     store_vector,
-    swap_pairs,
 )
 from cellvpp.numerics.vectorisation import get_span
 
@@ -52,7 +65,11 @@ _LEAST_WEIGHT: Final = 1 / 16  # of a claim without a need, and of a side, in bo
 _SHARED_PRICE_FRACTION: Final = 0.05
 _TARGET_USAGE: Final = 0.996
 _TOLERANCE: Final = 0.01  # of a row's usage, and of the share of spending on unused room
-_MAX_ITERATION_COUNT: Final = 60  # after which prices only rise, for as many again at most
+# Iterations in which prices may also fall. Later ones only move prices between nearly parallel
+# rows, and the next plan continues from them. See journal/planner-cost.md.
+COLD_FALL_COUNT: Final = 60
+WARM_FALL_COUNT: Final = 8
+_MAX_ITERATION_COUNT: Final = 120
 _REWEIGHTED_ITERATION_COUNT: Final = 120
 _REWEIGHT_RATE: Final = 0.3
 _MAX_GAIN: Final = 16.0
@@ -70,9 +87,20 @@ _CLAIM: Final = np.dtype(
 )
 # The state of a row. Its scale is 1 / room, or 0 if no powers can exceed it. Its spend is its price
 # times its room. Its gain grows until its error changes sign.
-_SCALE, _SPEND, _ERROR, _GAIN, _USAGE = range(5)
+_SCALE, _SPEND, _ERROR, _GAIN = range(4)
 _CURSOR: Final = np.dtype(
-    [(name, np.int64) for name in ("index", "iteration", "pause_round", "row_count", "link_count")]
+    [(name, np.int64) for name in ("index", "iteration", "pause_round", "row_count")]
+    + [("ratio", np.float32), ("has_converged", np.int32)]  # of the last iteration
+)
+# The state of a cell: the spend of its rows, their prices at its MV bus by kind, and the price of
+# each port at its last response.
+_CELL: Final = np.dtype(
+    [
+        ("is_outdated", np.int32),  # its claims or its prices have changed since that response
+        ("side_spends", np.float32, (2,)),
+        ("terminal_prices", np.float32, (3, 8)),
+        ("port_prices", np.float32, (3, 2 * COLUMN_COUNT)),
+    ]
 )
 
 
@@ -96,25 +124,25 @@ class Rows(NamedTuple):
 
 
 class _Workspace(NamedTuple):
-    """The state of the tree that is being solved. A pair is for all power, and for needs alone."""
+    """The state of the tree that is being solved, in the lanes of `joint_sweeps`."""
 
     cursor: RecordArray  # (1,)
+    fall_counts: Int32Array  # (trees,)
     claims: RecordArray
     claim_start: Int32Array  # of each cell
-    links: RecordArray
-    rows: Float32Array  # (buses, 3, 5, P, 2) the state of each kind of row
-    slot_w: Float32Array  # (2, slots, columns)
-    slot_prices: Float32Array  # (2, slots, columns)
-    effects: Float32Array  # (2, 3, buses, P, 2), or their prices
-    terminal: Float32Array  # (3, P, 2) one cell's usage or prices at its MV bus
+    cells: RecordArray  # and then the MV tree
+    rows: Float32Array  # (buses, 3, 4, lanes) the state of each kind of row
+    coupling: Float32Array  # (buses, 3, lanes)
+    row_prices: Float32Array  # (buses of a cell or of the MV tree, 3, lanes)
+    slot_prices: Float32Array  # (slots of a cell, columns, 2)
+    feeder_prices: Float32Array  # (MV slots, columns, 2)
+    sweeps: SweepSpace
 
 
 class _Problem(NamedTuple):
     cells: Trees
     feeders: Trees
     layout: Layout
-    bus_count: int  # of both tiers
-    slot_count: int
     claims: RecordArray
     rows: Rows
     work: _Workspace
@@ -124,34 +152,34 @@ def allocate_claims(
     tiers: tuple[Trees, Trees],
     claims: Claims,
     policy: str,
-    selected: Int32Array,
+    fall_counts: Int32Array,
     rows: Rows,
     power_w: Float32Array,
 ) -> Iterator[None]:
-    """Write `power_w` for the homes of the `selected` MV trees. `tiers` has the LV trees first."""
+    """Write `power_w` for the homes of each MV tree whose `fall_counts` is not 0.
+
+    `tiers` has the LV trees first.
+    """
     cells, feeders = tiers
-    phase_count = cells.phase_count
-    cell_start = feeders.connection_start // phase_count
-    cell_count, home_count, bus_count, slot_count = (
-        int(np.diff(starts)[selected].max())
-        for starts in (
-            cell_start,
-            cells.connection_start[cell_start],
-            cells.bus_start[cell_start] + feeders.bus_start,
-            cells.slot_start[cell_start] + feeders.slot_start,
-        )
-    )
+    sweeps = SweepSpace.from_trees(cells, feeders)
+    bus_count, _, lane_count = sweeps.usage.shape
+    home_count = np.diff(
+        cells.connection_start[feeders.connection_start // cells.phase_count]
+    ).max()
     work = _Workspace(
         np.zeros(1, _CURSOR),
-        np.empty(2 * home_count, _CLAIM),
-        np.zeros(cell_count + 1, np.int32),
-        np.empty(cell_count * phase_count * 2 ** (phase_count - 1) * COLUMN_COUNT, LINK),
-        np.empty((bus_count, 3, 5, phase_count, 2), np.float32),
-        np.empty((2, slot_count, COLUMN_COUNT), np.float32),
-        np.empty((2, slot_count, COLUMN_COUNT), np.float32),
-        np.empty((2, 3, bus_count, phase_count, 2), np.float32),
-        np.empty((3, phase_count, 2), np.float32),
+        fall_counts,
+        np.empty(2 * home_count + 1, _CLAIM),
+        np.zeros(len(sweeps.port_w) + 1, np.int32),
+        np.zeros(len(sweeps.port_w) + 1, _CELL),
+        create_aligned_zeros(bus_count, 3, 4, lane_count),
+        create_aligned_zeros(bus_count, 3, lane_count),
+        create_aligned_zeros(len(sweeps.sums), 3, lane_count),
+        create_aligned_zeros(*sweeps.cell_w.shape),
+        create_aligned_zeros(*sweeps.feeder_w.shape),
+        sweeps,
     )
+    selected = np.flatnonzero(fall_counts).astype(np.int32)
     while work.cursor["index"][0] < len(selected):
         yield
         solve_slice(cells, feeders, claims, POLICIES.index(policy), (selected, rows, work), power_w)
@@ -170,256 +198,317 @@ def solve_slice(
     selected, rows, work = state
     cursor, remaining_count = work.cursor[0], _SLOTS_PER_SLICE
     while cursor.index < len(selected) and remaining_count > 0:
-        tree = selected[cursor.index] + 0
-        layout = locate_tree(cells, feeders, tree)
-        bus_count = layout.bus_count + feeders.bus_start[tree + 1] - feeders.bus_start[tree]
-        slot_count = layout.slot_count + feeders.slot_start[tree + 1] - feeders.slot_start[tree]
+        layout = locate_tree(cells, feeders, selected[cursor.index] + 0)
+        cell_count = layout.end_cell - layout.first_cell
         if not cursor.row_count:
-            cursor.link_count = list_links(cells, feeders, layout, work.links)
             _list_claims(cells, layout, claims, work)
-        records = work.claims[: work.claim_start[layout.cell_count]]
-        problem = _Problem(cells, feeders, layout, bus_count, slot_count, records, rows, work)
-        remaining_count -= slot_count
+        records = work.claims[: work.claim_start[cell_count]]
+        problem = _Problem(cells, feeders, layout, records, rows, work)
+        remaining_count -= cells.slot_start[layout.end_cell] - cells.slot_start[layout.first_cell]
         if not cursor.row_count:
-            _evaluate_claims(problem)
-            cursor.row_count = _start_rows(problem)
+            for cell in range(layout.first_cell, layout.end_cell):
+                _evaluate_claims(problem, cell)
+            sweep_feeder(feeders, layout, work.sweeps)
+            cursor.row_count, cursor.ratio = _start_rows(problem), 1
         if cursor.row_count and not _iterate_prices(problem, policy):
             continue
         cursor.iteration, cursor.pause_round = 0, cursor.pause_round + 1
         has_paused = False
-        for index in range(layout.cell_count * (cursor.pause_round < _MAX_PAUSE_ROUND_COUNT)):
-            first, end = work.claim_start[index], work.claim_start[index + 1]
-            has_paused |= _pause_starved_claims(work.claims[first:end])
+        for index in range(cell_count * (cursor.pause_round < _MAX_PAUSE_ROUND_COUNT)):
+            if _pause_starved_claims(
+                records[_get_claims(problem, layout.first_cell + index)], cursor.ratio
+            ):
+                work.cells[index].is_outdated = has_paused = True
         if not has_paused:
             _store_rows(problem)
             for claim in problem.claims:
-                power_w[claim.direction, claim.connection] = claim.power_w
+                is_scaled = claim.power_w < claim.span_w or not cursor.has_converged
+                ratio = cursor.ratio if is_scaled else np.float32(1)
+                power_w[claim.direction, claim.connection] = claim.power_w / ratio
             cursor.index, cursor.row_count, cursor.pause_round = cursor.index + 1, 0, 0
 
 
 @inline_kernel
-def _get_row_bus(problem: _Problem, bus: int) -> int:
-    """Return the index in `Rows` of a bus of the workspace."""
-    layout = problem.layout
-    first_mv_bus = len(problem.cells.branches) + problem.feeders.bus_start[layout.tree]
-    return bus + (
-        layout.first_bus if bus < layout.bus_count else int(first_mv_bus) - layout.bus_count
-    )
+def _get_claims(problem: _Problem, cell: int) -> slice:
+    index, starts = cell - problem.layout.first_cell, problem.work.claim_start
+    return slice(starts[index], starts[index + 1])
 
 
 @inline_kernel
-def _get_port_node(problem: _Problem, cell: int, phase: int) -> tuple[int, int]:
-    """Return the workspace's MV bus, and its phase, for one phase of `cell`."""
-    feeders, port = problem.feeders, cell * len(problem.cells.slots[0].share) + phase
-    bus = problem.layout.bus_count + feeders.connection_bus[port]
-    return bus, (feeders.connection_set[port] + 1) >> 1
+def _get_buses(problem: _Problem, cell: int) -> range:
+    """Return the workspace's buses of `cell`, or those of the MV tree for `layout.end_cell`."""
+    layout, starts = problem.layout, problem.cells.bus_start
+    end = layout.bus_count if cell == layout.end_cell else starts[cell + 1] - layout.first_bus
+    return range(starts[cell] - layout.first_bus, end)
+
+
+@inline_kernel
+def _get_row_bus(layout: Layout, bus: int) -> int:
+    """Return the index in `Rows` of a bus of the workspace."""
+    return bus + (layout.first_bus if bus < layout.lv_bus_count else layout.mv_offset)
+
+
+@inline_kernel
+def _load_terminals(problem: _Problem, cell: int) -> tuple[Vector, Vector, Vector]:
+    """Return the usage at the MV bus of `cell` by kind of row, or zeros for `layout.end_cell`."""
+    feeders, layout, sweeps = problem.feeders, problem.layout, problem.work.sweeps
+    zeros = create_padded_zeros(feeders)
+    if cell == layout.end_cell:
+        return zeros, zeros, zeros
+    voltage_pu = load_terminal(feeders, layout, cell, VOLTAGE, sweeps)
+    return voltage_pu, zeros, load_terminal(feeders, layout, cell, STEP, sweeps)
+
+
+@inline_kernel
+def _load_usage(work: _Workspace, bus: int, kind: int, terminal: Vector) -> Vector:
+    shared = load_vector(work.coupling, (bus, kind), terminal) * terminal
+    return load_vector(work.sweeps.usage, (bus, kind), terminal) + shared
+
+
+@inline_kernel
+def _load_prices(work: _Workspace, bus: int, kind: int, zeros: Vector) -> Vector:
+    spend = load_vector(work.rows, (bus, kind, _SPEND), zeros)
+    return spend * load_vector(work.rows, (bus, kind, _SCALE), zeros)
 
 
 @inner_kernel
 def _list_claims(trees: Trees, layout: Layout, claims: Claims, work: _Workspace) -> None:
-    """A claim's indices are those of its base and of its last watt, among all slots' columns."""
+    """A claim's indices are those of its base and of its last watt, among its cell's columns."""
     records, count = work.claims, 0
-    for index in range(layout.cell_count):
+    for cell in range(layout.first_cell, layout.end_cell):
+        first = count
         for direction in range(2):
-            for connection in get_span(trees.connection_start, layout.first_cell + index):
+            for connection in get_span(trees.connection_start, cell):
                 claim = records[np.uint32(count)]
                 claim.connection, claim.direction = connection, direction
                 count += claims.span_w[direction, connection] > 0
-        work.claim_start[index + 1] = count
-    for claim in records[:count]:
-        node = direction, connection = claim.direction, claim.connection
-        claim.need_w, claim.minimum_w = claims.need_w[node], claims.minimum_w[node]
-        claim.power_w = claim.span_w = claims.span_w[node]
-        claim.weight, claim.base_w = claims.weights[node], np.inf
-        claim.flexibility = claims.flexibility[direction]
-        first_index = (trees.connection_slot[connection] - layout.first_slot) * COLUMN_COUNT
-        claim.base_index = first_index + (IMPORT if direction else trees.base_column[connection])
-        claim.last_index, claim.base_share = claim.base_index, 1
-        base_w = max(trees.base_w[connection] - claims.floor_w[node], np.float32(0))
-        if direction != IMPORT and claim.span_w > base_w:
-            claim.last_index, claim.base_share = first_index + ABSORBING, base_w / claim.span_w
-            claim.base_w = base_w
+        work.claim_start[cell - layout.first_cell + 1] = count
+        for claim in records[first:count]:
+            node = direction, connection = claim.direction, claim.connection
+            claim.need_w, claim.minimum_w = claims.need_w[node], claims.minimum_w[node]
+            claim.power_w = claim.span_w = claims.span_w[node]
+            claim.weight, claim.base_w = claims.weights[node], np.inf
+            claim.flexibility = claims.flexibility[direction]
+            first_index = (
+                trees.connection_slot[connection] - trees.slot_start[cell]
+            ) * COLUMN_COUNT
+            claim.base_index = first_index + (
+                IMPORT if direction else trees.base_column[connection]
+            )
+            claim.last_index, claim.base_share = claim.base_index, 1
+            base_w = max(trees.base_w[connection] - claims.floor_w[node], np.float32(0))
+            if direction != IMPORT and claim.span_w > base_w:
+                claim.last_index, claim.base_share = first_index + ABSORBING, base_w / claim.span_w
+                claim.base_w = base_w
 
 
 @inner_kernel
-def _evaluate_claims(problem: _Problem) -> None:
-    """Set the usage of each row."""
-    cells, layout, work = problem.cells, problem.layout, problem.work
-    slot_w, links = work.slot_w, work.links[: work.cursor[0].link_count]
-    _clear_slots(slot_w, problem.slot_count)
-    for claim in problem.claims:
+def _evaluate_claims(problem: _Problem, cell: int) -> None:
+    """Set the own usage of each row of `cell`, and the power of its ports."""
+    slot_w = problem.work.sweeps.cell_w
+    for claim in problem.claims[_get_claims(problem, cell)]:
         power_w = select_smaller(create_vector((claim.power_w, claim.need_w)), claim.power_w)
         base_w = select_smaller(power_w, claim.base_w)
-        _add_pair(slot_w, claim.base_index, base_w)
-        if claim.last_index != claim.base_index:
-            _add_pair(slot_w, claim.last_index, power_w - base_w)
-    for part in range(2):
-        tiers = cells, problem.feeders
-        sweep_joint_effects(tiers, layout, links, slot_w[part], work.effects[part])
-    zeros, every, needs = create_bus_zeros(cells), work.effects[0], work.effects[1]
-    for bus in range(problem.bus_count):
-        aligned = load_vector(every, (ALIGNED, bus), zeros)
-        opposed = load_vector(needs, (OPPOSED, bus), zeros)
-        relief = swap_pairs(load_vector(needs, (ALIGNED, bus), zeros) + opposed)
-        voltage = aligned + load_vector(every, (OPPOSED, bus), zeros)
-        store_vector(work.rows, (bus, VOLTAGE, _USAGE), voltage)
-        store_vector(work.rows, (bus, FLOW, _USAGE), load_vector(every, (THROUGH, bus), zeros))
-        store_vector(work.rows, (bus, STEP, _USAGE), aligned + opposed - relief)
-    for cell in range(layout.first_cell, layout.first_cell + layout.cell_count):
-        for kind, phase, side in np.ndindex(work.terminal.shape):
-            bus, mv_phase = _get_port_node(problem, cell, phase)
-            work.terminal[kind, phase, side] = work.rows[bus, kind, _USAGE, mv_phase, side]
-        for bus in range(cells.bus_start[cell], cells.bus_start[cell + 1]):
-            for kind in (VOLTAGE, STEP):
-                usage = load_vector(problem.rows.coupling, (kind, bus), zeros)
-                usage = usage * load_vector(work.terminal, (kind,), zeros)
-                add_vector(work.rows, (bus - layout.first_bus, kind, _USAGE), usage)
-
-
-@inline_kernel
-def _clear_slots(slot_values: Float32Array, slot_count: int) -> None:
-    for part in range(2):
-        for slot in range(slot_count):
-            store_vector(slot_values, (part, slot), create_vector(NO_COLUMNS))
-
-
-@inline_kernel
-def _add_pair(slot_values: Float32Array, index: int, pair: Vector) -> None:
-    slot_values[0].flat[index] += pair[0]
-    slot_values[1].flat[index] += pair[1]
-
-
-@inline_kernel
-def _get_pair(slot_values: Float32Array, index: int) -> Vector:
-    return create_vector((slot_values[0].flat[index], slot_values[1].flat[index]))
+        add_vector(slot_w, (0, claim.base_index), base_w)
+        add_vector(slot_w, (0, claim.last_index), power_w - base_w)
+    sweep_cell(problem.cells, problem.layout, cell, problem.work.sweeps)
 
 
 @inner_kernel
 def _start_rows(problem: _Problem) -> int:
     """Return the number of rows that some powers up to the evaluated ones exceed."""
-    rows, weight = problem.work.rows, 0.0
+    work, layout, weight = problem.work, problem.layout, 0.0
     for claim in problem.claims:
         weight += claim.weight * (1.0 if claim.need_w > 0 else _LEAST_WEIGHT)
     counts = zeros = create_bus_zeros(problem.cells)
-    for bus in range(problem.bus_count):
-        for kind in range(3):
-            index = kind, _get_row_bus(problem, bus)
-            room = load_vector(problem.rows.room, index, zeros)
-            usage = load_vector(rows, (bus, kind % STEP, _USAGE), zeros)
-            scale = select_by_sign(usage - room, 1 / room, 0)
-            spend = load_vector(problem.rows.prices, index, zeros) * room
-            spend = select_by_sign(scale, select_smaller(spend, weight), 0)
-            counts += select_by_sign(scale, 1, 0)
-            for field, values in enumerate((scale, spend, zeros, zeros + 1)):
-                store_vector(rows, (bus, kind, field), values)
+    for cell in range(layout.first_cell, layout.end_cell + 1):
+        terminals = _load_terminals(problem, cell)
+        for bus in _get_buses(problem, cell):
+            for kind in range(3):
+                index = kind, _get_row_bus(layout, bus)
+                coupling = load_vector(problem.rows.coupling, index, zeros)
+                store_vector(work.coupling, (bus, kind), coupling * (kind != FLOW))
+                room = load_vector(problem.rows.room, index, zeros)
+                terminal = resize_vector(terminals[kind % STEP], zeros)
+                usage = _load_usage(work, bus, kind % STEP, terminal)
+                scale = select_by_sign(usage - room, 1 / room, 0)
+                spend = load_vector(problem.rows.prices, index, zeros) * room
+                spend = select_by_sign(scale, select_smaller(spend, weight), 0)
+                counts += select_by_sign(scale, 1, 0)
+                for field, values in enumerate((scale, spend, zeros, zeros + 1)):
+                    store_vector(work.rows, (bus, kind, field), values)
+        _sum_prices(problem, cell)
     return int(sum_sides(counts)[0] + sum_sides(counts)[1])
-
-
-@inline_kernel
-def _get_row_prices(problem: _Problem, kind: int, bus: int) -> Vector:
-    spend = load_vector(problem.work.rows, (bus, kind, _SPEND), create_bus_zeros(problem.cells))
-    return spend * load_vector(problem.work.rows, (bus, kind, _SCALE), spend)
 
 
 @inner_kernel
 def _store_rows(problem: _Problem) -> None:
-    for bus in range(problem.bus_count):
-        for kind in range(3):
-            index, prices = (kind, _get_row_bus(problem, bus)), _get_row_prices(problem, kind, bus)
-            usage = load_vector(problem.work.rows, (bus, kind, _USAGE), prices)
-            add_vector(problem.rows.room, index, -1 * usage)
-            store_vector(problem.rows.prices, index, prices)
+    work, layout, zeros = problem.work, problem.layout, create_bus_zeros(problem.cells)
+    for cell in range(layout.first_cell, layout.end_cell + 1):
+        terminals = _load_terminals(problem, cell)
+        for bus in _get_buses(problem, cell):
+            for kind in range(3):
+                index = kind, _get_row_bus(layout, bus)
+                usage = _load_usage(work, bus, kind, resize_vector(terminals[kind], zeros))
+                add_vector(problem.rows.room, index, -1 * usage)
+                store_vector(problem.rows.prices, index, _load_prices(work, bus, kind, zeros))
 
 
 @inner_kernel
 def _iterate_prices(problem: _Problem, policy: int) -> bool:
     """Return True once the claims are at their final powers."""
-    cursor, claims = problem.work.cursor[0], problem.claims
+    work, layout, claims = problem.work, problem.layout, problem.claims
+    cursor, zeros = work.cursor[0], create_padded_zeros(problem.cells)
     iteration = cursor.iteration - _REWEIGHTED_ITERATION_COUNT * (policy == _MAX_TOTAL)
     cursor.iteration += 1
-    _price_slots(problem)
-    for index in range(problem.layout.cell_count):
-        first, end = problem.work.claim_start[index], problem.work.claim_start[index + 1]
-        _respond_to_prices(claims[first:end], problem.work.slot_prices, policy)
-    _evaluate_claims(problem)
-    largest_ratio, unused_share = _adjust_prices(problem, iteration < _MAX_ITERATION_COUNT)
+    side_spends = _price_feeder(problem)
+    for cell in range(layout.first_cell, layout.end_cell):
+        state = work.cells[cell - layout.first_cell]
+        state.is_outdated |= policy == _MAX_TOTAL and iteration <= 0
+        if not _update_port_prices(problem, cell):
+            continue
+        state.is_outdated = False
+        for index, bus in enumerate(_get_buses(problem, cell)):
+            for kind in range(3):
+                store_vector(work.row_prices, (index, kind), _load_prices(work, bus, kind, zeros))
+        price_cell(problem.cells, cell, state.port_prices, work.row_prices, work.slot_prices)
+        _respond_to_prices(claims[_get_claims(problem, cell)], work.slot_prices, policy)
+        _evaluate_claims(problem, cell)
+    sweep_feeder(problem.feeders, layout, work.sweeps)
+    largest_ratio, unused_share = _adjust_prices(problem, side_spends, iteration)
     if iteration < 0:
         error = max(largest_ratio - 1, unused_share)
         _reweight_claims(claims, _REWEIGHT_RATE / (1 + 9 * error * error))
         return False
-    has_converged = largest_ratio < _TARGET_USAGE + _TOLERANCE
-    has_converged &= unused_share < _TOLERANCE * (1 + iteration / 10)
-    if not has_converged and iteration < 2 * _MAX_ITERATION_COUNT:
+    has_converged = _has_converged(largest_ratio, unused_share, iteration)
+    if not has_converged and iteration < _MAX_ITERATION_COUNT:
         return False
-    for claim in claims:
-        if claim.power_w < claim.span_w or not has_converged:
-            claim.power_w /= max(largest_ratio, 1.0)
+    work.cursor[0].ratio, work.cursor[0].has_converged = max(largest_ratio, 1.0), has_converged
     return True
 
 
 @inner_kernel
-def _adjust_prices(problem: _Problem, may_fall: bool) -> tuple[float, float]:
-    """Return the largest usage ratio, and the largest share of a side's spending that is unused."""
-    rows, row_count = problem.work.rows, problem.work.cursor[0].row_count
-    ratios = spends = unused = zeros = create_bus_zeros(problem.cells)
-    for bus in range(problem.bus_count):
-        for kind in range(3):
-            spends += load_vector(rows, (bus, kind, _SPEND), zeros)
-    side_spends, largest_ratio = sum_sides(spends) + _LEAST_WEIGHT, 0.0
-    side_revivals = side_spends * (_REVIVAL_SHARE / np.sqrt(row_count * problem.layout.cell_count))
-    revival = blend_pairs(zeros + side_revivals[0], side_revivals[1])
-    for bus in range(problem.bus_count):
-        for kind in range(3):
-            ratio = load_vector(rows, (bus, kind, _USAGE), zeros)
-            ratio = select_larger(ratio * load_vector(rows, (bus, kind, _SCALE), zeros), 0)
-            spend = load_vector(rows, (bus, kind, _SPEND), zeros)
-            ratios = select_larger(ratios, ratio)
-            unused += spend * select_larger(_TARGET_USAGE - ratio, 0)
-            error = (ratio - _TARGET_USAGE) / (ratio + _TARGET_USAGE)
-            gain = load_vector(rows, (bus, kind, _GAIN), zeros)
-            gain = select_by_sign(
-                error * load_vector(rows, (bus, kind, _ERROR), zeros),
-                select_smaller(1.3 * gain, _MAX_GAIN),
-                select_larger(0.5 * gain, 1),
-            )
-            step = select_smaller(select_larger(gain * error, -_MAX_STEP * may_fall), _MAX_STEP)
-            spend = select_larger(spend * (1 + step) / (1 - step), revival * error)
-            spend = select_by_sign(spend - _MIN_SPEND, select_smaller(spend, _MAX_SPEND), 0)
-            store_vector(rows, (bus, kind, _SPEND), spend)
-            store_vector(rows, (bus, kind, _ERROR), error)
-            store_vector(rows, (bus, kind, _GAIN), gain)
-    for lane in range(len(ratios)):
-        largest_ratio = max(largest_ratio, ratios[lane])
-    shares = sum_sides(unused) / side_spends
-    return largest_ratio, max(shares[0], shares[1]) * may_fall
+def _sum_prices(problem: _Problem, cell: int) -> None:
+    """Update the state of `cell` for new prices of its rows."""
+    work, state = problem.work, problem.work.cells[cell - problem.layout.first_cell]
+    spends = zeros = create_padded_zeros(problem.cells)
+    for kind in range(3):
+        total = zeros
+        for bus in _get_buses(problem, cell):
+            spends += load_vector(work.rows, (bus, kind, _SPEND), zeros)
+            coupling = load_vector(work.coupling, (bus, kind), zeros)
+            total += coupling * _load_prices(work, bus, kind, zeros)
+        store_vector(state.terminal_prices, (kind,), total * _SHARED_PRICE_FRACTION)
+    store_vector(state.side_spends, (0,), sum_sides(spends))
+    state.is_outdated = True
 
 
 @inner_kernel
-def _price_slots(problem: _Problem) -> None:
-    """Transpose `_evaluate_claims`."""
-    cells, layout, work = problem.cells, problem.layout, problem.work
-    prices, slot_prices, zeros = work.effects[0], work.slot_prices, create_bus_zeros(cells)
-    for bus in range(problem.bus_count):
+def _price_feeder(problem: _Problem) -> Vector:
+    """Set the prices of the MV slots, and return the spending on each side of all rows."""
+    feeders, layout, work = problem.feeders, problem.layout, problem.work
+    zeros, spends = create_padded_zeros(feeders), create_vector(NO_PAIR) + _LEAST_WEIGHT
+    for index, bus in enumerate(_get_buses(problem, layout.end_cell)):
         for kind in range(3):
-            store_vector(prices, (kind, bus), _get_row_prices(problem, kind, bus))
-    for cell in range(layout.first_cell, layout.first_cell + layout.cell_count):
-        for kind in (VOLTAGE, STEP):
-            total = zeros
-            for bus in range(cells.bus_start[cell], cells.bus_start[cell + 1]):
-                coupling = load_vector(problem.rows.coupling, (kind, bus), zeros)
-                total += coupling * load_vector(prices, (kind, bus - layout.first_bus), zeros)
-            for lane in range(len(total)):
-                bus, mv_phase = _get_port_node(problem, cell, lane // 2)
-                prices[kind, bus, mv_phase, lane % 2] += _SHARED_PRICE_FRACTION * total[lane]
-    _clear_slots(slot_prices, problem.slot_count)
-    own_prices = prices[:, layout.bus_count :]
-    sweep_prices(problem.feeders, layout.tree, own_prices, slot_prices[:, layout.slot_count :])
-    for link in work.links[: work.cursor[0].link_count]:
-        _add_pair(slot_prices, link.root, _get_pair(slot_prices, link.port) * link.share)
-    for cell in range(layout.first_cell, layout.first_cell + layout.cell_count):
-        own_prices = prices[:, cells.bus_start[cell] - layout.first_bus :]
-        slot = cells.slot_start[cell] - layout.first_slot
-        sweep_prices(cells, cell, own_prices, slot_prices[:, slot:])
+            store_vector(work.row_prices, (index, kind), _load_prices(work, bus, kind, zeros))
+    for cell in range(layout.first_cell, layout.end_cell + 1):
+        state = work.cells[cell - layout.first_cell]
+        spends += load_vector(state.side_spends, (0,), spends)
+        for phase in range(len(feeders.slots[0].share) * (cell < layout.end_cell)):
+            bus, lane = get_port_node(feeders, layout, cell, phase)
+            for kind in (VOLTAGE, STEP):
+                prices = load_vector(state.terminal_prices, (kind, 2 * phase), spends)
+                add_vector(work.row_prices, (bus - layout.lv_bus_count, kind, lane), prices)
+    for slot in range(feeders.slot_start[layout.tree + 1] - feeders.slot_start[layout.tree]):
+        store_vector(work.feeder_prices, (slot,), create_vector(NO_PAIRS))
+    sweep_prices(feeders, layout.tree, work.row_prices, work.feeder_prices)
+    return spends
+
+
+@inner_kernel
+def _update_port_prices(problem: _Problem, cell: int) -> bool:
+    """Return whether `cell` must respond, and if so store the prices of its ports.
+
+    It need not if it would pay about the same for its present power.
+    """
+    feeders, layout, work = problem.feeders, problem.layout, problem.work
+    index, phase_count = cell - layout.first_cell, len(feeders.slots[0].share)
+    state = work.cells[index]
+    spends = changes = create_vector(NO_PAIRS)
+    for phase in range(phase_count):
+        prices = load_port_prices(feeders, layout, cell * phase_count + phase, work.feeder_prices)
+        power_w = load_vector(work.sweeps.port_w, (index * phase_count + phase,), prices)
+        changes += power_w * compute_absolute(
+            prices - load_vector(state.port_prices, (phase,), prices)
+        )
+        spends += power_w * prices
+    is_outdated = state.is_outdated > 0
+    for side in range(2):
+        change, spend = np.float32(0), state.side_spends[side]
+        for lane in range(len(spends)):
+            if (lane // 2 == IMPORT) == (side == IMPORT):
+                change, spend = change + changes[lane], spend + spends[lane]
+        is_outdated |= change > _TOLERANCE * (spend + _LEAST_WEIGHT)
+    for phase in range(phase_count * is_outdated):
+        prices = load_port_prices(feeders, layout, cell * phase_count + phase, work.feeder_prices)
+        store_vector(state.port_prices, (phase,), prices)
+    return bool(is_outdated)
+
+
+@inner_kernel
+def _adjust_prices(problem: _Problem, side_spends: Vector, iteration: int) -> tuple[float, float]:
+    """Return the largest usage ratio, and the largest share of a side's spending that is unused."""
+    work, layout, rows = problem.work, problem.layout, problem.work.rows
+    zeros, may_fall = create_padded_zeros(problem.cells), iteration < work.fall_counts[layout.tree]
+    count = work.cursor[0].row_count * (layout.end_cell - layout.first_cell)
+    side_revivals = side_spends * (_REVIVAL_SHARE / np.sqrt(count))
+    revival = blend_pairs(zeros + side_revivals[0], side_revivals[1])
+    largest_ratio, side_unused = 0.0, create_vector(NO_PAIR)
+    for cell in range(layout.first_cell, layout.end_cell + 1):
+        terminals, ratios, unused = _load_terminals(problem, cell), zeros, zeros
+        for bus in _get_buses(problem, cell):
+            for kind in range(3):
+                ratio = _load_ratio(work, bus, kind, terminals[kind])
+                ratios = select_larger(ratios, ratio)
+                spend = load_vector(rows, (bus, kind, _SPEND), zeros)
+                unused += spend * select_larger(_TARGET_USAGE - ratio, 0)
+        largest_ratio = max(largest_ratio, get_largest_lane(ratios))
+        side_unused += sum_sides(unused)
+        spends = load_vector(work.cells[cell - layout.first_cell].side_spends, (0,), side_unused)
+        share = get_largest_lane(sum_sides(unused) / (spends + _LEAST_WEIGHT)) * may_fall
+        if iteration >= 0 and _has_converged(get_largest_lane(ratios), share, iteration):
+            continue
+        for bus in _get_buses(problem, cell):
+            for kind in range(3):
+                ratio = _load_ratio(work, bus, kind, terminals[kind])
+                error = (ratio - _TARGET_USAGE) / (ratio + _TARGET_USAGE)
+                gain = load_vector(rows, (bus, kind, _GAIN), zeros)
+                gain = select_by_sign(
+                    error * load_vector(rows, (bus, kind, _ERROR), zeros),
+                    select_smaller(1.3 * gain, _MAX_GAIN),
+                    select_larger(0.5 * gain, 1),
+                )
+                step = select_smaller(select_larger(gain * error, -_MAX_STEP * may_fall), _MAX_STEP)
+                spend = load_vector(rows, (bus, kind, _SPEND), zeros)
+                spend = select_larger(spend * (1 + step) / (1 - step), revival * error)
+                spend = select_by_sign(spend - _MIN_SPEND, select_smaller(spend, _MAX_SPEND), 0)
+                store_vector(rows, (bus, kind, _SPEND), spend)
+                store_vector(rows, (bus, kind, _ERROR), error)
+                store_vector(rows, (bus, kind, _GAIN), gain)
+        _sum_prices(problem, cell)
+    return largest_ratio, get_largest_lane(side_unused / side_spends) * may_fall
+
+
+@inline_kernel
+def _load_ratio(work: _Workspace, bus: int, kind: int, terminal: Vector) -> Vector:
+    scale = load_vector(work.rows, (bus, kind, _SCALE), terminal)
+    return select_larger(_load_usage(work, bus, kind, terminal) * scale, 0)
+
+
+@inline_kernel
+def _has_converged(largest_ratio: float, unused_share: float, iteration: int) -> bool:
+    is_met = largest_ratio < _TARGET_USAGE + _TOLERANCE
+    return is_met and unused_share < _TOLERANCE * (1 + iteration / 10)
 
 
 @inner_kernel
@@ -447,8 +536,9 @@ def _get_prices(claim: Record, slot_prices: Float32Array) -> Vector:
 
     Each counts its last watt, or else what its base adds to the mean price.
     """
-    base = _get_pair(slot_prices, claim.base_index) * claim.base_share
-    prices = select_larger(_get_pair(slot_prices, claim.last_index), base)
+    pair = create_vector(NO_PAIR)
+    base = load_vector(slot_prices, (0, claim.base_index), pair) * claim.base_share
+    prices = select_larger(load_vector(slot_prices, (0, claim.last_index), pair), base)
     return create_vector((prices[0], prices[0] + prices[1]))
 
 
@@ -463,21 +553,22 @@ def _reweight_claims(claims: RecordArray, rate: float) -> None:
 
 
 @inner_kernel
-def _pause_starved_claims(claims: RecordArray) -> bool:
+def _pause_starved_claims(claims: RecordArray, ratio: float) -> bool:
     """Withdraw the worse half of the claims that are below their minimum, if there are any."""
     total, count = 0.0, 0
     for claim in claims:
-        if _is_starved(claim):
+        if _is_starved(claim, ratio):
             total, count = total + claim.power_w / claim.minimum_w, count + 1
     remaining_count = (count + 1) // 2
     for claim in claims[: len(claims) * (count > 0)]:
         is_worse = claim.power_w <= 1.001 * claim.minimum_w * total / count
-        if remaining_count and _is_starved(claim) and is_worse:
+        if remaining_count and _is_starved(claim, ratio) and is_worse:
             claim.power_w = claim.span_w = 0
             remaining_count -= 1
     return count > 0
 
 
 @inline_kernel
-def _is_starved(claim: Record) -> bool:
-    return bool(claim.power_w < claim.minimum_w <= claim.span_w)
+def _is_starved(claim: Record, ratio: float) -> bool:
+    power_w = claim.power_w / ratio if claim.power_w < claim.span_w else claim.power_w
+    return bool(power_w < claim.minimum_w <= claim.span_w)

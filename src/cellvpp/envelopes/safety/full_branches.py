@@ -6,6 +6,7 @@ phases, which the voltage rows limit. A ceiling has the shape of voltage rows. I
 upper side, and where the lower voltage limit comes first.
 """
 
+from copy import copy
 from typing import Final
 
 import numpy as np
@@ -13,6 +14,7 @@ import numpy as np
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.box import interpolate_limits
 from cellvpp.envelopes.safety.estimation import State, TierState
+from cellvpp.envelopes.safety.joint_trees import JointTrees, Selection
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, Reach, compute_usage, minimise_over_rows
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
@@ -29,7 +31,10 @@ class ImportCeilings:
 
     def __init__(self, tiers: Tiers, state: State, reach: Reach, gains: Float32Array) -> None:
         """`gains`, the ratio of AC to linear effect in the cells' rows, may change in place."""
-        self._tiers, self._reach, self._gains = tiers, reach, gains
+        self._trees = JointTrees(
+            tiers.cells.trees, tiers.feeders.trees, tiers.port_nodes, tiers.ratio
+        )
+        self._reach, self._gains = reach, gains
         self._ceiling_pu = np.concatenate(
             [
                 _compute_cell_room_pu(state.cells, tiers.cell_rating_va, tiers.planning),
@@ -38,9 +43,21 @@ class ImportCeilings:
         )
         self.has_full_branch = bool(np.isfinite(self._ceiling_pu).any())
 
+    def select_trees(
+        self, trees: JointTrees, reach: Reach, selection: Selection
+    ) -> "ImportCeilings":
+        """Return the ceilings of `trees`, a copy of `selection`, whose homes have `reach`."""
+        ceilings = copy(self)
+        ceilings._trees, ceilings._reach = trees, reach
+        if self.has_full_branch:
+            ceilings._gains = selection.lv_buses.gather(self._gains)
+            ceilings._ceiling_pu = selection.rows.gather(self._ceiling_pu)
+            ceilings.has_full_branch = bool(np.isfinite(ceilings._ceiling_pu).any())
+        return ceilings
+
     def mark_exceeded_cells(self, floors_w: Int32Array, limits_w: Int32Array) -> BoolArray:
         """Mark the cells whose import worsens a row that `limits_w` exceed more than `floors_w`."""
-        first_homes = self._tiers.cells.trees.connection_start[:-1]
+        first_homes = self._trees.cells.connection_start[:-1]
         is_reduced = self.reduce_limits([floors_w], limits_w)[IMPORT] < limits_w[IMPORT]
         return np.asarray(np.logical_or.reduceat(is_reduced, first_homes))
 
@@ -70,7 +87,7 @@ class ImportCeilings:
 
     def _compute_shares(self, lower_w: Int32Array, upper_w: Int32Array) -> Float32Array:
         """Return each home's share of its import above `lower_w`, or -1 if `lower_w` exceeds."""
-        tiers, (cells, feeders) = self._tiers, (self._tiers.cells.trees, self._tiers.feeders.trees)
+        cells, feeders, port_nodes, _ = self._trees
         lower_pu, upper_pu = map(self._compute_usage_pu, (lower_w, upper_w))
         free_pu, ratios = self._ceiling_pu - lower_pu, np.ones((2, *lower_pu.shape), np.float32)
         growth_pu = (upper_pu - lower_pu).clip(_TOLERANCE_PU)
@@ -80,18 +97,23 @@ class ImportCeilings:
         cell_ratios, feeder_ratios = map(np.copy, np.split(ratios, [len(self._gains)], axis=1))
         roots = cells.bus_start[:-1]
         terminal_ratios = np.minimum.reduceat(cell_ratios[VOLTAGE], roots)
-        np.minimum.at(feeder_ratios[VOLTAGE], tiers.port_nodes, terminal_ratios)
+        np.minimum.at(feeder_ratios[VOLTAGE], port_nodes, terminal_ratios)
         port_shares = minimise_over_rows(feeders, feeder_ratios, feeders.list_trees())[IMPORT]
         # All import of a port passes the flow row of its transformer.
         cell_ratios[FLOW, roots, :, IMPORT] = port_shares.reshape(len(roots), -1)
         return np.asarray(minimise_over_rows(cells, cell_ratios, cells.list_trees())[IMPORT])
 
     def _compute_usage_pu(self, limits_w: Int32Array) -> Float32Array:
-        tiers, power_w = self._tiers, self._reach.compute_power_w(limits_w)
+        (cells, feeders, port_nodes, ratio), power_w = (
+            self._trees,
+            self._reach.compute_power_w(limits_w),
+        )
         power_w[EXPORT] = 0
-        feeder_pu = compute_usage(tiers.feeders.trees, tiers.sum_ports(power_w))[VOLTAGE]
-        cell_pu = self._gains * compute_usage(tiers.cells.trees, power_w)[VOLTAGE]
-        cell_pu += tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
+        usage = compute_usage(cells, power_w)
+        port_w = usage[FLOW, cells.bus_start[:-1]].reshape(-1, 2).T.copy()
+        feeder_pu = compute_usage(feeders, port_w)[VOLTAGE]
+        cell_pu = self._gains * usage[VOLTAGE]
+        cell_pu += cells.expand_to_buses(feeder_pu[port_nodes] * ratio[:, None, None])
         return np.concatenate([cell_pu, feeder_pu])
 
     def _scale_import(

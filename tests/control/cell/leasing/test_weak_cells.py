@@ -67,9 +67,10 @@ def test_absorption_survives_a_failover_and_ends_with_the_leases():
 def test_most_rounds_renew_a_cell_without_planning_it(monkeypatch):
     plant, counts = Plant(start_time="19:00"), []
 
-    def count_cells(tiers, claims, policy, selected, *outputs):
-        counts.append(np.diff(plant.grid.mv.connection_start)[selected].sum())
-        return allocate_claims(tiers, claims, policy, selected, *outputs)
+    def count_cells(tiers, claims, policy, fall_counts, *outputs):
+        cell_counts = np.diff(tiers[1].connection_start) // tiers[1].phase_count
+        counts.append(cell_counts[fall_counts > 0].sum())
+        return allocate_claims(tiers, claims, policy, fall_counts, *outputs)
 
     monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", count_cells)
     plant.run_for(120)
