@@ -49,6 +49,10 @@ class BatchArray(np.ndarray[Any, Any]):
     """An array whose elements a kernel sees as batches."""
 
     @property
+    def is_complex(self) -> bool:
+        return bool(self.dtype == _DTYPES[True])
+
+    @property
     def lanes(self) -> Float32Array:
         """A view of the real parts, with one more axis for the cases."""
         return np.asarray(self)["real"]
@@ -92,7 +96,7 @@ class _BatchModel(models.PrimitiveModel):  # type: ignore[misc]
 
 @typeof_impl.register(BatchArray)  # type: ignore[untyped-decorator]
 def _infer_array_type(array: BatchArray, _context: Any) -> Any:
-    return types.Array(_COMPLEX if array.dtype == _DTYPES[True] else _REAL, array.ndim, "C")
+    return types.Array(_COMPLEX if array.is_complex else _REAL, array.ndim, "C")
 
 
 def _is_number(value_type: Any) -> bool:

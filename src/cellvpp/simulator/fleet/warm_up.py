@@ -5,6 +5,7 @@ from typing import get_args
 
 import numpy as np
 
+from cellvpp.audit.network.curves import settle_curves
 from cellvpp.audit.recorder import Recorder
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
@@ -55,7 +56,7 @@ def compile_model_kernels(
         planning=Planning(),
         timing=Timing(),
         seed=0,
-        field=FieldSettings(model),
+        field=FieldSettings(model, volt_var=model == "realistic"),
     )
     scheduler = ScenarioScheduler(0.0)
     scheduler.origin_s = 0.0
@@ -85,7 +86,17 @@ def compile_model_kernels(
         arrays = np.ones(1, np.float32), limit_w + export_w, limit_w
         envelopes = Envelopes(*lease, *arrays, absorbed_var_per_kw=limit_w + 1)
         simulation.homes.deliver_envelopes(envelopes, limit_w == 0)
+    simulation.homes.leases.pulses.start_pulses(
+        limit_w == 0, 0.1, np.ones(len(limit_w), np.float32), 0.0
+    )
     simulation.homes.actuate_devices()
     scheduler.advance_to(2 * settings.interval_s)
     scheduler.finish_tasks()
     simulation.record_summary()
+    simulation.homes.polled.report_fetches(scheduler.now_s)
+    # The precise check, which only a feeder near a limit gets.
+    network = simulation.homes.audit.network
+    ratings_va = np.ones(len(limit_w), np.float32)
+    load_alone, feeder = network.history.present.load_alone, network.get_feeder(0)
+    feeder.measure_constraints(load_alone)
+    settle_curves(ratings_va, lambda _: load_alone, feeder.solve_home_voltages_pu, 0 * ratings_va)

@@ -20,6 +20,7 @@ import numpy as np
 from numba.core.dispatcher import Dispatcher
 
 from cellvpp.control import warm_up as control_warm_up
+from cellvpp.numerics.batches import BatchArray
 from cellvpp.simulator.fleet import warm_up as fleet_warm_up
 from cellvpp.simulator.live.sizing import measure_machine
 
@@ -73,6 +74,8 @@ def _expose_fields(value: Any) -> Any:
     """Let Python read the fields of structured arrays as attributes, as Numba does."""
     if isinstance(value, tuple):
         return tuple.__new__(type(value), map(_expose_fields, value))
+    if isinstance(value, BatchArray):  # such a kernel also takes scalars
+        return np.zeros(value.shape, np.complex64 if value.is_complex else np.float32)
     return value.view(np.recarray) if isinstance(value, np.ndarray) and value.dtype.names else value
 
 
