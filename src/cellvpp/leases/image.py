@@ -12,7 +12,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import zstandard
 
-from cellvpp.numerics.arrays import Int32Array, Int64Array, UInt8Array
+from cellvpp.numerics.arrays import Int32Array, UInt8Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 
 # Below every default, including a grant's negated voltage in 1e-6 pu.
@@ -118,14 +118,20 @@ def encode_change(old: LedgerImage, new: LedgerImage) -> bytes:
 def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
     """Return the changed image. `limits` and `charges` change in place; the others are replaced."""
     planes = np.frombuffer(_DECOMPRESSOR.decompress(change), np.uint8).reshape(_PLANE_COUNT, -1)
-    indices, differences = _add_residuals(image.limits.ravel(), image.charges.ravel(), planes)
-    blocks, indices = np.divmod(indices, image.limits.size)
+    residuals, size = _join_planes(planes), image.limits.size
+    starts = residuals[0].searchsorted(size * np.arange(1, len(image), dtype=np.int32))
+    _add_residuals(image.limits.ravel(), image.charges.ravel(), residuals, int(starts[0]))
     arrays: dict[str, Any] = {}
-    for block in np.unique(blocks):
-        name, is_in_block = image._fields[block + 1], blocks == block
-        array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
-        array.ravel()[indices[is_in_block]] += differences[is_in_block]
-        arrays[name] = None if name != "retired_ceilings" and (array == _NO_LIMIT).all() else array
+    for block, (name, start, end) in enumerate(
+        zip(image._fields[2:], starts[:-1], starts[1:], strict=True), 1
+    ):
+        if start < end:
+            array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
+            np.add.at(
+                array.ravel(), residuals[0, start:end] - block * size, residuals[1, start:end]
+            )
+            is_absent = name != "retired_ceilings" and array.min() == array.max() == _NO_LIMIT
+            arrays[name] = None if is_absent else array
     image = image._replace(**arrays)
     if arrays.keys() & {"defaults", "default_charges"} and np.array_equal(*image[3:5]):  # type: ignore[arg-type]
         return image._replace(default_charges=image.defaults)  # one copy, on every replica
@@ -162,7 +168,7 @@ def _list_residuals(
 
     The first gap counts from `previous_index`. The second result is the last index.
     """
-    values, count = np.empty((3, len(limits)), np.int32), 0
+    values, count = np.empty((3, len(limits)), np.int32), np.uint64(0)
     for start in range(0, len(limits), _BLOCK_LENGTH):
         block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits))))
         changed_bits = 0
@@ -173,11 +179,15 @@ def _list_residuals(
             continue
         for index in block:
             limit_residual, charge_residual = _compute_residuals(old_limits, limits, charges, index)
-            if limit_residual | charge_residual:
-                values[0, count] = np.int64(index) - previous_index
-                values[1, count], values[2, count] = limit_residual, charge_residual
-                count, previous_index = count + 1, int(np.int64(index))
-    planes = np.empty((_PLANE_COUNT, count), np.uint8)
+            values[0, count], values[1, count] = index, limit_residual
+            values[2, count] = charge_residual
+            count += np.uint64((limit_residual | charge_residual) != 0)
+    for column in range(count):
+        values[0, column], previous_index = (
+            values[0, column] - previous_index,
+            int(values[0, column]),
+        )
+    planes = np.empty((_PLANE_COUNT, np.int64(count)), np.uint8)
     for plane in range(_PLANE_COUNT):
         row, shift = values[plane // 4], plane % 4 * 8
         for column in range(count):
@@ -185,29 +195,31 @@ def _list_residuals(
     return planes, previous_index
 
 
-@inline_kernel
-def _read_value(planes: UInt8Array, row: int, column: int) -> np.int32:
-    value = 0
-    for byte in range(4):
-        value |= np.int64(planes[4 * row + byte, column]).item() << 8 * byte
-    return np.int32(value)
+@kernel
+def _join_planes(planes: UInt8Array) -> Int32Array:
+    """Return the indices, the limit residuals and the charge residuals, of shape (3, count)."""
+    residuals = np.empty((3, planes.shape[1]), np.int32)
+    for row in range(3):
+        for column in range(planes.shape[1]):
+            value = 0
+            for byte in range(4):
+                value |= np.int64(planes[4 * row + byte, column]).item() << 8 * byte
+            residuals[row, column] = value
+    index = 0
+    for column in range(planes.shape[1]):
+        index += residuals[0, column]
+        residuals[0, column] = index
+    return residuals
 
 
 @kernel
 def _add_residuals(
-    limits: Int32Array, charges: Int32Array, planes: UInt8Array
-) -> tuple[Int64Array, Int32Array]:
-    """Update `limits` and `charges`, and return the indices and differences that follow theirs."""
+    limits: Int32Array, charges: Int32Array, residuals: Int32Array, count: int
+) -> None:
+    """Update `limits` and `charges` by the first `count` of `residuals`."""
     for index in range(len(limits)):
         charges[index] = limits[index]
-    indices, differences = np.empty(planes.shape[1], np.int64), np.empty(planes.shape[1], np.int32)
-    index = count = 0
-    for column in range(planes.shape[1]):
-        index += int(_read_value(planes, 0, column))
-        if index >= len(limits):
-            indices[count], differences[count] = index, _read_value(planes, 1, column)
-            count += 1
-            continue
-        limits[index] += _read_value(planes, 1, column)
-        charges[index] = max(charges[index], limits[index]) + _read_value(planes, 2, column)
-    return indices[:count], differences[:count]
+    for column in range(count):
+        own = np.uint32(residuals[0, column])
+        limits[own] += residuals[1, column]
+        charges[own] = max(charges[own], limits[own]) + residuals[2, column]

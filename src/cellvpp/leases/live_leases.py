@@ -17,6 +17,7 @@ from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 
 SLOT_COUNT: Final = 4
 _BLOCK_LENGTH: Final = 2048  # holders whose charges stay in the L1 cache through all slots
+_NO_LEASE: Final = -(2**31)
 
 
 class Slots(NamedTuple):
@@ -41,11 +42,13 @@ class LiveLeases:
         )
         self._first_sequence = 0  # all earlier ones have expired
         self._expiries: deque[tuple[int, float]] = deque()
+        self._maxima: Int32Array | None = None  # of the live leases; None after any change
 
     def add_round(
         self, sequence: int, limits: Int32Array, is_leased: BoolArray, expiry_s: float | None = None
     ) -> None:
         """Charge the marked holders `limits`, until `expiry_s` if there is one."""
+        self._maxima = None
         _add_leases(self._slots, self._first_sequence, sequence, limits, is_leased)
         if expiry_s is not None:
             self._expiries.append((sequence, expiry_s))
@@ -53,42 +56,48 @@ class LiveLeases:
     def release(self, held_sequences: Int32Array, first_holder: int) -> None:
         """Stop charging each holder for the rounds before the one that it holds."""
         held = self._slots.held_sequences[first_holder : first_holder + len(held_sequences)]
-        np.maximum(held, held_sequences, out=held)
+        if (held_sequences > held).any():
+            np.maximum(held, held_sequences, out=held)
+            self._maxima = None
 
     def cap_rounds(self, held_sequences: Int32Array, caps: Int32Array) -> None:
         """Charge at most `caps` for the rounds before `held_sequences`. They keep their expiry."""
         limits, sequences, _ = self._slots
         np.minimum(limits, caps, out=limits, where=sequences <= held_sequences)
+        self._maxima = None
 
     def expire_rounds(self, now_s: float) -> bool:
         """Stop charging for the rounds that have expired, and return whether any round is left."""
         while self._expiries and self._expiries[0][1] <= now_s:
-            self._first_sequence = self._expiries.popleft()[0] + 1
+            self._first_sequence, self._maxima = self._expiries.popleft()[0] + 1, None
         return bool(self._expiries)
 
     def discard_leases(self, holders: Int32Array) -> None:
         self._slots.sequences[:, :, holders] = 0
+        self._maxima = None
 
     def raise_charges(self, charges: Int32Array, first_holder: int = 0) -> Int32Array:
         """Raise `charges` in place to every live lease of their holders, and return them."""
-        _raise_to_live(self._slots, self._first_sequence, first_holder, charges)
-        return charges
+        if self._maxima is None:
+            self._maxima = _compute_maxima(self._slots, self._first_sequence)
+        maxima = self._maxima[:, first_holder : first_holder + charges.shape[1]]
+        return np.maximum(charges, maxima, out=charges)
 
 
 @kernel
-def _raise_to_live(
-    slots: Slots, first_sequence: int, first_holder: int, charges: Int32Array
-) -> None:
-    for start in range(0, charges.shape[1], _BLOCK_LENGTH):
-        first = first_holder + start
+def _compute_maxima(slots: Slots, first_sequence: int) -> Int32Array:
+    maxima: Int32Array = np.empty_like(slots.limits[0])
+    for first in range(0, maxima.shape[1], _BLOCK_LENGTH):
         held = slots.held_sequences[first:]
+        maxima[:, first : first + _BLOCK_LENGTH] = _NO_LEASE
         for slot, row in np.ndindex(slots.limits.shape[:2]):
             limits, sequences = slots.limits[slot, row, first:], slots.sequences[slot, row, first:]
-            block = charges[row, start : start + _BLOCK_LENGTH]
+            block = maxima[row, first : first + _BLOCK_LENGTH]
             for index in range(len(block)):
                 is_live = sequences[index] > max(held[index], np.int32(first_sequence))
                 charge, limit = block[index], limits[index]
                 block[index] = limit if is_live & (limit > charge) else charge
+    return maxima
 
 
 @kernel

@@ -67,7 +67,9 @@ class Shard:
 
     def estimate_state(self, now_s=0.0, limits_w=None):
         self.telemetry.gateways[0] = SimpleNamespace(
-            homes=slice(None), request=LeaseRequest(Token(0, now_s), now_s)
+            homes=slice(None),
+            home_indices=np.arange(len(self.telemetry.status)),
+            request=LeaseRequest(Token(0, now_s), now_s),
         )
         sampler = ReadingSampler(self.tiers, get_register(self.grid), self.telemetry, Timing())
         if self.last_load_w is not None:
@@ -288,11 +290,11 @@ def test_limit_does_not_return_to_its_charge_while_another_cell_has_no_room():
     charges_w = previous_w.copy()
     charges_w[IMPORT] = 1000
     arguments = Grant.create_unlimited(2, 3), charges_w, previous_w, charges_w
-    assert (shard.create_rows(state).limit_growth(*arguments)[IMPORT] == 1000).all()
+    assert (run_steps(shard.create_rows(state).limit_growth(*arguments))[IMPORT] == 1000).all()
 
     state.cells.voltage_room_pu[: shard.grid.lv.bus_start[1], :, IMPORT] = 0
 
-    assert (shard.create_rows(state).limit_growth(*arguments)[IMPORT] == 0).all()
+    assert (run_steps(shard.create_rows(state).limit_growth(*arguments))[IMPORT] == 0).all()
 
 
 @pytest.mark.parametrize(

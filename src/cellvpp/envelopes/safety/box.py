@@ -61,6 +61,13 @@ def mark_exceeded_rows(room: Float32Array, usage: Float32Array) -> BoolArray:
     return usage > room + _TOLERANCES.reshape(2, 1, 1, 1)
 
 
+def require_limits(limits_w: Int32Array, shape: tuple[int, ...]) -> Int32Array:
+    """Return `limits_w`, broadcast to `shape`, in the one array type that the kernels take."""
+    if limits_w.shape != shape:
+        return np.full(shape, limits_w, np.int32)
+    return np.require(limits_w, np.int32, ["C", "W"])
+
+
 def reduce_to_fit(
     trees: Trees,
     room: Float32Array,
@@ -77,7 +84,7 @@ def reduce_to_fit(
     room, limits_w = np.ascontiguousarray(room, np.float32), limits_w.copy()
     for floor_w in floors_w:
         if len(selected):
-            box_w = np.minimum(floor_w, limits_w, order="C"), limits_w
+            box_w = require_limits(floor_w, limits_w.shape), limits_w
             selected = _reduce_trees(trees, room, reach, box_w, selected, _TOLERANCES)
     return limits_w
 
@@ -100,7 +107,7 @@ def limit_growth(
     """
     charges_w, previous_w = held_w
     charges_w, previous_w = (
-        np.require(each, np.int32, ["C", "W"]) for each in (charges_w, previous_w)
+        require_limits(each, limits_w.shape) for each in (charges_w, previous_w)
     )
     limits_w = limits_w.copy()
     if swept is None:
@@ -131,15 +138,16 @@ def _reduce_trees(
     tolerances: Float32Array,
 ) -> Int32Array:
     """Move the second of `box_w` toward the first, and return the trees that may not fit yet."""
-    (lower_w, limits_w), zeros = box_w, create_bus_zeros(trees)
+    (floor_w, limits_w), zeros = box_w, create_bus_zeros(trees)
     search, lower = _create_search(trees, selected, tolerances), create_scratch(trees, selected)
-    unfit, unfit_count = np.empty_like(selected), 0
+    lower_w, unfit, unfit_count = np.empty_like(limits_w), np.empty_like(selected), 0
     for each in selected:
         tree = each + 0
-        if _has_growth(trees, tree, lower_w, limits_w):
+        if _has_growth(trees, tree, floor_w, limits_w):
             sweep_box(trees, tree, limits_w, reach, search.scratch)
             if not _exceeds_room(trees, tree, room, search):
                 continue
+            _write_minima(trees, tree, floor_w, limits_w, lower_w)
             sweep_box(trees, tree, lower_w, reach, lower)
             for index, bus in enumerate(get_span(trees.bus_start, tree)):
                 for row in (VOLTAGE, FLOW):
@@ -147,7 +155,7 @@ def _reduce_trees(
                     free = load_vector(room, (row, bus), zeros) - base
                     store_vector(search.base, (row, index), base)
                     store_vector(search.free, (row, index), select_larger(free, 0))
-            _scale_growth(trees, tree, reach, box_w, search)
+            _scale_growth(trees, tree, reach, (lower_w, limits_w), search)
             if not _exceeds_room(trees, tree, room, search):
                 continue
         unfit[unfit_count], unfit_count = tree, unfit_count + 1
@@ -190,20 +198,24 @@ def _grow_trees(
         if get_largest_lane(excess) > 0:
             _apply_shares(trees, tree, reach, (kept_w, limits_w), search)
         if _has_growth(trees, tree, charges_w, limits_w):
-            connections = get_span(trees.connection_start, tree)
             for direction in range(2):
-                for each in connections:
+                for each in get_span(trees.connection_start, tree):
                     upper_w[direction, each] = max(
                         charges_w[direction, each], limits_w[direction, each]
                     )
             sweep_box(trees, tree, upper_w, reach, search.scratch)
             _scale_growth(trees, tree, reach, (charges_w, upper_w), search)
             store_usage(trees, tree, search.scratch, charged)
-            for direction in range(2):
-                for each in connections:
-                    limits_w[direction, each] = min(
-                        upper_w[direction, each], limits_w[direction, each]
-                    )
+            _write_minima(trees, tree, upper_w, limits_w, limits_w)
+
+
+@inline_kernel
+def _write_minima(
+    trees: Trees, tree: int, first_w: Int32Array, second_w: Int32Array, result_w: Int32Array
+) -> None:
+    for direction in range(2):
+        for each in get_span(trees.connection_start, tree):
+            result_w[direction, each] = min(first_w[direction, each], second_w[direction, each])
 
 
 @inner_kernel

@@ -4,13 +4,13 @@ NumPy is slow where it broadcasts over the short last axes, so a bus is one vect
 from `compact_rows` may have one bus for all.
 """
 
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, create_bus_zeros
-from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import Float32Array
+from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
@@ -24,6 +24,8 @@ from cellvpp.numerics.simd import (
     swap_pairs,
 )
 from cellvpp.numerics.vectorisation import get_span
+
+_IMPORT_VA_PER_W: Final = np.float32(abs(IMPORT_VA_PER_W))
 
 
 class Ratings(NamedTuple):
@@ -73,23 +75,84 @@ def mark_violated_rows(
     return marks
 
 
+@inline_kernel
+def _subtract_flow(
+    rating_va: Vector, flow_w: Float32Array, flow_var: Float32Array, bus: int
+) -> Vector:
+    """Return sqrt(S^2 - Q^2) - P, at least zero."""
+    own_var = load_vector(flow_var, (bus,), rating_va)
+    active_w = compute_root(select_larger(rating_va * rating_va - own_var * own_var, 0))
+    return select_larger(active_w - load_vector(flow_w, (bus,), rating_va), 0)
+
+
 @kernel
 def compute_flow_room(
     trees: Trees, flow_w: Float32Array, flow_var: Float32Array, ratings: Ratings
 ) -> Float32Array:
-    """Return sqrt(S^2 - Q^2) - P, at least zero. Export's is divided by its VA per watt."""
+    """Return the room of the cells' flow rows. Export's is divided by its VA per watt."""
     room_w, zeros = np.empty_like(flow_w), create_bus_zeros(trees)
     for tree in range(len(trees.bus_start) - 1):
         voltage_pu = load_vector(ratings.voltage_pu, (tree,), zeros)
         for bus in get_span(trees.bus_start, tree):
-            rating_va, own_var = (
-                voltage_pu * ratings.rating_va[bus],
-                load_vector(flow_var, (bus,), zeros),
-            )
-            active_w = compute_root(select_larger(rating_va * rating_va - own_var * own_var, 0))
-            own_w = select_larger(active_w - load_vector(flow_w, (bus,), zeros), 0)
+            rating_va = voltage_pu * ratings.rating_va[bus]
+            own_w = _subtract_flow(rating_va, flow_w, flow_var, bus)
             store_vector(room_w, (bus,), blend_pairs(own_w / ratings.export_va_per_w[bus], own_w))
     return room_w
+
+
+@kernel
+def compute_feeder_flow_room(
+    trees: Trees,
+    flow: tuple[Float32Array, Float32Array],
+    rating_va: Float32Array,
+    mixes_phases: BoolArray,
+    export_va_per_w: float,
+) -> Float32Array:
+    """Behind delta windings a phase carries (4 a + b + c) / 6, so an excess in a limits b and c.
+
+    Elsewhere a conductor carries only its own phase, so its import takes no room from any export.
+    `flow` has the watts and the var. `mixes_phases` has shape (buses,).
+    """
+    (flow_w, flow_var), zeros = flow, create_bus_zeros(trees)
+    room_w, zero_w = np.empty_like(flow_w), np.float32(0)
+    load_va = np.empty((len(zeros) // 2, 2), np.float32)
+    for bus in range(len(room_w)):
+        excess_va = zero_w
+        for phase in range(len(load_va) * mixes_phases[bus]):
+            for side in range(2):
+                row = bus, phase, side
+                load_va[phase, side] = np.hypot(max(flow_w[row], zero_w), flow_var[row])
+                excess_va = max(excess_va, load_va[phase, side] - rating_va[row])
+        shared_va = select_larger(load_vector(rating_va, (bus,), zeros) - 2 * excess_va, 0)
+        own_w = _subtract_flow(shared_va, flow_w, flow_var, bus)
+        store_vector(room_w, (bus,), blend_pairs(own_w / export_va_per_w, own_w / _IMPORT_VA_PER_W))
+        if mixes_phases[bus] and len(load_va) > 1:
+            _close_unrelieving_phases(load_va, rating_va, room_w, bus)
+    return room_w
+
+
+@inline_kernel
+def _close_unrelieving_phases(
+    load_va: Float32Array, rating_va: Float32Array, room_w: Float32Array, bus: int
+) -> None:
+    """Zero the export room of the phases whose export worsens an overloaded conductor.
+
+    Behind delta windings a conductor carries sqrt((a^2 + a b + b^2) / 3) of two phases' load.
+    Export on c does not relieve it, and shifts the neutral, which changes the angle between them.
+    If every conductor is overloaded, only the worst closes a phase, so that export on the other two
+    still relieves it. `load_va`, of shape (3, 2), is overwritten.
+    """
+    overloaded_count, conductor_va = 0, load_va[:, EXPORT]
+    for phase in range(3):
+        a_va, b_va = load_va[phase - 1, IMPORT], load_va[phase - 2, IMPORT]
+        conductor_va[phase] = np.sqrt((a_va * a_va + a_va * b_va + b_va * b_va) / np.float32(3))
+        overloaded_count += conductor_va[phase] > rating_va[bus, phase, IMPORT]
+    for phase in range(3):
+        is_worst = conductor_va[phase] > max(conductor_va[phase - 1], conductor_va[phase - 2])
+        if conductor_va[phase] > rating_va[bus, phase, IMPORT] and (
+            is_worst or overloaded_count < 3
+        ):
+            room_w[bus, phase, EXPORT] = 0
 
 
 @kernel

@@ -78,6 +78,7 @@ class Scratch(NamedTuple):
     slot_w: Float32Array  # (slots, columns) zero between sweeps
     effects: Float32Array  # (3, buses, lanes)
     slot_minima: Float32Array  # (slots, columns)
+    connection_w: Float32Array  # (connections * columns,)
 
 
 @inline_kernel
@@ -107,6 +108,7 @@ def create_scratch(trees: Trees, selected: Int32Array) -> Scratch:
         np.zeros((slot_count, COLUMN_COUNT), np.float32),
         np.empty((3, bus_count, len(pad_lanes(create_bus_zeros(trees)))), np.float32),
         np.empty((slot_count, COLUMN_COUNT), np.float32),
+        np.empty(COLUMN_COUNT * count_largest_span(trees.connection_start, selected), np.float32),
     )
 
 
@@ -180,19 +182,24 @@ def _compute_reach(reach: Reach, limits_w: Int32Array) -> Float32Array:
 @inner_kernel
 def sweep_box(trees: Trees, tree: int, box_w: Box, reach: Reach | None, scratch: Scratch) -> None:
     """Write the effects of one tree's box to `scratch.effects`."""
-    first_slot, zero_w, slot_w = trees.slot_start[tree], np.float32(0), scratch.slot_w
-    for connection in get_span(trees.connection_start, tree):
+    connections, slot_w = get_span(trees.connection_start, tree), scratch.slot_w
+    columns_w, zero_w, no_power_w = scratch.connection_w, np.float32(0), create_vector(NO_COLUMNS)
+    for index in range(np.int64(connections.stop - connections.start)):  # it vectorises
+        connection, first = connections.start + np.uint64(index).item(), COLUMN_COUNT * index
         export_w = get_power_w(box_w, reach, EXPORT, connection)
-        import_w = get_power_w(box_w, reach, IMPORT, connection)
-        columns_w = export_w, import_w, zero_w, zero_w
-        if trees.base_column[connection] == EITHER:
-            base_w = min(export_w, trees.base_w[connection])
-            columns_w = zero_w, import_w, export_w - base_w, base_w
-        slot = trees.connection_slot[connection] - first_slot
-        add_vector(slot_w, (slot,), create_vector(columns_w))
+        base_w = min(export_w, trees.base_w[connection])
+        may_absorb = trees.base_column[connection] == EITHER
+        columns_w[first + EXPORT] = zero_w if may_absorb else export_w
+        columns_w[first + IMPORT] = get_power_w(box_w, reach, IMPORT, connection)
+        columns_w[first + ABSORBING] = export_w - base_w if may_absorb else zero_w
+        columns_w[first + EITHER] = base_w if may_absorb else zero_w
+    first_slot = trees.slot_start[tree]
+    for index, connection in enumerate(connections):
+        power_w = load_vector(columns_w, (COLUMN_COUNT * index,), no_power_w)
+        add_vector(slot_w, (trees.connection_slot[connection] - first_slot,), power_w)
     _sweep_lanes(trees, tree, slot_w, scratch.effects, pad_lanes(create_bus_zeros(trees)), True)
     for slot in range(min(2 ** len(trees.slots[0].share), len(slot_w))):
-        store_vector(slot_w, (slot,), create_vector(NO_COLUMNS))
+        store_vector(slot_w, (slot,), no_power_w)
 
 
 @inline_kernel
