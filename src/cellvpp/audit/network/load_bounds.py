@@ -136,7 +136,7 @@ def _clip_sums(
     return _compute_reductions(tree, values, factors), sums[:-1]
 
 
-@kernel
+@allocating_kernel
 def _compute_reductions(
     tree: BranchTree, values: Float64Array, factors: Float64Array
 ) -> Float32Array:
