@@ -9,11 +9,11 @@ import sys
 from cellvpp.control.cell.evidence.arrays import store_answers
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.envelopes.plans.solver import solve_slice
-from cellvpp.envelopes.safety.flows import calibrate_gains, solve_flows
+from cellvpp.envelopes.safety.flows import calibrate_trees, sum_bus_powers
 from cellvpp.market.setpoints import divide_bands
 
 compile_kernels(int(sys.argv[1]))
-kernels = solve_slice, calibrate_gains, solve_flows, divide_bands, store_answers
+kernels = solve_slice, calibrate_trees, sum_bus_powers, divide_bands, store_answers
 print([len(kernel.signatures) for kernel in kernels])
 """
 

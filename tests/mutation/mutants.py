@@ -33,8 +33,8 @@ MUTANTS = {
     ),
     "no-voltage-feedback": Mutant(
         "envelopes.safety.estimation",
-        "= readings.voltage_pu - gather_voltages(",
-        "= np.float32(np.nan) - gather_voltages(",
+        "= gather_cases(",
+        "= np.float32(np.nan) * gather_cases(",
         BEHAVIOUR_TESTS + "test_voltage_returns_within_30_s_of_a_source_step_beyond_the_reserve",
     ),
     "rule-1-expiry-ignores-the-token": Mutant(

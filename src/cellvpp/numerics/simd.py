@@ -194,6 +194,18 @@ def replace_lane(_context: Any, vector: Any, index: Any, _value: Any) -> Any:
     return vector(vector, index, vector.dtype), generate_code
 
 
+@_define_intrinsic
+def convert_lanes(_context: Any, vector: Any, scalar: Any) -> Any:
+    """Return `vector` with the floating-point type of `scalar`, which must differ from its own."""
+    result = _VectorType(scalar, vector.nitems)
+
+    def generate_code(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        convert = builder.fpext if scalar.bitwidth > vector.dtype.bitwidth else builder.fptrunc
+        return convert(values[0], context.get_value_type(result))
+
+    return result(vector, scalar), generate_code
+
+
 def _create_permutation(list_indices: Callable[[int], list[int]]) -> Callable[..., Vector]:
     def permute_lanes(_context: Any, vector: Any) -> Any:
         indices = list_indices(vector.nitems)

@@ -48,7 +48,9 @@ class PolledStreets(Shard):
             telemetry.powers.maximum_w[device] = power_w[home]
             telemetry.reading_age_ms[:] = 1000 * (self.now_s - self.read_s)
             request = LeaseRequest(Token(0, self.now_s), self.now_s)
-            telemetry.gateways[0] = SimpleNamespace(homes=slice(None), request=request)
+            telemetry.gateways[0] = SimpleNamespace(
+                home_indices=np.arange(len(telemetry.status)), request=request
+            )
             readings = self.sampler.sample_readings(self.reported_w, limits_w, limits_w)
             state = run_steps(self.estimator.estimate_state(readings, now_s=self.now_s))
             room_pu = state.cells.voltage_room_pu - state.unconfirmed_pu - state.doubt_pu

@@ -15,11 +15,20 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.curves.settling import CurveSolver, add_responses, list_corner_shares
+from cellvpp.envelopes.curves.corners import (
+    bound_corners,
+    compute_absorption_relief_pu,
+    fill_corner_powers,
+)
+from cellvpp.envelopes.curves.inverters import Devices
+from cellvpp.envelopes.curves.settling import (
+    CurveSolver,
+    compute_feeder_phase_shares,
+    list_exporting_phases,
+)
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.sweeps import VOLTAGE, Reach, compute_usage
-from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
-from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, SIDE_SIGNS
+from cellvpp.envelopes.safety.flows import get_case_zeros
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import (
     DE_ENERGISED_W,
     EXPORT,
@@ -56,25 +65,28 @@ class CurveCorrection:
     """Keeps each corner's responses, from which its next solution starts."""
 
     def __init__(self, tiers: Tiers) -> None:
-        self._shares = list_corner_shares(tiers)
-        self._harm_fractions, self._relief_fractions = np.zeros((2, *self._shares.shape), "f4")
+        self._shares = compute_feeder_phase_shares(tiers), list_exporting_phases(tiers).T.copy()
+        shape = len(tiers.planned_load_w), 2**tiers.cells.trees.phase_count
+        self._harm_fractions, self._relief_fractions = np.zeros((2, *shape), np.float32)
+        self._case_zeros = get_case_zeros(shape[1])
 
     def correct_state(
         self, solver: CurveSolver, state: State, capacity_w: Float32Array, responses: Responses
     ) -> Generator[None, None, State]:
         """Return `state` with the curves' voltages, and their largest reactive flows."""
-        reach, is_absorbing = Reach.from_load(state.load_w, capacity_w), responses.is_absorbing
+        has_power = (capacity_w[EXPORT] > 0) | (capacity_w[IMPORT] > 0) | (responses.rating_va > 0)
+        devices = solver.select_devices(has_power, len(self._case_zeros))
+        homes = state.load_w, capacity_w, responses.is_absorbing
+        fill_corner_powers(devices, homes, responses.largest_w, self._shares, self._case_zeros)
         harm_pu, flow_var = yield from self._solve_corners(
-            solver,
-            self._list_corners(reach, responses.largest_w, is_absorbing),
-            responses.rating_va,
-            self._harm_fractions,
+            solver, devices, responses.rating_va, self._harm_fractions
         )
         relief_pu = np.zeros_like(harm_pu)
         if responses.credited_va.any():
+            fill_corner_powers(devices, homes, responses.charges_w, self._shares, self._case_zeros)
             relief_pu, _ = yield from self._solve_corners(
                 solver,
-                self._list_corners(reach, responses.charges_w, is_absorbing),
+                devices,
                 responses.credited_va,
                 self._relief_fractions,
                 responses.is_default_off,
@@ -93,19 +105,10 @@ class CurveCorrection:
         rooms_pu = tuple(room_pu - effect_pu[:bus_count] for room_pu in state.possible_rooms_pu)
         return state._replace(cells=cells, feeders=feeders, possible_rooms_pu=rooms_pu)
 
-    def _list_corners(
-        self, reach: Reach, limits_w: Int32Array, is_absorbing: BoolArray
-    ) -> np.ndarray:
-        """Return the device power in each corner, of shape (corners, homes)."""
-        reach_w = reach.compute_power_w(limits_w)
-        power_w = self._shares * reach_w[EXPORT] - (1 - self._shares) * reach_w[IMPORT]
-        absorbing_w = (power_w - reach.load_w[EXPORT]).clip(0) * is_absorbing
-        return np.asarray(power_w - np.complex64(1j * ABSORBED_VAR_PER_W) * absorbing_w)
-
     def _solve_corners(
         self,
         solver: CurveSolver,
-        corners_va: np.ndarray,
+        devices: Devices,
         rating_va: Float32Array,
         fractions: Float32Array,
         may_stop: BoolArray | bool = False,
@@ -114,37 +117,14 @@ class CurveCorrection:
 
         The ratings have their own margin for commanded absorption, so that flow omits it.
         """
-        settled_pu = unity_pu = np.full((*solver.idle.voltage_pu.shape, 2), -np.inf, np.float32)
-        flow_var = np.zeros_like(solver.idle.voltage_pu)
-        for device_va, corner_fractions in zip(corners_va, fractions, strict=True):
-            unity = solver.solve_flow(device_va)
-            settled = yield from solver.settle_curves(device_va, rating_va, corner_fractions)
-            unity_pu = np.maximum(unity_pu, unity.voltage_pu[..., None] * SIDE_SIGNS)
-            signed_pu = settled.voltage_pu[..., None] * SIDE_SIGNS
-            if (stopping_va := rating_va * may_stop).any():
-                firm, firm_va = unity, rating_va - stopping_va
-                if firm_va.any():
-                    firm = solver.solve_flow(add_responses(device_va, firm_va, corner_fractions))
-                signed_pu = firm.voltage_pu[..., None] * SIDE_SIGNS
-                absorbing_w = -corner_fractions * stopping_va / np.float32(ABSORBED_VAR_PER_W)
-                absorbing_w = np.minimum(absorbing_w, device_va.real).clip(0)
-                signed_pu -= _compute_absorption_relief_pu(solver.tiers, absorbing_w)
-            settled_pu = np.maximum(settled_pu, signed_pu)
-            curve_va = settled.flow_va - unity.flow_va + solver.idle.flow_va
-            flow_var = np.maximum(flow_var, abs(curve_va.imag))
-        return settled_pu - unity_pu, flow_var
-
-
-def _compute_absorption_relief_pu(tiers: Tiers, export_w: Float32Array) -> Float32Array:
-    """Return how much less of each voltage row `export_w` uses if it absorbs, (buses, P, 2)."""
-    power_w = np.stack([export_w, np.zeros_like(export_w)], dtype=np.float32)
-    cell_pu, feeder_pu = (
-        compute_usage(trees, each_w)[VOLTAGE]
-        - compute_usage(add_absorption(trees, each_w[IMPORT]), each_w)[VOLTAGE]
-        for trees, each_w in (
-            (tiers.cells.trees, power_w),
-            (tiers.feeders.trees, tiers.sum_ports(power_w)),
-        )
-    )
-    cell_pu += tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
-    return np.asarray(np.vstack([cell_pu, feeder_pu]) / np.float32(tiers.planning.voltage_max_pu))
+        yield
+        unity = solver.solve_cases(devices, np.zeros_like(rating_va), fractions)
+        settled = yield from solver.settle_cases(devices, rating_va, fractions)
+        if (stopping_va := rating_va * may_stop).any():
+            yield
+            firm, firm_va = unity, rating_va - stopping_va
+            if firm_va.any():
+                firm = solver.solve_cases(devices, firm_va, fractions)
+            settled = settled._replace(voltage_pu=firm.voltage_pu)
+        relief_pu = compute_absorption_relief_pu(solver.tiers, (devices, stopping_va, fractions))
+        return bound_corners(unity, settled, solver.idle.flow_va, relief_pu, self._case_zeros)

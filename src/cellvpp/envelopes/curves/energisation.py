@@ -17,14 +17,17 @@ from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.settling import (
     CurveSolver,
     Flow,
-    add_responses,
     compute_feeder_phase_shares,
     list_corner_shares,
 )
 from cellvpp.envelopes.safety.flows import Phasors
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
 from cellvpp.numerics.arrays import PHASORS, BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.simd import create_vector, store_vector
 
+_ZERO: Final = np.float32(0)
+_MIN_VOLTAGE_PU: Final = np.float32(0.5)  # keeps the loading at a collapsed voltage finite
 _MAX_PASS_COUNT: Final = 16
 # What curves may always add to a constraint, in pu or as a fraction of the rating.
 _LEAST_ROOM: Final = np.float32(0.001)
@@ -43,8 +46,17 @@ class Selection(NamedTuple):
 class Screen:
     """One state, and one set of active powers. `room` is what curves may add to each constraint."""
 
-    def __init__(self, solver: CurveSolver, device_va: Phasors, margin_pu: float) -> None:
-        """`margin_pu` is the error of the solver's voltages."""
+    def __init__(
+        self,
+        solver: CurveSolver,
+        device_va: Phasors,
+        margin_pu: float,
+        fractions: Float32Array | None = None,
+    ) -> None:
+        """`margin_pu` is the error of the solver's voltages.
+
+        The curves settle from `fractions`, which is updated in place, or else from zero.
+        """
         self._solver, self._device_va, tiers = solver, device_va, solver.tiers
         self._margin_pu, self._cell_bus_count = margin_pu, len(tiers.cells.trees.branches)
         self._rating_va = np.vstack(
@@ -54,14 +66,18 @@ class Screen:
                     (tiers.cells, tiers.cell_rating_va),
                     (tiers.feeders, tiers.feeder_current_rating_va),
                 )
-            ]
+            ],
+            dtype=np.float32,
         )
         edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
-        self._unity = self._measure_constraints(solver.solve_flow(device_va))
-        limits = np.zeros_like(self._unity) + np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2)
-        limits[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
-        self.room = np.maximum(limits - self._unity, _LEAST_ROOM)
-        self._fractions = np.zeros(len(device_va), np.float32)
+        zeros = np.zeros(len(device_va), np.float32)
+        self._fractions = zeros if fractions is None else fractions
+        self._settled: tuple[Float32Array, Float32Array] | None = None  # ratings, and constraints
+        self._unity = self._measure_constraints(solver.solve_flow(device_va, zeros, zeros))
+        limits = np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2).astype(np.float32)
+        room = np.tile(limits, (*self._unity.shape[:2], 1)) - self._unity
+        room[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
+        self.room = np.maximum(room, _LEAST_ROOM, out=room)
 
     def select_inverters(
         self, rating_va: Float32Array, can_switch: BoolArray, is_off: BoolArray
@@ -148,17 +164,16 @@ class Screen:
         return np.pad(by_bus, (0, len(self.room) - len(by_bus)))
 
     def _measure_constraints(self, flow: Flow) -> Float32Array:
-        current = flow.flow_va.conj() / (self._rating_va * flow.voltage_pu.clip(0.5))
-        delta_loading, mv_buses = np.zeros_like(flow.voltage_pu), np.s_[self._cell_bus_count :]
-        mv_current = current[mv_buses] * PHASORS[: current.shape[1]]
-        delta_loading[mv_buses] = abs(mv_current - np.roll(mv_current, 1, axis=1)) / np.sqrt(3)
-        return np.dstack([flow.voltage_pu, -flow.voltage_pu, abs(current), delta_loading])
+        voltage_pu = flow.voltage_pu.astype(np.float32, copy=False)
+        return _compute_constraints(voltage_pu, flow.flow_va, self._rating_va, self._cell_bus_count)
 
     def _settle_constraints(self, rating_va: Float32Array) -> Generator[None, None, Float32Array]:
-        flow = yield from self._solver.settle_curves(
-            self._device_va, rating_va, self._fractions, self._margin_pu
-        )
-        return self._measure_constraints(flow)
+        if self._settled is None or not np.array_equal(rating_va, self._settled[0]):
+            flow = yield from self._solver.settle_curves(
+                self._device_va, rating_va, self._fractions, self._margin_pu
+            )
+            self._settled = rating_va, self._measure_constraints(flow)
+        return self._settled[1]
 
     def _measure_harms(
         self, rating_va: Float32Array, values: Float32Array, shares: Float32Array
@@ -167,8 +182,10 @@ class Screen:
         harms = []
         for share in shares:
             yield
-            device_va = add_responses(self._device_va, rating_va, self._fractions * (share == 0))
-            harms.append(values - self._measure_constraints(self._solver.solve_flow(device_va)))
+            flow = self._solver.solve_flow(
+                self._device_va, rating_va, self._fractions * (share == 0)
+            )
+            harms.append(values - self._measure_constraints(flow))
         return harms
 
     def _find_harmful(
@@ -221,22 +238,46 @@ class Screen:
         return scopes
 
 
+@kernel
+def _compute_constraints(
+    voltage_pu: Float32Array, flow_va: Phasors, rating_va: Float32Array, cell_bus_count: int
+) -> Float32Array:
+    """`rating_va` has shape (buses, 1)."""
+    bus_count, phase_count = voltage_pu.shape
+    values = np.empty((bus_count, phase_count, 4), np.float32)
+    for bus in range(bus_count):
+        for phase in range(phase_count):
+            own_pu, own_va = voltage_pu[bus, phase], flow_va[bus, phase]
+            loading = np.sqrt(own_va.real * own_va.real + own_va.imag * own_va.imag)
+            loading /= rating_va[bus, 0] * max(own_pu, _MIN_VOLTAGE_PU)
+            store_vector(values, (bus, phase), create_vector((own_pu, -own_pu, loading, _ZERO)))
+    for bus in range(cell_bus_count, bus_count):
+        currents = np.conj(flow_va[bus]) / np.maximum(voltage_pu[bus], _MIN_VOLTAGE_PU)
+        for phase in range(phase_count):
+            other = (phase - 1) % phase_count
+            current = currents[phase] * PHASORS[phase] - currents[other] * PHASORS[other]
+            values[bus, phase, 3] = abs(current) / (np.sqrt(3) * rating_va[bus, 0])
+    return values
+
+
 def select_lease_inverters(
     solver: CurveSolver,
     unread_w: Float32Array,
     rating_va: Float32Array,
     masks: tuple[BoolArray, BoolArray, BoolArray],
+    fractions: Float32Array | tuple[None, None] = (None, None),
 ) -> Generator[None, None, Selection]:
     """Screen a measured state at zero active power, also with the loads `unread_w` and with lapses.
 
     `masks` marks the homes that can switch, those that are off, and those whose default is off.
+    `fractions`, of shape (2, homes), keeps the responses with and without the loads for next time.
     """
     can_switch, is_off, is_default_off = masks
     if unread_w.any():
         load_va = unread_w * np.complex64(complex(1, solver.tiers.planning.reactive_ratio))
-        screen = Screen(solver, -load_va, METER_ERROR_PU)
+        screen = Screen(solver, -load_va, METER_ERROR_PU, fractions[0])
         is_off, _ = yield from screen.select_inverters(rating_va, can_switch, is_off)
-    screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU)
+    screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU, fractions[1])
     is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, is_off)
     is_off = yield from screen.select_for_lapses(rating_va, can_switch, is_off, is_default_off)
     return Selection(is_off, is_uncontrolled)

@@ -9,17 +9,21 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.envelopes.curves.inverters import (
+    Devices,
+    Inverters,
+    Iteration,
+    inject_power,
+    update_fractions,
+)
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.flows import Phasors
-from cellvpp.envelopes.safety.network import PHASE_SHARE
-from cellvpp.envelopes.safety.residuals import gather_voltages
-from cellvpp.envelopes.safety.tier_flows import solve_tiers
+from cellvpp.envelopes.safety.flows import SINGLE_SHARE, Phasors, get_case_zeros, sum_bus_powers
+from cellvpp.envelopes.safety.network import get_connection_buses
+from cellvpp.envelopes.safety.tier_flows import Cases, Terminals, TierSolver, estimate_taps_pu
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
 
 _MAX_ITERATION_COUNT: Final = 30
-_FIRST_STEP: Final = 0.5  # of a fraction's error. It halves whenever that error changes its sign
-_TOLERANCE: Final = 0.003  # of a fraction
 # N is the middle of its bounds, but at most this far below the upper one. The lower one includes
 # assumed load, under which no curve would act.
 _MAX_UNCERTAINTY_PU: Final = 0.01
@@ -44,20 +48,22 @@ class CurveSolver:
         relief_va: Phasors | float = 0.0,
     ) -> None:
         """`idle_pu` is N at every bus. Without it, each source is at one end of its band."""
-        self.tiers, self._uncontrolled_va, self._relief_va = tiers, uncontrolled_va, relief_va
-        model = solve_tiers(tiers, uncontrolled_va, 0.0, relief_va=relief_va)
-        model_pu = np.vstack([model.voltage_pu, model.feeder_voltage_pu])
-        self._tap_pu = model.tap_pu
+        self.tiers, trees = tiers, tiers.cells.trees
+        self._home_buses = get_connection_buses(tiers.cells.forest)
+        self._base_va = np.empty((len(trees.branches), trees.phase_count, 1), np.complex64)
+        sum_bus_powers(trees, np.ascontiguousarray(uncontrolled_va, np.complex64), self._base_va)
+        tap_pu = estimate_taps_pu(tiers, uncontrolled_va, relief_va)
+        self._solver = TierSolver(tiers, 0.0, tap_pu, relief_va)
+        model_pu = self._solve_base().voltage_pu
         if idle_pu is None:
-            source_pu = source_sign * tiers.source_error_pu[:, None] + 0 * model.feeder_voltage_pu
-            cell_pu = tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(source_pu))
+            source_pu = source_sign * tiers.source_error_pu[:, None].repeat(trees.phase_count, 1)
+            cell_pu = trees.expand_to_buses(tiers.refer_to_cells(source_pu))
             idle_pu = model_pu + np.vstack([cell_pu, source_pu])
-        offset_pu = idle_pu - model_pu
-        self._terminal_offset_pu = offset_pu[tiers.cells.trees.bus_start[:-1]]
-        self._offset_pu = np.zeros_like(model_pu)
-        idle = self.solve_flow(np.zeros_like(uncontrolled_va))
+        roots = trees.bus_start[:-1]
+        self._solver = TierSolver(tiers, idle_pu[roots] - model_pu[roots], tap_pu, relief_va)
+        idle = self._solve_base()
         self.idle = idle._replace(voltage_pu=idle_pu)
-        self._offset_pu = self.idle.voltage_pu - idle.voltage_pu
+        self._offset_pu = np.subtract(idle_pu, idle.voltage_pu, dtype=np.float32)
 
     @classmethod
     def from_state(cls, tiers: Tiers, state: State) -> "CurveSolver":
@@ -67,58 +73,110 @@ class CurveSolver:
         idle_pu = highest_pu - ((highest_pu - lowest_pu) / 2).clip(max=_MAX_UNCERTAINTY_PU)
         return cls(tiers, state.uncontrolled_va, idle_pu)
 
-    def solve_flow(self, device_va: Phasors) -> Flow:
-        injected_va = (self._uncontrolled_va + device_va).astype(np.complex64)
-        solution = solve_tiers(
-            self.tiers, injected_va, self._terminal_offset_pu, self._tap_pu, self._relief_va
-        )
-        return Flow(
-            np.vstack([solution.voltage_pu, solution.feeder_voltage_pu]) + self._offset_pu,
-            np.vstack([solution.flow_va, solution.feeder_flow_va]),
+    def select_devices(self, is_selected: BoolArray, case_count: int) -> Devices:
+        """Return the marked homes, with a `power_va` that the caller must fill."""
+        homes, tiers = np.flatnonzero(is_selected), self.tiers
+        cell_start = homes.searchsorted(tiers.cells.trees.connection_start).astype(np.int32)
+        return Devices(
+            homes,
+            self._home_buses[homes].astype(np.uint32),
+            cell_start,
+            np.empty((len(homes), case_count), np.complex64),
         )
 
+    def solve_flow(
+        self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array
+    ) -> Flow:
+        """Solve one case, in which each curve has its given fraction."""
+        if not (device_va.any() or (rating_va * fractions).any()):
+            return self.idle
+        devices = self._select_case(device_va, rating_va)
+        return self._get_flow(self.solve_cases(devices, rating_va, fractions[:, None]))
+
     def settle_curves(
+        self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array, margin_pu: float
+    ) -> Generator[None, None, Flow]:
+        """Apply `settle_cases` to one case, whose arrays have shape (homes,)."""
+        devices = self._select_case(device_va, rating_va)
+        cases = yield from self.settle_cases(devices, rating_va, fractions[:, None], margin_pu)
+        return self._get_flow(cases)
+
+    def solve_cases(
+        self, devices: Devices, rating_va: Float32Array, fractions: Float32Array
+    ) -> Cases:
+        """`fractions` has shape (homes, cases). The voltages lack N's offset from the model."""
+        cases = Cases.allocate(self.tiers, fractions.shape[1])
+        is_selected = np.ones(len(self.tiers.ratio), np.bool_)
+        self._inject_power((devices, rating_va, fractions), is_selected, cases)
+        self._solver.solve_cases(cases)
+        return cases
+
+    def settle_cases(
         self,
-        device_va: Phasors,
+        devices: Devices,
         rating_va: Float32Array,
         fractions: Float32Array,
         margin_pu: float = 0.0,
-    ) -> Generator[None, None, Flow]:
-        """Iterate `fractions` in place. `rating_va` is zero for a home with no curve.
+    ) -> Generator[None, None, Cases]:
+        """Iterate `fractions` in place, in each cell until all of its cases have settled.
 
-        Each curve acts as if its voltage were `margin_pu` further from its deadband.
+        `rating_va` is zero for a home with no curve. Each curve acts as if its voltage were
+        `margin_pu` further from its deadband.
         """
-        trees, curve = self.tiers.cells.trees, self.tiers.planning.volt_var
-        steps, previous = np.full_like(fractions, _FIRST_STEP), np.zeros_like(fractions)
+        tiers, inverters, case_count = (
+            self.tiers,
+            (devices, rating_va, fractions),
+            fractions.shape[1],
+        )
+        cases, terminals = Cases.allocate(tiers, case_count), Terminals.allocate(tiers, case_count)
+        iteration = Iteration.start(tiers.planning.volt_var, margin_pu, devices, terminals)
+        is_selected = np.ones(len(tiers.ratio), np.bool_)
         for _ in range(_MAX_ITERATION_COUNT):
             yield
-            flow = self.solve_flow(add_responses(device_va, rating_va, fractions))
-            home_pu = np.nan_to_num(gather_voltages(trees, flow.voltage_pu), nan=1.0)
-            targets = curve.compute_fractions(home_pu + margin_pu)
-            if margin_pu:
-                targets = targets.clip(max=0) + curve.compute_fractions(home_pu - margin_pu).clip(0)
-            errors = (targets - fractions) * (rating_va > 0)
-            if abs(errors).max() < _TOLERANCE:
+            self._inject_power(inverters, is_selected, cases)
+            is_outdated = self._solver.solve_cells(cases, terminals, is_selected)
+            is_selected = is_outdated | update_fractions(
+                tiers.cells.trees,
+                inverters,
+                (cases.voltage_pu, self._offset_pu, terminals),
+                iteration,
+                is_selected,
+                get_case_zeros(case_count),
+            )
+            if not is_selected.any():
                 break
-            steps[errors * previous < -(_TOLERANCE**2)] /= 2
-            fractions += steps * errors
-            previous = errors
-        return flow
+        self._solver.shift_voltages(cases, terminals)
+        return cases
 
+    def _select_case(self, device_va: Phasors, rating_va: Float32Array) -> Devices:
+        devices = self.select_devices((rating_va > 0) | (device_va != 0), 1)
+        devices.power_va[:, 0] = device_va[devices.homes]
+        return devices
 
-def add_responses(device_va: Phasors, rating_va: Float32Array, fractions: Float32Array) -> Phasors:
-    ceiling_w = np.where(rating_va > 0, rating_va * np.sqrt(1 - fractions**2), np.inf)
-    reactive_var = device_va.imag + fractions * rating_va
-    return np.asarray(np.minimum(device_va.real, ceiling_w) + 1j * reactive_var, np.complex64)
+    def _get_flow(self, cases: Cases) -> Flow:
+        return Flow(cases.voltage_pu[..., 0] + self._offset_pu, cases.flow_va[..., 0])
+
+    def _solve_base(self) -> Flow:
+        cases = Cases.allocate(self.tiers, 1)
+        cases.flow_va[: len(self._base_va)] = self._base_va
+        self._solver.solve_cases(cases)
+        return Flow(cases.voltage_pu[..., 0], cases.flow_va[..., 0])
+
+    def _inject_power(self, inverters: Inverters, is_selected: BoolArray, cases: Cases) -> None:
+        trees, case_zeros = self.tiers.cells.trees, get_case_zeros(cases.flow_va.shape[2])
+        inject_power(trees, inverters, self._base_va, is_selected, cases.flow_va, case_zeros)
 
 
 def compute_feeder_phase_shares(tiers: Tiers) -> Float32Array:
     """Return the part of each home's power on each MV phase, of shape (P, homes)."""
     trees, (_, port_phases) = tiers.cells.trees, tiers.port_nodes
-    own_shares = PHASE_SHARE[trees.connection_set, : trees.phase_count].T
-    phases = trees.expand_to_connections(port_phases.T)
-    shares = [(own_shares * (phases == phase)).sum(axis=0) for phase in range(trees.phase_count)]
-    return np.array(shares, np.float32)
+    on_phase = port_phases[:, None] == np.arange(trees.phase_count)[:, None]  # (cells, MV, LV)
+    by_set = on_phase.astype(np.float32) @ SINGLE_SHARE[:, : trees.phase_count].T
+    keys = trees.expand_to_connections(
+        np.arange(0, len(by_set) * len(SINGLE_SHARE), len(SINGLE_SHARE))
+    )
+    by_key = by_set.transpose(1, 0, 2).reshape(trees.phase_count, -1)
+    return np.asarray(by_key.take(keys + trees.connection_set, axis=1))
 
 
 def list_corner_shares(tiers: Tiers) -> Float32Array:
@@ -127,6 +185,10 @@ def list_corner_shares(tiers: Tiers) -> Float32Array:
     A corner has some MV phases exporting and the others importing, so one phase exports alone in
     three of the eight. The result has shape (2**P, homes).
     """
+    return list_exporting_phases(tiers) @ compute_feeder_phase_shares(tiers)
+
+
+def list_exporting_phases(tiers: Tiers) -> Float32Array:
+    """Return 1 for the MV phases that export in each corner, and else 0, in shape (2**P, P)."""
     phase_count = tiers.cells.trees.phase_count
-    is_exporting = np.arange(2**phase_count)[:, None] >> np.arange(phase_count) & 1
-    return is_exporting.astype(np.float32) @ compute_feeder_phase_shares(tiers)
+    return (np.arange(2**phase_count)[:, None] >> np.arange(phase_count) & 1).astype(np.float32)

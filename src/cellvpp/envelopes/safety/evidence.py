@@ -14,17 +14,33 @@ residual, and minus the lowest. A branch's *distance* is what it can add to each
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
+from cellvpp.envelopes.safety.flows import count_scratch_rows, get_phase_count
+from cellvpp.envelopes.safety.residuals import select_reading_rows
+from cellvpp.envelopes.safety.sweeps import add_vector, create_bus_zeros
 from cellvpp.envelopes.safety.trees import Trees
 from cellvpp.numerics.arrays import Float32Array, Float64Array
-from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.simd import (
+    Vector,
+    compute_absolute,
+    convert_lanes,
+    load_vector,
+    select_by_sign,
+    select_smaller,
+    store_vector,
+    swap_pairs,
+)
+from cellvpp.numerics.vectorisation import get_span
 
-# Evidence has shape (buses, P, 3): the weighted sum of each side's bounds, and their weight.
-WEIGHT: Final = 2
+# Evidence has shape (buses, 2, P, 2): the weighted sums of the bounds, and their weights.
+SUM: Final = 0
+WEIGHT: Final = 1
 _MIN_WEIGHT: Final = 1e-6  # less is the rounding error of a difference
 _READING_WIDTH_PU: Final = 2 * METER_ERROR_PU  # a branch of this width halves a reading's weight
+_SINGLE: Final = np.float32(0)  # selects the precision of `convert_lanes`
+_DOUBLE: Final = np.float64(0)
 
 
 class Bounds(NamedTuple):
@@ -35,91 +51,122 @@ class Bounds(NamedTuple):
 
 
 def compute_attenuation(weight: Any, width_pu: Any) -> Any:
-    """Return the part of `weight` that crosses a branch whose distances sum to `width_pu`."""
-    return 1 / (1 + weight * abs(width_pu) / _READING_WIDTH_PU)
+    """Return the part of `weight` that crosses a branch whose distances sum to +-`width_pu`."""
+    return 1 / (1 + weight * width_pu * (1 / _READING_WIDTH_PU))
 
 
 _compute_attenuation = inline_kernel(compute_attenuation)
 
 
-@kernel
-def collect_evidence(trees: Trees, residual_pu: Float32Array) -> Float64Array:
-    """Return the evidence of the connections at each bus. NaN is no reading."""
-    phase_count = len(trees.slots[0].load_effect)
-    evidence = np.zeros((len(trees.branches), phase_count, 3))
-    for connection in range(len(residual_pu)):
-        value = residual_pu[connection]
-        bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
-        for phase in range(0 if np.isnan(value) else phase_count):
-            if (trees.connection_set[connection] + 1) >> phase & 1:
-                evidence[bus, phase, 0] += value
-                evidence[bus, phase, 1] -= value
-                evidence[bus, phase, WEIGHT] += 1
-    return evidence
+@inline_kernel
+def _cross_branch(sums_pu: Vector, weights: Vector, distance_pu: Vector) -> tuple[Vector, Vector]:
+    factors = _compute_attenuation(weights, compute_absolute(distance_pu + swap_pairs(distance_pu)))
+    return factors * (sums_pu + weights * distance_pu), factors * weights
 
 
 @inline_kernel
-def _cross_branch(
-    evidence: tuple[float, float, float], upper_pu: float, lower_pu: float
-) -> tuple[float, float, float]:
-    upper, lower, weight = evidence
-    factor = _compute_attenuation(weight, upper_pu + lower_pu)
-    return (
-        factor * (upper + weight * upper_pu),
-        factor * (lower + weight * lower_pu),
-        factor * weight,
-    )
+def _load_evidence(evidence: Float64Array, bus: int, zeros: Vector) -> tuple[Vector, Vector]:
+    return load_vector(evidence, (bus, SUM), zeros), load_vector(evidence, (bus, WEIGHT), zeros)
 
 
 @inline_kernel
-def _get_evidence(evidence: Float64Array, bus: int, phase: int) -> tuple[float, float, float]:
-    return evidence[bus, phase, 0], evidence[bus, phase, 1], evidence[bus, phase, WEIGHT]
+def _store_bound(bound_pu: Float32Array, bus: int, sums_pu: Vector, weights: Vector) -> None:
+    sums_pu, weights = convert_lanes(sums_pu, _SINGLE), convert_lanes(weights, _SINGLE)
+    store_vector(bound_pu, (bus,), select_by_sign(weights, sums_pu / weights, np.inf))
 
 
-@kernel
-def spread_evidence(
-    parents: NDArray[np.uint32], distance_pu: Float32Array, evidence: Float64Array
-) -> Bounds:
-    """Combine the `evidence` at each bus, in place, with that of its whole tree.
-
-    A root is its own parent. Weights combine as conductances, with a branch's width as resistance.
-    """
-    bus_count, phase_count, _ = distance_pu.shape
-    sent = np.zeros_like(evidence)  # to each bus's parent
-    for bus in range(bus_count - 1, -1, -1):
-        for phase in range(phase_count if parents[bus] != bus else 0):
-            upper_pu, lower_pu = distance_pu[bus, phase, 0], distance_pu[bus, phase, 1]
-            crossed = _cross_branch(_get_evidence(evidence, bus, phase), lower_pu, upper_pu)
-            for column in range(3):
-                sent[bus, phase, column] = crossed[column]
-                evidence[parents[bus], phase, column] += crossed[column]
-    all_pu = np.full(distance_pu.shape, np.inf, np.float32)
-    outside_pu = all_pu.copy()
-    for bus in range(bus_count):
-        for phase in range(phase_count):
-            upper, lower, weight = _get_evidence(evidence, int(parents[bus]), phase)
-            own = _get_evidence(sent, bus, phase)
-            if parents[bus] != bus and weight - own[WEIGHT] > _MIN_WEIGHT:
-                others = upper - own[0], lower - own[1], weight - own[WEIGHT]
-                crossed = _cross_branch(
-                    others, distance_pu[bus, phase, 0], distance_pu[bus, phase, 1]
-                )
-                for column in range(3):
-                    evidence[bus, phase, column] += crossed[column]
-                for side in range(2):
-                    outside_pu[bus, phase, side] = crossed[side] / crossed[WEIGHT]
-            for side in range(2 if evidence[bus, phase, WEIGHT] else 0):
-                all_pu[bus, phase, side] = evidence[bus, phase, side] / evidence[bus, phase, WEIGHT]
-    return Bounds(all_pu, outside_pu)
-
-
-@kernel
-def tighten_bounds(
-    parents: NDArray[np.uint32], distance_pu: Float32Array, bound_pu: Float32Array
+@inner_kernel
+def _spread_tree(
+    trees: Trees,
+    tree: int,
+    distance_pu: Float32Array,
+    scratch: tuple[Float64Array, Float64Array],
+    bounds: Bounds,
 ) -> None:
+    """Combine the evidence at each bus, the first of `scratch`, with that of its whole tree.
+
+    `scratch` counts from the tree's first bus. Weights combine as conductances, with a branch's
+    width as resistance. `bounds.outside_pu` may be empty.
+    """
+    (evidence, sent), zeros, first_bus = scratch, create_bus_zeros(trees), trees.bus_start[tree]
+    bus_count = trees.bus_start[tree + 1] - first_bus
+    for bus in range(bus_count - 1, 0, -1):
+        parent = trees.branches[np.uint32(first_bus + bus)].parent - first_bus
+        if parent != bus:
+            own_pu = convert_lanes(load_vector(distance_pu, (first_bus + bus,), zeros), _DOUBLE)
+            crossed = _cross_branch(*_load_evidence(evidence, bus, zeros), swap_pairs(own_pu))
+            for kind in range(2):
+                store_vector(sent, (bus, kind), crossed[kind])
+                add_vector(evidence, (parent, kind), crossed[kind])
+    for bus in range(bus_count):
+        sums_pu, weights = _load_evidence(evidence, bus, zeros)
+        outside_pu = outside_weights = convert_lanes(zeros, _DOUBLE)
+        parent = trees.branches[np.uint32(first_bus + bus)].parent - first_bus
+        if parent != bus:
+            above, own = _load_evidence(evidence, parent, zeros), _load_evidence(sent, bus, zeros)
+            excess = above[WEIGHT] - own[WEIGHT] - _MIN_WEIGHT
+            outside_pu, outside_weights = _cross_branch(
+                select_by_sign(excess, above[SUM] - own[SUM], 0),
+                select_by_sign(excess, above[WEIGHT] - own[WEIGHT], 0),
+                convert_lanes(load_vector(distance_pu, (first_bus + bus,), zeros), _DOUBLE),
+            )
+            sums_pu, weights = sums_pu + outside_pu, weights + outside_weights
+            store_vector(evidence, (bus, SUM), sums_pu)
+            store_vector(evidence, (bus, WEIGHT), weights)
+        _store_bound(bounds.all_pu, first_bus + bus, sums_pu, weights)
+        if len(bounds.outside_pu):
+            _store_bound(bounds.outside_pu, first_bus + bus, outside_pu, outside_weights)
+
+
+@kernel
+def spread_evidence(trees: Trees, distance_pu: Float32Array, evidence: Float64Array) -> Bounds:
+    """Return the bounds from the `evidence` at each bus, which this overwrites."""
+    bounds = Bounds(np.empty_like(distance_pu), np.empty_like(distance_pu))
+    sent = np.empty_like(evidence)  # to each bus's parent
+    for tree in range(len(trees.bus_start) - 1):
+        _spread_tree(trees, tree, distance_pu, (evidence[trees.bus_start[tree] :], sent), bounds)
+    return bounds
+
+
+@kernel
+def spread_readings(
+    trees: Trees, distance_pu: Float32Array, residual_pu: Float32Array
+) -> tuple[Float32Array, Float64Array]:
+    """Return `Bounds.all_pu` from the connections' residuals or NaN, and each root's evidence."""
+    bounds, tree_count = (
+        Bounds(np.empty_like(distance_pu), distance_pu[:0]),
+        len(trees.bus_start) - 1,
+    )
+    evidence = np.empty((count_scratch_rows(trees), 2, get_phase_count(trees), 2))
+    sent, root_evidence = np.empty_like(evidence), np.empty((tree_count, *evidence.shape[1:]))
+    zeros = convert_lanes(create_bus_zeros(trees), _DOUBLE)
+    for tree in range(tree_count):
+        for bus in range(trees.bus_start[tree + 1] - trees.bus_start[tree]):
+            store_vector(evidence, (bus, SUM), zeros)
+            store_vector(evidence, (bus, WEIGHT), zeros)
+        for connection in get_span(trees.connection_start, tree):
+            bus, own = trees.connection_bus[connection], residual_pu[connection]
+            own_pu, is_read = select_reading_rows(trees, connection, own, own)
+            add_vector(
+                evidence, (bus, SUM), convert_lanes(select_by_sign(is_read, own_pu, 0), _DOUBLE)
+            )
+            add_vector(evidence, (bus, WEIGHT), convert_lanes(is_read, _DOUBLE))
+        _spread_tree(trees, tree, distance_pu, (evidence, sent), bounds)
+        for kind in range(2):
+            store_vector(root_evidence, (tree, kind), load_vector(evidence, (0, kind), zeros))
+    return bounds.all_pu, root_evidence
+
+
+@kernel
+def tighten_bounds(trees: Trees, distance_pu: Float32Array, bound_pu: Float32Array) -> None:
     """Lower each of `bound_pu`, in place, to its parent's plus its distance."""
-    for bus in range(len(parents)):
-        for phase in range(bound_pu.shape[1] if parents[bus] != bus else 0):
-            for side in range(2):
-                above_pu = bound_pu[parents[bus], phase, side] + distance_pu[bus, phase, side]
-                bound_pu[bus, phase, side] = min(bound_pu[bus, phase, side], above_pu)
+    zeros = create_bus_zeros(trees)
+    for bus in range(len(trees.branches)):
+        parent = trees.branches[bus].parent
+        if parent != bus:
+            above_pu = load_vector(bound_pu, (parent,), zeros) + load_vector(
+                distance_pu, (bus,), zeros
+            )
+            store_vector(
+                bound_pu, (bus,), select_smaller(above_pu, load_vector(bound_pu, (bus,), zeros))
+            )

@@ -8,13 +8,15 @@ from typing import Final
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Trees
-from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.simd import create_vector, select_larger, store_vector
+from cellvpp.numerics.vectorisation import get_span
 
 # An excursion lasts until N is inside the limit by this fraction of the devices' modelled relief.
 # Otherwise impedances that are recorded too low would end it as soon as the relief resumes.
-_RELIEF_DOUBT: Final = 0.25
+_RELIEF_DOUBT: Final = np.float32(0.25)
 
 
 class ExcursionDetector:
@@ -27,30 +29,44 @@ class ExcursionDetector:
 
     def add_sample(
         self,
-        residual_pu: Float32Array,
+        residuals_pu: Float32Array,
+        is_outlier: BoolArray,
         measured_pu: Float32Array,
         idle_pu: Float32Array,
-        spread_pu: Float32Array | float = 0.0,
     ) -> None:
-        """`measured_pu` and `idle_pu` model the buses with and without device power.
+        """`measured_pu` and `idle_pu` model the homes' voltages with and without device power.
 
-        Each home's lowest phase is `spread_pu` below that of `residual_pu`.
+        `residuals_pu`, of shape (2, homes), has each home's highest and lowest phase, or NaN.
         """
-        trees, was_outside = self._trees, self.is_outside
-        reading_pu, load_only_pu = (
-            residual_pu + gather_voltages(trees, model_pu) for model_pu in (measured_pu, idle_pu)
-        )
-        doubted_pu = load_only_pu + np.float32(_RELIEF_DOUBT) * (load_only_pu - reading_pu)
-        self.is_outside = self._mark_cells(reading_pu, spread_pu)
-        self.is_outside |= self._mark_cells(load_only_pu, spread_pu)
-        if was_outside.any():
-            self.is_outside |= was_outside & self._mark_cells(doubted_pu, spread_pu)
+        starts = self._trees.connection_start
+        extremes_pu = _find_extremes(starts, residuals_pu, is_outlier, measured_pu, idle_pu)
+        is_beyond = extremes_pu > self._limits_pu
+        self.is_outside = is_beyond[:, 0] | (self.is_outside & is_beyond[:, 1])
 
-    def _mark_cells(self, voltage_pu: Float32Array, spread_pu: Float32Array | float) -> BoolArray:
-        """Mark the sides whose limit some home of the cell is beyond. NaN is no reading."""
-        first_homes = self._trees.connection_start[:-1]
-        extremes_pu = [
-            np.fmax.reduceat(voltage_pu, first_homes),
-            np.fmin.reduceat(voltage_pu - spread_pu, first_homes),
-        ]
-        return np.asarray(np.column_stack(extremes_pu) * SIDE_SIGNS > self._limits_pu)
+
+@kernel
+def _find_extremes(
+    home_start: Int32Array,
+    residuals_pu: Float32Array,
+    is_outlier: BoolArray,
+    measured_pu: Float32Array,
+    idle_pu: Float32Array,
+) -> Float32Array:
+    """Return the worst signed voltages, (cells, 2, sides): to start and to keep an excursion."""
+    extremes_pu, lowest = np.empty((len(home_start) - 1, 2, 2), np.float32), np.float32(-np.inf)
+    for cell in range(len(extremes_pu)):
+        worst_pu = create_vector((lowest, lowest, lowest, lowest))
+        for home in get_span(home_start, cell):
+            high_pu, low_pu = residuals_pu[0, home], residuals_pu[1, home]
+            if is_outlier[home] | np.isnan(high_pu):
+                continue
+            signed_pu = create_vector((high_pu, -low_pu, high_pu, -low_pu))
+            read_pu, load_pu = measured_pu[home], idle_pu[home]
+            doubted_pu = load_pu + _RELIEF_DOUBT * (load_pu - read_pu)
+            model_pu = select_larger(
+                create_vector((read_pu, -read_pu, doubted_pu, -doubted_pu)),
+                create_vector((load_pu, -load_pu, lowest, lowest)),
+            )
+            worst_pu = select_larger(signed_pu + model_pu, worst_pu)
+        store_vector(extremes_pu, (cell,), worst_pu)
+    return extremes_pu

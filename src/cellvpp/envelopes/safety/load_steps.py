@@ -4,7 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.envelopes.safety.sweeps import VOLTAGE, bound_load_effect
+from cellvpp.envelopes.safety.load_effects import bound_load_effect
+from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import Float32Array
 

@@ -9,20 +9,47 @@ Invariant: such a reading is in exactly one state.
 A repeated sample is not new, because its meter may be frozen. `unconfirmed` applies that state.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.envelopes.safety.bus_rows import list_members
 from cellvpp.envelopes.safety.residuals import OUTLIER_GAP_PU, find_outliers
 from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int64Array
 
 WITNESS_COUNT: Final = 2
 _CONFIRMING_SAMPLE_COUNT: Final = 2
 
 
+class CellHomes(NamedTuple):
+    """All homes of some cells. The methods take and return an element for each of `homes`."""
+
+    homes: Int64Array
+    counts: Int64Array  # by cell
+
+    @classmethod
+    def select_marked(cls, trees: Trees, is_marked: BoolArray) -> "CellHomes":
+        """Return the cells that have a marked home."""
+        cells = trees.connection_start.searchsorted(np.flatnonzero(is_marked), side="right") - 1
+        return cls(*list_members(trees.connection_start, np.unique(cells)))
+
+    def sum_by_cell(self, values: BoolArray | Float32Array) -> Float32Array:
+        starts = self.counts.cumsum() - self.counts
+        return np.add.reduceat(values, starts, dtype=np.float32).repeat(self.counts)
+
+
+class Outliers(NamedTuple):
+    """Arrays have an element for each outlier."""
+
+    homes: Int64Array
+    is_possible: BoolArray  # it is not contradicted
+    is_confirmed: BoolArray
+    gap_pu: Float32Array  # its residual less the mean of its cell's other ones
+
+
 class SampleCounter:
-    """Counts the new samples since each suspect reading appeared. Arrays have shape (homes,)."""
+    """Counts the new samples since each suspect reading appeared, in the cells that have one."""
 
     def __init__(self, trees: Trees) -> None:
         self._trees, home_count = trees, int(trees.connection_start[-1])
@@ -30,34 +57,46 @@ class SampleCounter:
         self._own_counts = np.zeros(home_count, np.uint8)
         self._has_changed = np.zeros(home_count, np.bool_)  # since its cell's newest suspect
 
-    def add_sample(self, is_suspect: BoolArray, is_new: BoolArray) -> tuple[BoolArray, BoolArray]:
-        """Return the suspects that their own samples confirm, and the homes whose meters work.
+    def add_sample(
+        self, is_suspect: BoolArray, is_new: BoolArray
+    ) -> tuple[CellHomes, BoolArray, BoolArray] | None:
+        """Return any cells with a suspect, and two masks of their homes.
 
-        A meter that changes as a suspect appears may have frozen with that change, so it is known
-        to work only in that sample.
+        Those mark the suspects that their own samples confirm, and the homes whose meters work. A
+        meter that changes as a suspect appears may have frozen with that change, so it is known to
+        work only in that sample.
         """
-        trees, is_first, self.is_suspect = self._trees, is_suspect & ~self.is_suspect, is_suspect
+        was_suspect, self.is_suspect = self.is_suspect, is_suspect
         if not is_suspect.any():
-            return is_suspect, is_new
-        has_first = np.logical_or.reduceat(is_first, trees.connection_start[:-1])
-        self._has_changed = (self._has_changed | is_new) & ~trees.expand_to_connections(has_first)
-        self._own_counts = (self._own_counts + is_new).clip(
-            max=_CONFIRMING_SAMPLE_COUNT
-        ) * ~is_first
-        is_confirmed = is_suspect & (self._own_counts == _CONFIRMING_SAMPLE_COUNT)
-        return is_confirmed, (self._has_changed | is_new) & ~is_suspect
+            return None
+        cells = CellHomes.select_marked(self._trees, is_suspect)
+        homes = cells.homes
+        is_suspect, is_new = is_suspect[homes], is_new[homes]
+        is_first = is_suspect & ~was_suspect[homes]
+        has_changed = (self._has_changed[homes] | is_new) & (cells.sum_by_cell(is_first) == 0)
+        counts = np.minimum(self._own_counts[homes] + is_new, _CONFIRMING_SAMPLE_COUNT) * ~is_first
+        self._has_changed[homes], self._own_counts[homes] = has_changed, counts
+        is_confirmed = is_suspect & (counts == _CONFIRMING_SAMPLE_COUNT)
+        return cells, is_confirmed, (has_changed | is_new) & ~is_suspect
 
     def judge_outliers(
         self, residual_pu: Float32Array, is_outlier: BoolArray, is_new: BoolArray
-    ) -> tuple[BoolArray, BoolArray]:
-        """Add a sample of voltages. Return its uncontradicted outliers, and the confirmed ones."""
-        trees, (is_confirmed, is_working) = self._trees, self.add_sample(is_outlier, is_new)
-        if not is_outlier.any():
-            return is_outlier, is_outlier
+    ) -> Outliers | None:
+        """Add a sample of voltages, and return its outliers, if it has any."""
+        if not (suspects := self.add_sample(is_outlier, is_new)):
+            return None
+        cells, is_confirmed, is_working = suspects
+        residual_pu, is_outlier = residual_pu[cells.homes], is_outlier[cells.homes]
         is_other = ~np.isnan(residual_pu) & ~is_outlier
-        needed_counts = count_by_cell(trees, is_other).clip(max=WITNESS_COUNT)
-        is_possible = is_outlier & (count_by_cell(trees, is_working & is_other) < needed_counts)
-        return is_possible, is_possible & is_confirmed
+        counts = cells.sum_by_cell(is_other)
+        is_possible = cells.sum_by_cell(is_working & is_other) < np.minimum(counts, WITNESS_COUNT)
+        mean_pu = cells.sum_by_cell(np.where(is_other, residual_pu, 0)) / np.maximum(counts, 1)
+        return Outliers(
+            cells.homes[is_outlier],
+            is_possible[is_outlier],
+            (is_possible & is_confirmed)[is_outlier],
+            np.subtract(residual_pu, mean_pu, dtype=np.float32)[is_outlier],
+        )
 
 
 class OutlierFilter:
@@ -80,24 +119,11 @@ class OutlierFilter:
         """Replace each outlier of `residual_pu` with NaN, unless it is confirmed."""
         trees, previous_pu, self.gap_pu = self._trees, self.gap_pu, self._no_gap_pu
         is_outlier, was_outlier = find_outliers(trees, residual_pu), self.is_outlier
-        is_possible, is_confirmed = self._samples.judge_outliers(residual_pu, is_outlier, is_new)
-        if not is_outlier.any():
+        if not (outliers := self._samples.judge_outliers(residual_pu, is_outlier, is_new)):
             return
-        gap_pu = compute_gaps_pu(trees, residual_pu, is_outlier) * (is_possible & ~is_confirmed)
-        counted_pu = np.maximum(2 * abs(previous_pu) * was_outlier, np.float32(OUTLIER_GAP_PU))
-        self.gap_pu = gap_pu.clip(-counted_pu, counted_pu)
-        residual_pu[is_outlier & ~is_confirmed] = np.nan
-
-
-def count_by_cell(trees: Trees, is_marked: BoolArray) -> Float32Array:
-    """Return, for each home, the number of marked homes in its cell."""
-    counts = np.add.reduceat(is_marked, trees.connection_start[:-1], dtype=np.float32)
-    return np.asarray(trees.expand_to_connections(counts))
-
-
-def compute_gaps_pu(trees: Trees, residual_pu: Float32Array, is_outlier: BoolArray) -> Float32Array:
-    """Return each outlier's residual less the mean of its cell's other ones, and else 0."""
-    is_other = ~np.isnan(residual_pu) & ~is_outlier
-    sums_pu = np.add.reduceat(np.where(is_other, residual_pu, 0), trees.connection_start[:-1])
-    mean_pu = trees.expand_to_connections(sums_pu) / count_by_cell(trees, is_other).clip(1)
-    return np.where(is_outlier, residual_pu - mean_pu, np.float32(0))
+        homes, is_possible, is_confirmed, gap_pu = outliers
+        counted_pu = 2 * abs(previous_pu[homes]) * was_outlier[homes]
+        counted_pu = np.maximum(counted_pu, np.float32(OUTLIER_GAP_PU))
+        self.gap_pu = np.zeros_like(previous_pu)
+        self.gap_pu[homes] = (gap_pu * (is_possible & ~is_confirmed)).clip(-counted_pu, counted_pu)
+        residual_pu[homes[~is_confirmed]] = np.nan

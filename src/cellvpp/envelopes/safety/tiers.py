@@ -5,6 +5,7 @@ from typing import Any, Final
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.load_effects import bound_load_effect
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
     UNLIMITED,
@@ -18,7 +19,6 @@ from cellvpp.envelopes.safety.sweeps import (
     VOLTAGE,
     Box,
     Reach,
-    bound_load_effect,
     compute_usage,
     get_power_w,
 )

@@ -250,13 +250,6 @@ def accumulate_paths(forest: Forest, values: Any) -> Any:
     return sums
 
 
-def compute_increments(trees: Trees, path_pu: Float32Array) -> Float32Array:
-    """Return by how much `path_pu`, of shape (buses, P, 2), rises along each bus's branch."""
-    parents = trees.branches["parent"]
-    is_below = (parents != np.arange(len(parents)))[:, None, None]
-    return np.asarray((path_pu - path_pu[parents] * is_below).clip(0))
-
-
 def _add_port_buses(grid: Grid, port_phases: Int64Array) -> tuple[Forest, Int64Array, Int64Array]:
     """Return the forest whose connections are ports, and its indices of the MV and port buses."""
     mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]

@@ -12,14 +12,15 @@ import numpy as np
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.estimation import Readings, State, TierState
 from cellvpp.envelopes.safety.flows import Phasors
-from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
-from cellvpp.envelopes.safety.outliers import WITNESS_COUNT, SampleCounter, count_by_cell
+from cellvpp.envelopes.safety.network import PHASE_SHARE
+from cellvpp.envelopes.safety.outliers import WITNESS_COUNT, CellHomes, SampleCounter
 from cellvpp.envelopes.safety.residuals import OUTLIER_GAP_PU, gather_voltages
 from cellvpp.envelopes.safety.tier_flows import solve_tiers
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
 from cellvpp.grid.importers.connections import MAX_HOME_LOAD_W
 from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.compiler import noalias_kernel
 
 # Fractions of the effect that a power should have on another home's voltage.
 _CONFIRMING_FRACTION: Final = 0.5
@@ -33,34 +34,38 @@ class UnconfirmedReadings:
         self._tiers, self._samples = tiers, SampleCounter(tiers.cells.trees)
         planned_w = tiers.planning.compute_load_bound_w(1).clip(MAX_HOME_LOAD_W)
         self._largest_va = np.float32(planned_w) + 2 * tiers.reserved_load_w
-        self._power_va = np.zeros(len(self._largest_va), np.complex64)  # of the previous sample
-        self._voltage_pu = np.zeros_like(self._largest_va)
+        # The active and reactive power and the voltage of the previous sample.
+        self._previous = tuple(np.zeros(len(self._largest_va), np.float32) for _ in range(3))
         self._unconfirmed_va: Phasors | None = None
         # The homes whose power is removed, and each direction that a cell then has no room for.
         self.is_withheld: BoolArray = np.zeros(len(self._largest_va), np.bool_)  # or (2, homes)
 
     def remove_powers(self, readings: Readings) -> Readings:
         """Return `readings`, in which each suspect power that is not confirmed is unknown."""
-        # Import beyond an envelope is in `device_va` and `unknown_load_w`, which also has export's.
-        excess_w = readings.unknown_load_w - readings.uncontrolled_va.real - readings.load_w
-        power_va = readings.uncontrolled_va - excess_w
-        is_suspect = (abs(power_va) > self._largest_va) & readings.has_load
-        is_new = np.where(
-            is_suspect, power_va != self._power_va, abs(readings.voltage_pu - self._voltage_pu) > 0
+        is_suspect, is_new = np.empty((2, len(self._largest_va)), np.bool_)
+        _find_suspects(
+            readings.uncontrolled_va.view(np.float32),
+            (readings.unknown_load_w, readings.load_w, readings.voltage_pu, self._largest_va),
+            readings.has_load,
+            self._previous,
+            (is_suspect, is_new),
         )
-        self._power_va, self._voltage_pu = power_va, readings.voltage_pu
-        is_confirmed, is_working = self._samples.add_sample(is_suspect, is_new)
         self.is_withheld, self._unconfirmed_va = is_suspect, None
-        if not is_suspect.any():
+        if not (suspects := self._samples.add_sample(is_suspect, is_new)):
             return readings
+        cells, is_confirmed, is_working = suspects
+        power_va = self._previous[0] + np.complex64(1j) * self._previous[1]
+        excess_w = readings.uncontrolled_va.real - power_va.real
         other_va = readings.uncontrolled_va - np.complex64(1j) * readings.absorbed_var
         other_va = other_va + readings.device_va - power_va * is_suspect
         is_shown, is_absent = self._compare_voltages(
-            readings.voltage_pu, other_va, power_va * is_suspect, is_working
+            readings.voltage_pu, (other_va, power_va * is_suspect), cells, is_working
         )
-        is_kept = ~is_suspect | is_shown | (is_confirmed & ~is_absent)
+        is_kept, is_unconfirmed = ~is_suspect, np.zeros_like(is_suspect)
+        is_kept[cells.homes] |= is_shown | (is_confirmed & ~is_absent)
         self.is_withheld = ~is_kept
-        if (is_unconfirmed := ~is_kept & ~is_absent).any():
+        is_unconfirmed[cells.homes] = self.is_withheld[cells.homes] & ~is_absent
+        if is_unconfirmed.any():
             self._unconfirmed_va = power_va * is_unconfirmed
         return readings._replace(
             load_w=readings.load_w * is_kept,
@@ -82,35 +87,44 @@ class UnconfirmedReadings:
         had_room = state.cells.voltage_room_pu > 0
         if self._unconfirmed_va is not None:
             state = self._add_powers(state, self._unconfirmed_va)
-        is_on_phase = PHASE_SHARE[trees.connection_set, : trees.phase_count, None] > 0
+        homes = np.flatnonzero(gap_pu.any(axis=0))
+        is_on_phase = PHASE_SHARE[trees.connection_set[homes], : trees.phase_count, None] > 0
         loss_pu = np.zeros_like(state.cells.voltage_room_pu)
-        home_gap_pu = gap_pu.T[:, None] * is_on_phase
-        np.maximum.at(loss_pu, get_connection_buses(tiers.cells.forest), home_gap_pu)
+        buses = trees.slots["bus"][trees.connection_slot[homes]]
+        np.maximum.at(loss_pu, buses, gap_pu.T[homes, None] * is_on_phase)
         room_pu = state.cells.voltage_room_pu - loss_pu
-        is_full = np.logical_or.reduceat(
-            (had_room & (room_pu <= 0)).any(axis=1), trees.bus_start[:-1]
-        )
+        buses, _, sides = np.unravel_index(np.flatnonzero(had_room & (room_pu <= 0)), room_pu.shape)
+        is_full = np.zeros((len(tiers.ratio), 2), np.bool_)
+        is_full[trees.bus_start.searchsorted(buses, side="right") - 1, sides] = True
         self.is_withheld = self.is_withheld | trees.expand_to_connections(is_full.T)
         return state._replace(cells=state.cells._replace(voltage_room_pu=room_pu))
 
     def _compare_voltages(
-        self, voltage_pu: Float32Array, other_va: Phasors, power_va: Phasors, is_working: BoolArray
+        self,
+        voltage_pu: Float32Array,
+        powers_va: tuple[Phasors, Phasors],
+        cells: CellHomes,
+        is_working: BoolArray,
     ) -> tuple[BoolArray, BoolArray]:
-        """Mark the cells' homes where other voltages show `power_va`, and its absence."""
+        """Mark the homes of `cells` where other voltages show the suspect power, and its absence.
+
+        `powers_va` has all other power, and then that power.
+        """
         tiers, trees = self._tiers, self._tiers.cells.trees
+        (other_va, power_va), homes = powers_va, cells.homes
         without_pu, with_pu = (
-            gather_voltages(trees, solve_tiers(tiers, each_va, 0.0).voltage_pu)
+            gather_voltages(trees, solve_tiers(tiers, each_va, 0.0).voltage_pu)[homes]
             for each_va in (other_va, other_va + power_va)
         )
-        error_pu = gather_voltages(trees, tiers.cell_prior_pu.max(axis=2)) + METER_ERROR_PU
+        error_pu = gather_voltages(trees, tiers.cell_prior_pu.max(axis=2))[homes] + METER_ERROR_PU
         effect_pu = abs(with_pu - without_pu)
-        shown_pu = (voltage_pu - without_pu) * np.sign(with_pu - without_pu)
+        shown_pu = (voltage_pu[homes] - without_pu) * np.sign(with_pu - without_pu)
         is_shown = shown_pu > np.maximum(_CONFIRMING_FRACTION * effect_pu, error_pu)
         is_absent = is_working & (effect_pu > OUTLIER_GAP_PU + error_pu)
         is_absent &= shown_pu < _CONTRADICTING_FRACTION * effect_pu
         return (
-            count_by_cell(trees, is_shown & (power_va == 0)) > 0,
-            count_by_cell(trees, is_absent) >= WITNESS_COUNT,
+            cells.sum_by_cell(is_shown & (power_va[homes] == 0)) > 0,
+            cells.sum_by_cell(is_absent) >= WITNESS_COUNT,
         )
 
     def _add_powers(self, state: State, power_va: Phasors) -> State:
@@ -133,3 +147,33 @@ def _add_flow(state: TierState, flow_va: Phasors) -> TierState:
         flow_w=state.flow_w + (flow_va.real[..., None] * SIDE_SIGNS).clip(0),
         flow_var=state.flow_var + abs(flow_va.imag)[..., None],
     )
+
+
+@noalias_kernel
+def _find_suspects(
+    uncontrolled: Float32Array,
+    sample: tuple[Float32Array, Float32Array, Float32Array, Float32Array],
+    has_load: BoolArray,
+    previous: tuple[Float32Array, ...],
+    masks: tuple[BoolArray, BoolArray],
+) -> None:
+    """Replace `previous`, and mark the suspects and the homes whose reading has changed.
+
+    `uncontrolled` has each home's active and then its reactive power.
+    """
+    (unknown_load_w, load_w, voltages_pu, largest_va), (suspects, is_new) = sample, masks
+    previous_w, previous_var, previous_pu = previous
+    for home in range(len(load_w)):
+        own_w, power_var, voltage_pu = (
+            uncontrolled[2 * home],
+            uncontrolled[2 * home + 1],
+            voltages_pu[home],
+        )
+        # Import beyond an envelope is in `device_va` and `unknown_load_w`, which also has export's.
+        power_w = own_w - (unknown_load_w[home] - own_w - load_w[home])
+        squared_va = power_w * power_w + power_var * power_var
+        is_suspect = (squared_va > largest_va[home] * largest_va[home]) & has_load[home]
+        has_new_power = (power_w != previous_w[home]) | (power_var != previous_var[home])
+        has_new_voltage = abs(voltage_pu - previous_pu[home]) > 0
+        suspects[home], is_new[home] = is_suspect, has_new_power if is_suspect else has_new_voltage
+        previous_w[home], previous_var[home], previous_pu[home] = power_w, power_var, voltage_pu

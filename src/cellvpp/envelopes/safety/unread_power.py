@@ -13,23 +13,31 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
+from cellvpp.envelopes.safety.bus_rows import (
+    accumulate_increments,
+    add_terminal_rows,
+    compute_increments,
+    negate_other_side,
+)
 from cellvpp.envelopes.safety.evidence import (
+    SUM,
     WEIGHT,
-    collect_evidence,
     compute_attenuation,
     spread_evidence,
+    spread_readings,
     tighten_bounds,
 )
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
+from cellvpp.envelopes.safety.load_effects import bound_load_effect
+from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import Trees, accumulate_paths, compute_increments
+from cellvpp.envelopes.safety.trees import accumulate_paths
 from cellvpp.numerics.arrays import Float32Array, Float64Array
 
 
 class Corrections(NamedTuple):
     cell_pu: Float32Array
     feeder_pu: Float32Array
-    without_cell_pu: Float32Array  # of each LV bus, from the readings of the other cells
+    without_cell_pu: Float32Array  # of each LV source, from the readings of the other cells
 
 
 class UnreadPower:
@@ -46,6 +54,8 @@ class UnreadPower:
         self._flow_va = tiers.feeders.unmetered_w + np.complex64(1j) * tiers.feeders.unmetered_var
         if silent_load_w.any():
             self._add_silent_homes()
+        # The lowest correction that the prior explains.
+        self.cell_least_pu = negate_other_side(tiers.cells.trees, self.cell_prior_pu)
         self._settled_prior_pu, self._phase_difference_pu = tiers.regulation.apply_bands(
             self.feeder_prior_pu, self._phase_difference_pu, self._flow_va
         )
@@ -54,16 +64,14 @@ class UnreadPower:
     def bound_corrections(self, residual_pu: Float32Array) -> Corrections:
         """Return corrections that hold if each of the homes' `residual_pu` is true, or NaN."""
         tiers, trees = self._tiers, self._tiers.cells.trees
-        parents, roots = trees.branches["parent"].copy(), trees.bus_start[:-1]
-        evidence = collect_evidence(trees, residual_pu)
-        cell_pu = spread_evidence(parents, self.cell_distance_pu, evidence).all_pu
-        feeder_pu, others_pu = self._bound_feeders(self._refer_to_ports(evidence[roots]))
+        roots = trees.bus_start[:-1]
+        cell_pu, evidence = spread_readings(trees, self.cell_distance_pu, residual_pu)
+        feeder_pu, others_pu = self._bound_feeders(self._refer_to_ports(evidence))
         cell_pu += np.float32(METER_ERROR_PU)
         inherited_pu = tiers.refer_to_cells(feeder_pu) + self.cell_distance_pu[roots]
         cell_pu[roots] = _apply_prior(cell_pu[roots], inherited_pu)
-        tighten_bounds(parents, self.cell_distance_pu, cell_pu)
-        others_pu = trees.expand_to_buses(tiers.refer_to_cells(others_pu)) + self.cell_path_pu
-        return Corrections(cell_pu, feeder_pu, others_pu)
+        tighten_bounds(trees, self.cell_distance_pu, cell_pu)
+        return Corrections(cell_pu, feeder_pu, tiers.refer_to_cells(others_pu))
 
     def bound_switching_pu(self, feeder_pu: Float32Array) -> Float32Array:
         """Return how far one switching of unmetered power moves the MV rows from `feeder_pu`.
@@ -87,43 +95,47 @@ class UnreadPower:
 
         A cell has at most the weight of one reading, because a wrong tap shifts all of its own.
         """
-        tiers, weights = self._tiers, evidence[..., WEIGHT, None]
+        tiers, weights = self._tiers, evidence[:, WEIGHT]
         distance_pu = self.cell_distance_pu[tiers.cells.trees.bus_start[:-1]]
-        sums_pu = (evidence[..., :WEIGHT] + weights * distance_pu[..., ::-1]).T / tiers.ratio
-        port_evidence = np.zeros((*self.feeder_prior_pu.shape[:2], WEIGHT + 1))
-        factors = compute_attenuation(weights, distance_pu.sum(axis=2, keepdims=True))
-        np.add.at(port_evidence, tiers.port_nodes, factors * np.dstack([sums_pu.T, weights]))
-        return np.asarray(port_evidence / port_evidence[..., WEIGHT, None].clip(1))
+        sums_pu = (evidence[:, SUM] + weights * distance_pu[..., ::-1]) / tiers.ratio[:, None, None]
+        factors = compute_attenuation(weights, abs(distance_pu + distance_pu[..., ::-1]))
+        # Each cell has its own MV bus, where two of its phases may be on one MV phase.
+        port_evidence = np.zeros((len(self.feeder_prior_pu), *evidence.shape[1:]))
+        own = np.stack([factors * sums_pu, factors * weights], axis=1)
+        for phase, port_phases in enumerate(tiers.port_nodes[1].T):
+            port_evidence[tiers.port_buses, :, port_phases] += own[:, :, phase]
+        return np.asarray(port_evidence / np.maximum(port_evidence[:, WEIGHT, None], 1))
 
     def _bound_feeders(self, evidence: Float64Array) -> tuple[Float32Array, Float32Array]:
         """Return the MV corrections, and those from outside each bus's subtree."""
-        parents = self._tiers.regulation.zone_trees.branches["parent"].copy()
-        roots = np.flatnonzero(parents == np.arange(len(parents)))
-        bounds = spread_evidence(parents, self._feeder_distance_pu, evidence)
+        trees = self._tiers.regulation.zone_trees
+        roots = np.flatnonzero(trees.branches["parent"] == np.arange(len(trees.branches)))
+        bounds = spread_evidence(trees, self._feeder_distance_pu, evidence)
         all_pu, outside_pu = (bound_pu + np.float32(METER_ERROR_PU) for bound_pu in bounds)
         other_phase_pu = all_pu.min(axis=1) + self._phase_difference_pu[:, None]
         np.minimum(all_pu, other_phase_pu[:, None], out=all_pu)
         all_pu[roots] = _apply_prior(all_pu[roots], self._settled_prior_pu[roots])
-        tighten_bounds(parents, self._feeder_distance_pu, all_pu)
+        tighten_bounds(trees, self._feeder_distance_pu, all_pu)
         return all_pu, np.minimum(outside_pu, np.maximum(self.feeder_prior_pu, all_pu))
 
     def _add_silent_homes(self) -> None:
         tiers, load_w = self._tiers, self.silent_load_w
+        cells, feeders = tiers.cells.trees, tiers.feeders.trees
         port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
-        cell_pu = _bound_branch_effects(tiers.cells.trees, load_w)
-        feeder_pu = _bound_branch_effects(tiers.feeders.trees, port_w)
-        flow_w = bound_load_effect(tiers.feeders.trees, port_w, False)[FLOW]
+        cell_pu = compute_increments(cells, bound_load_effect(cells, load_w, False)[VOLTAGE])
+        feeder_pu, flow_w = bound_load_effect(feeders, port_w, False)
+        feeder_pu = compute_increments(feeders, feeder_pu)
         self._flow_va = self._flow_va + flow_w * np.complex64(
             1 + 1j * tiers.planning.reactive_ratio
         )
         self.cell_distance_pu = self.cell_distance_pu + cell_pu
         self._feeder_distance_pu = self._feeder_distance_pu + feeder_pu
-        self.cell_path_pu = accumulate_paths(tiers.cells.forest, self.cell_distance_pu)
-        path_pu = accumulate_paths(tiers.feeders.forest, feeder_pu)
+        self.cell_path_pu = accumulate_increments(cells, self.cell_distance_pu)
+        path_pu = accumulate_increments(feeders, feeder_pu)
         self.feeder_prior_pu = self.feeder_prior_pu + path_pu
         self._phase_difference_pu = self._phase_difference_pu + path_pu.max(axis=1).sum(axis=1)
-        terminal_pu = tiers.cells.trees.expand_to_buses(tiers.refer_to_cells(self.feeder_prior_pu))
-        self.cell_prior_pu = terminal_pu + self.cell_path_pu
+        terminal_pu = tiers.refer_to_cells(self.feeder_prior_pu)
+        self.cell_prior_pu = add_terminal_rows(cells, self.cell_path_pu, terminal_pu)
 
 
 def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array:
@@ -131,7 +143,3 @@ def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array
     is_refuted = (-bound_pu[..., ::-1] > prior_pu).any(axis=1, keepdims=True)
     worst_pu = np.where(np.isfinite(bound_pu), bound_pu, prior_pu).max(axis=1, keepdims=True)
     return np.minimum(bound_pu, np.where(is_refuted, np.maximum(prior_pu, worst_pu), prior_pu))
-
-
-def _bound_branch_effects(trees: Trees, load_w: Float32Array) -> Float32Array:
-    return compute_increments(trees, bound_load_effect(trees, load_w, False)[VOLTAGE])

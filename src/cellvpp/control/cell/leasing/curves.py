@@ -65,6 +65,10 @@ class CurveTracker:
     def _evidence(self) -> CurveEvidence:
         return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
 
+    @cached_property
+    def _screened_fractions(self) -> Float32Array:
+        return np.zeros((2, len(self.is_off)), np.float32)
+
     def find_curves(self) -> BoolArray:
         """Mark the homes whose curves are not reported as disabled."""
         return np.asarray(self._telemetry.capabilities & VOLT_VAR_DISABLED == 0)
@@ -192,7 +196,11 @@ class CurveTracker:
         was_off, may_return = self.is_off, self.is_off & can_switch
         may_return[list(self._was_unsafe_s)] = False
         if may_return.any():
-            screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU)
+            no_power_va, fractions = (
+                np.zeros(len(rating_va), np.complex64),
+                self._screened_fractions,
+            )
+            screen = Screen(solver, no_power_va, METER_ERROR_PU, fractions[1].copy())
             may_return = yield from screen.find_returning(rating_va, was_off, may_return)
         safe_since_s = self._safe_since_s = {
             home: self._safe_since_s.get(home, now_s)
@@ -205,7 +213,7 @@ class CurveTracker:
             was_off[returning] = False
         masks = can_switch, was_off, self._is_default_off
         self.is_off, is_uncontrolled = yield from select_lease_inverters(
-            solver, unread_w, rating_va, masks
+            solver, unread_w, rating_va, masks, self._screened_fractions
         )
         self._was_unsafe_s |= dict.fromkeys(np.flatnonzero(self.is_off & ~was_off).tolist(), now_s)
         return is_uncontrolled
