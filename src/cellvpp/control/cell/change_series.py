@@ -24,7 +24,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import DOWN, UP, sum_rows
 from cellvpp.market.shortfall import combine_spans_w
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import BoolArray, Float64Array
+from cellvpp.numerics.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import (
     CHANGE_SERIES_S,
@@ -70,6 +70,9 @@ class _Unmetered(NamedTuple):
     change_w: float
     low_w: float
     high_w: float
+    # The range of the setpoints that the offline homes were sent before their detection.
+    sent_low_w: float
+    sent_high_w: float
 
 
 class _Resource(NamedTuple):
@@ -92,6 +95,8 @@ class ChangeReporter:
         self._undated_ids: set[int] = set()  # of the gateways whose series does not count yet
         self._resources: dict[ResourceScope, _Resource] = {}
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
+        # Each recent round's time, and the lowest and highest setpoints of the online homes.
+        self._sent_ranges: deque[tuple[float, Int32Array]] = deque()
 
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         (boot_id, token_s), previous = frame.token, self._series.pop(gateway.id, None)
@@ -119,9 +124,13 @@ class ChangeReporter:
         known = self._resources
         self._resources = {each: known.get(each) or self._create_resource(each) for each in scopes}
         estimate, is_unmetered = self._estimate_unmetered(now_s)
+        offline_homes = np.flatnonzero(self._telemetry.status == OFFLINE)
+        sent_w = self._record_sent_ranges(offline_homes, now_s)
         for scope, resource in self._resources.items():
             home_count = int(np.count_nonzero(scope.mask_homes(is_unmetered)))
-            resource.estimates.append(_sum_estimate(scope.mask_record(estimate), home_count, now_s))
+            powers_w = _sum_estimate(scope.mask_record(estimate))
+            sums_w = sent_w.sum(axis=1, where=scope.homes[offline_homes]).tolist()
+            resource.estimates.append(_Unmetered(now_s, home_count, *powers_w, *sums_w))
             is_awaited = now_s < resource.series_due_s and any(
                 each.gateway_id in self._series and not self._get_series(each)
                 for each in resource.sources
@@ -205,6 +214,20 @@ class ChangeReporter:
             self._offering.polled.add_estimate(estimate, now_s)
         return estimate, is_offline | is_polled
 
+    def _record_sent_ranges(self, offline_homes: Int64Array, now_s: float) -> Int32Array:
+        """Return the lowest and highest recent setpoints of `offline_homes`, in shape (2, homes).
+
+        A home may have gone offline with any of those. The evidence has only what it may hold now.
+        """
+        ranges, commands = self._sent_ranges, self._offering.record.evidence.commands
+        present_w = np.stack([commands.low_w, commands.high_w])
+        present_w[:, offline_homes] = 0
+        ranges.append((now_s, present_w))
+        while ranges[0][0] < now_s - _DETECTION_S - self._context.timing.renewal_s:
+            ranges.popleft()
+        sent_w = np.array([range_w[:, offline_homes] for _, range_w in ranges])
+        return np.stack([sent_w[:, 0].min(axis=0), sent_w[:, 1].max(axis=0)])
+
     def _interpolate_estimates(
         self, history: deque[_Unmetered], times_s: Float64Array, home_count: Float64Array
     ) -> tuple[Float64Array, Float64Array, Float64Array]:
@@ -233,10 +256,12 @@ class ChangeReporter:
         age_s = abs(middle_s[:, None] - estimates[0]).min(axis=1)
         stale_count = estimated_count * (age_s > self._context.timing.offer_validity_s)
         doubt_w = HOME_BOUND_W * stale_count
+        # Homes that only `later` has detected may still follow setpoints that it counts as ended.
+        is_undetected = estimated_count > earlier.home_count + 0.5
         power_w = [
             earlier.change_w + weight * (later.change_w - earlier.change_w),
-            np.minimum(earlier.low_w, later.low_w) - doubt_w,
-            np.maximum(earlier.high_w, later.high_w) + doubt_w,
+            np.minimum(earlier.low_w + is_undetected * later.sent_low_w, later.low_w) - doubt_w,
+            np.maximum(earlier.high_w + is_undetected * later.sent_high_w, later.high_w) + doubt_w,
         ]
         return np.array(power_w), home_count - estimated_count, stale_count
 
@@ -247,10 +272,11 @@ def _integrate_points(points: list[ChangePoint], offset_s: float) -> _Series:
     return _Series(times_s + offset_s, np.cumulative_sum(steps, axis=1, include_initial=True))
 
 
-def _sum_estimate(estimate: Estimate, home_count: int, now_s: float) -> _Unmetered:
+def _sum_estimate(estimate: Estimate) -> tuple[float, float, float]:
+    """Return the expected, the lowest and the highest change of all rows."""
     estimate = sum_rows(estimate)
     doubt_w = combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
     doubt_w += combine_spans_w(estimate.saturation_w2)
     doubt_w += estimate.common_w + estimate.bias_w + estimate.hidden_w
     change_w = float(estimate.expected_w)
-    return _Unmetered(now_s, home_count, change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP])
+    return change_w, change_w - doubt_w[DOWN], change_w + doubt_w[UP]
