@@ -1,7 +1,6 @@
 """Seeds with a block whose reports were once false."""
 
 from cellvpp.simulator.virtual.seeds.runner import run_seed
-from tests.known_issues import mark_known_issue
 
 
 def list_false_reports(seed):
@@ -12,10 +11,9 @@ def test_cancellation_ends_a_block_that_started_during_faults():
     assert list_false_reports(50005040) == []
 
 
-def test_ranges_and_shortfalls_hold_with_a_block_of_polled_batteries_under_faults():
-    assert all("understated the overshoot" in each for each in list_false_reports(50005023))
-
-
-@mark_known_issue("an overshoot of 3 kW stays out of five reports")
 def test_reports_are_accurate_with_a_block_of_polled_batteries_under_faults():
     assert list_false_reports(50005023) == []
+
+
+def test_final_range_has_the_setpoints_of_homes_that_go_offline_on_slow_links():
+    assert run_seed(65000184, has_blocks=True, has_resources=True).failures == []

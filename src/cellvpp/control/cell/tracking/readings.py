@@ -40,10 +40,11 @@ class CellTotals(NamedTuple):
     """What telemetry said of each cell when the newest offers were computed."""
 
     offering_count: Int64Array
-    lapsed_count: Int64Array
+    lapsed_count: Int64Array  # of the direct homes
     offline_count: Int64Array
-    load_w: Int64Array  # of the offering homes
-    baseline_w: Int64Array  # of the direct ones among them
+    load_w: Int64Array  # of the homes in `metered_count`
+    baseline_w: Int64Array  # of the offering direct homes
+    metered_count: Int64Array  # the offering homes, and the other polled homes that are online
 
 
 def merge_readings(
@@ -87,10 +88,11 @@ def find_usable_cells(
     """Mark the cells whose reading covers the offering homes, and is neither frozen nor scaled.
 
     The load that a reading implies is compared with telemetry, because no dispatch changes it.
-    Lapses are left to the plan, which would otherwise offset them twice.
+    Lapses of direct homes are left to the plan, which would otherwise offset them twice. Those of
+    polled homes are not in `direct_change_w`.
     """
-    offering_counts, lapsed_counts, _, load_w, _ = totals
-    count_error = np.maximum(np.abs(reading.home_count - offering_counts), lapsed_counts)
+    offering_counts, lapsed_counts, _, load_w, _, metered_counts = totals
+    count_error = np.maximum(np.abs(reading.home_count - metered_counts), lapsed_counts)
     is_usable: BoolArray = count_error < _HOME_COUNT_TOLERANCE * offering_counts
     load_error_w = np.abs(reading.kind_power_w.sum(axis=1) - reading.net_export_w - load_w)
     is_usable &= ~(load_error_w > _LOAD_TOLERANCE * load_w + _LOAD_TOLERANCE_W)

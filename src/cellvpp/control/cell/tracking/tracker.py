@@ -119,7 +119,7 @@ class Tracker:
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
         self._reading: ShardReading | None = None
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
-        self._totals = CellTotals(*np.zeros((5, len(home_counts)), np.int64))
+        self._totals = CellTotals(*np.zeros((6, len(home_counts)), np.int64))
         self._totals_s = self._planned_s = self._metered_s = -np.inf
         self.has_prompt_answers = bool(
             log.shares and log.shares.has_prompt_answers and not log.tracking
@@ -527,18 +527,18 @@ class Tracker:
         self._totals_s, is_direct = self._context.now_s, offering.is_offering & self._is_direct
         if polled := offering.polled:
             self._trend.record_polled_homes(polled.sun_gains, polled.sun_read_s)
+        is_metered = offering.is_offering | ((telemetry.status != OFFLINE) > self._is_direct)
         totals = CellTotals(
             self._offers.leased_home_count,
-            telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
+            telemetry.count_homes((telemetry.status == LAPSED) & self._is_direct).astype(np.int64),
             telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
-            sum_marked(telemetry.compute_expected_load_w(), offering.is_offering, home_start),
+            sum_marked(telemetry.compute_expected_load_w(), is_metered, home_start),
             sum_marked(offering.flexibility.baseline_w, is_direct, home_start),
+            telemetry.count_homes(is_metered).astype(np.int64),
         )
         self._totals = self._scope.mask_record(totals)
         powers_w = offering.flexibility.device_baseline_w, telemetry.measured_w
-        band_w = sum_metered_baselines_w(
-            telemetry.table, *powers_w, offering.is_offering, self._is_direct
-        )
+        band_w = sum_metered_baselines_w(telemetry.table, *powers_w, is_metered, self._is_direct)
         # A voltage may reduce the offers, but not what the devices can do.
         fractions = offering.offer_fractions[:, DOWN, None].clip(1e-3)
         self._floors.record_offers(self._offers.available_w[:, DOWN] / fractions, band_w)
