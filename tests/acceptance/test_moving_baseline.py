@@ -16,7 +16,6 @@ from tests.acceptance.comparison import (
     compute_distance_mw,
     play_history,
 )
-from tests.known_issues import mark_known_issue
 
 GRID = {"homes": 1200, "cells": 6, "feeders": 2}
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
@@ -82,7 +81,6 @@ def test_range_allows_for_a_visible_cloud_to_reach_the_largest_cell():
     assert series["baseline_covered"][9:].all()
 
 
-@mark_known_issue("returning homes get new limits, which step their baseline")
 def test_range_allows_for_the_baseline_of_homes_that_return():
     scenario = msgspec.convert(draw_scenario("cuts", 3001, 6000), Scenario)
     cluster = VirtualCluster(replace(scenario, duration_s=112))  # the cut ends at 102 s

@@ -31,7 +31,7 @@ class Offers(NamedTuple):
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
     sun_range_w: Int64Array  # (rows, 2) the most that the sun can move their export on defaults
     unobserved_range_w: Int64Array  # (rows, 2) the part of that in cells without an online home
-    unobserved_baseline_w: Int64Array  # (rows, 2) the most that weather moves those cells' baseline
+    unobserved_baseline_w: Int64Array  # (rows, 2) from weather there, or returning homes
     unread_range_w: Int64Array  # (rows, 2) the error of `baseline_w` from missing or old readings
     withheld_w: Int64Array  # (rows, 2) what the offering devices would add without limits
     overload_w: Int64Array  # (rows, 2) the part of that in a head that sheds replanning

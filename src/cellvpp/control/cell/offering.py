@@ -116,6 +116,12 @@ class CellOffering:
             self.polled.update_offers(limits, flexibility, self.compliance.counts.sum(), offers)
             self.blocks.update_offers(leases.limits_w, limits.is_offering, is_reduced, offers)
         self.forecast = self.estimator.complete_offers(offers, now_s)
+        record = self.record
+        record.returns.record_round()
+        steps_w = record.returns.bound_baseline_steps_w(
+            record.weather, record.is_offering, flexibility.baseline_w
+        )
+        np.maximum(offers.unobserved_baseline_w, steps_w, out=offers.unobserved_baseline_w)
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)
         if self._context.is_shed(Priority.REPLANNING):
