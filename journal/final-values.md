@@ -60,5 +60,6 @@ ranges missed in 198 seeds.
 | After homes left a shard, its gateway's older counts were refused as impossible | A count has no upper limit. A false one widens the range |
 | On a few dozen homes, one offline or polled home made a step that its estimate's span lacked | With any such home, the range is at least 7.4 kW each way, which is one charger. With 5 kW, a seed still missed by 0.6 kW. Adding 5 kW in each shard took the median width of 600 homes to 93 kW, and a minimum in each to 85, against a limit of 80 |
 | A model change moved a gateway's homes out of a resource or into it, and the open intervals were measured with the new members | A plan logs its resource's home count, and a new head counts the difference as unknown before its start |
+| That difference is 0 after a swap of equal numbers, and for the head after the next | The activation logs how many homes each resource exchanges. They count until the earlier reports are final. Found by reading; no miss was seen |
 
 Not built: a null value where nothing was measured. Clients wait for a final value, and a wide range says the same.

@@ -318,7 +318,8 @@ class ActivateModel(Entry, frozen=True, tag=22):
     grant_ledger: bytes  # for a feeder group: its whole new image
     grant_row_count: int = GRANT_ROW_COUNT
     assumed_charges: AssumedCharges | None = None  # for a cell group that has not prepared
-    feeder_moves: tuple[tuple[int, int], ...] = ()  # see `list_feeder_moves`
+    feeder_moves: tuple[tuple[int, int], ...] = ()  # see `count_feeder_moves`
+    moved_home_counts: tuple[int, ...] = ()  # of each of `feeder_moves`
 
 
 class RenumberModel(Entry, frozen=True, tag=25):
@@ -533,6 +534,7 @@ class ResourceSnapshot(msgspec.Struct, frozen=True):
     first_sequence: int = 0  # earlier dispatches had other feeders
     settled: Settled | None = None  # its recent samples. With them, the last part has its rows
     min_resend_sequence: int = 0
+    moved_homes: tuple[int, int] = (0, 0)  # as in `ResourceState`
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

@@ -28,7 +28,7 @@ from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.limits.identity import describe_lost_derate, list_replaced_feeders
 from cellvpp.control.model_change.assumed_arrivals import assume_arrivals
-from cellvpp.control.model_change.feeder_moves import list_feeder_moves
+from cellvpp.control.model_change.feeder_moves import count_feeder_moves
 from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import GridIds
@@ -317,6 +317,7 @@ class ModelActivator:
             grant_ledger = encode_image(image)
         old_lease_s = 0.0 if old.timing == new.timing else old.timing.lease_expiry_s
         ids = _get_ids(old, group), _get_ids(new, group)
+        moves = {} if get_role(group) == "feeder" else count_feeder_moves(old, new)
         return ActivateModel(
             self.newest,
             *ids,
@@ -325,7 +326,8 @@ class ModelActivator:
             grant_ledger,
             LEASED_ROW_COUNT,
             assumed_charges,
-            () if get_role(group) == "feeder" else list_feeder_moves(old, new),
+            tuple(moves),
+            tuple(moves.values()),
         )
 
     def _send_inherited_grants(self, group: int) -> None:

@@ -55,8 +55,11 @@ class FinalValues:
         self._open: deque[_Interval] = deque()
         self._newest: Report | None = None
         self._inherit_reports()
-        if self._open and state.reported_plan and state.reported_plan.home_count:
-            self.change.record_moves(state.reported_plan.home_count)
+        if self._open and (plan := state.reported_plan):
+            sequence, moved_count = state.moved_homes
+            moved_count *= self._open[0].report.sequence <= sequence
+            added_count = self.change.home_count - (plan.home_count or self.change.home_count)
+            self.change.record_moves(max(moved_count, abs(added_count)))
 
     def handle_report(self, sequence: int) -> None:
         """Open the interval of a report that has just been committed."""

@@ -52,12 +52,12 @@ class MeasuredChange:
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
 
-    def record_moves(self, earlier_home_count: int) -> None:
+    def record_moves(self, moved_count: int) -> None:
         """Count the homes that the resource has just lost or gained as unknown in earlier time.
 
         Series cover the past of its present gateways, whichever resource their homes had then.
         """
-        self._moved_count = abs(earlier_home_count - self.home_count)
+        self._moved_count = moved_count
 
     def store_series(self, message: ChangeSeries) -> None:
         """Keep what an earlier message has said, because its estimates were newer at the time."""

@@ -21,6 +21,8 @@ class ResourceState:
         self.first_sequence = 0  # earlier dispatches had other feeders
         # Homes that came from another resource may have applied it, so no lower one is sent again.
         self.min_resend_sequence = 0
+        # The newest sequence before homes last moved to or from another resource, and their number.
+        self.moved_homes = (0, 0)
         self._last_post = ("", 0)  # the client and the sequence of the newest reported post
         self._previous_client_sequence = 0  # the newest post of another client
         self.client_sequences = ClientSequences({}, [])
@@ -59,6 +61,14 @@ class ResourceState:
         last_client_id, sequence = self._last_post
         return self._previous_client_sequence if last_client_id == client_id else sequence
 
+    def record_moved_homes(self, home_count: int) -> None:
+        """Earlier moves still count while the report before them lacks its final value."""
+        sequence, earlier_count = self.moved_homes
+        if (report := self.archive.get(sequence)) and report.final_mw is not None:
+            earlier_count = 0
+        if plan := self.open_plan or self.reported_plan:
+            self.moved_homes = plan.sequence, earlier_count + home_count
+
     def remap_plans(self, old_feeders: Int32Array) -> None:
         self.open_plan, self.reported_plan = (
             plan and remap_fields(plan, old_feeders, "share_w")
@@ -81,6 +91,7 @@ class ResourceState:
             first_sequence=self.first_sequence,
             settled=self.settlement.recent,
             min_resend_sequence=self.min_resend_sequence,
+            moved_homes=self.moved_homes,
         )
         return header, parts
 
@@ -88,7 +99,7 @@ class ResourceState:
         self.open_plan, self.reported_plan = header.open_plan, header.reported_plan
         self.first_sequence, self._last_post = header.first_sequence, header.last_post or ("", 0)
         self._previous_client_sequence = header.previous_client_sequence
-        self.min_resend_sequence = header.min_resend_sequence
+        self.min_resend_sequence, self.moved_homes = header.min_resend_sequence, header.moved_homes
         if header.last_post is None and (plan := header.reported_plan):
             self._last_post = plan.request.client_id, plan.sequence
         if header.settled:

@@ -1,5 +1,7 @@
 """The replicated state of the dispatcher: its resources, commands and model."""
 
+from collections import Counter
+from itertools import zip_longest
 from typing import Final
 
 from msgspec.structs import replace
@@ -106,7 +108,7 @@ class DispatcherState:
                 self.model = apply_model_entry(self.model, entry)
                 if isinstance(entry, ActivateModel):
                     self._remap_arrays(entry)
-                    self._raise_resend_sequences(entry)
+                    self._record_moved_homes(entry)
 
     def find_resource(self, sequence: int) -> ResourceState | None:
         """Return the resource that has the report `sequence`."""
@@ -211,14 +213,18 @@ class DispatcherState:
             else:
                 resource.add_metered(entry)
 
-    def _raise_resend_sequences(self, entry: ActivateModel) -> None:
-        """Set `min_resend_sequence` of each resource that gains homes from another one."""
+    def _record_moved_homes(self, entry: ActivateModel) -> None:
+        """Update the resources between which `entry` moves homes."""
         changes = self.resource_changes.values()
         names = {feeder_id: each.name for each in changes for feeder_id in each.feeder_ids or ()}
-        for feeder_ids in entry.feeder_moves:
+        counts = Counter[str]()
+        for feeder_ids, count in zip_longest(entry.feeder_moves, entry.moved_home_counts):
             old_name, new_name = (names.get(each, DEFAULT_RESOURCE) for each in feeder_ids)
             if old_name != new_name:
                 self.resources[new_name].min_resend_sequence = self.last_sequence
+                counts.update(dict.fromkeys((old_name, new_name), count or 0))
+        for name, count in counts.items():
+            self.resources[name].record_moved_homes(count)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids.feeders, entry.ids.feeders

@@ -1,5 +1,7 @@
 """Homes apply dispatches in order when a model change gives their cell another resource."""
 
+from collections import Counter
+
 import numpy as np
 import polars as pl
 import pytest
@@ -9,7 +11,8 @@ from msgspec.structs import replace
 from cellvpp.audit.records import Violation
 from cellvpp.control.cell.resource_loops import ResourceLoops
 from cellvpp.control.dispatcher.state import DispatcherState
-from cellvpp.control.model_change.feeder_moves import list_feeder_moves
+from cellvpp.control.estimation.meters import HOME_BOUND_W
+from cellvpp.control.model_change.feeder_moves import count_feeder_moves
 from cellvpp.model.compiler import load_whole_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -17,6 +20,7 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity, Report
 from tests.control.dispatcher.resources.support import (
     hold_targets,
+    list_reports,
     measure_change_mw,
     post_targets,
     start_cluster,
@@ -109,11 +113,11 @@ def test_feeder_moves_equal_a_comparison_of_every_home():
     old = cluster.topology.index
     new = compile_change(cluster, moved_cells=3, added_feeders=1, added_homes=9, removed_homes=9)
     old_ids, new_ids = map_homes_to_feeders(old), map_homes_to_feeders(new)
-    pairs = {(old_ids[home], new_ids[home]) for home in old_ids.keys() & new_ids.keys()}
-    expected = tuple(sorted(pair for pair in pairs if pair[0] != pair[1]))
+    pairs = [(old_ids[home], new_ids[home]) for home in old_ids.keys() & new_ids.keys()]
+    expected = Counter(pair for pair in pairs if pair[0] != pair[1])
     assert len(expected) > 1
-    assert list_feeder_moves(old, new) == expected
-    assert list_feeder_moves(old, old) == ()
+    assert count_feeder_moves(old, new) == expected
+    assert count_feeder_moves(old, old) == {}
 
 
 def prepare_home_move(cluster, old_cell):
@@ -159,3 +163,31 @@ def test_moved_home_does_not_get_the_older_dispatch_of_a_shard_that_missed_one(m
     wait_for_stage(cluster, "active")
     cluster.run_for(8)
     assert list_faults(cluster, Violation) == []
+
+
+def test_final_range_covers_homes_that_two_resources_swap():
+    cluster = start_cluster(resources={"north": [0, 1]})
+    homes = tabulate_grid(load_whole_grid(cluster.topology.index, cluster.settings.store)).homes
+    first, second = (homes.filter(cell=cell).row(-1, named=True) for cell in ("cell-0", "cell-7"))
+    columns = [
+        pl.when(pl.col("name") == first["name"])
+        .then(pl.lit(second[name]))
+        .when(pl.col("name") == second["name"])
+        .then(pl.lit(first[name]))
+        .otherwise(name)
+        .alias(name)
+        for name in ("cell", "bus")
+    ]
+    index = compile_tables(cluster, homes=columns)
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    sequence = hold_targets(cluster, 4, north=0)["north"].sequence
+    start_change(cluster, index, activation="at_once")
+    wait_for_stage(cluster, "active")
+    hold_targets(cluster, 6, north=0)
+    widths_w = {
+        each.sequence: 1e6 * np.ptp(each.final_range_mw)
+        for each in list_reports(cluster, "north")
+        if each.final_range_mw
+    }
+    assert widths_w[sequence] - widths_w[max(widths_w)] == pytest.approx(4 * HOME_BOUND_W, rel=0.05)
