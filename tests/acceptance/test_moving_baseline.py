@@ -1,7 +1,10 @@
 """Ranges hold while limits and weather move the baseline and the offers."""
 
+from datetime import timedelta
+
 import msgspec
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from cellvpp.simulator.field_events import CloudEdge
@@ -16,6 +19,7 @@ from tests.acceptance.comparison import (
     compute_distance_mw,
     play_history,
 )
+from tests.control.limits.test_enforcement import set_limit
 
 GRID = {"homes": 1200, "cells": 6, "feeders": 2}
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
@@ -85,3 +89,16 @@ def test_range_allows_for_the_baseline_of_homes_that_return():
     scenario = msgspec.convert(draw_scenario("cuts", 3001, 6000), Scenario)
     cluster = VirtualCluster(replace(scenario, duration_s=112))  # the cut ends at 102 s
     assert compute_series(VirtualRun(cluster).play_to_end())["baseline_covered"].all()
+
+
+@pytest.mark.parametrize("target", [{"export_change_mw": -0.2}, {"net_export_mw": 0.1}])
+def test_ranges_allow_for_the_expiry_of_an_operator_limit(target):
+    table = {"duration_s": 48, "grid": GRID, "field": FIELD}
+    table["desk"] = {"targets": [{"at_s": 0} | target]}
+    run = VirtualRun(cluster := VirtualCluster(msgspec.convert(table, Scenario), physics_step_s=1))
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=37)
+    set_limit(cluster, feeders=(0, 1), export_limit_mw=0.6, expires_at=expires_at)
+    series = compute_series(run.play_to_end(), from_s=24)
+    assert np.diff(series["true_baseline_mw"]).max() > 1
+    for name in ("covered", "baseline_covered", "net_export_covered"):
+        assert series[name].all(), name

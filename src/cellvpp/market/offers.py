@@ -35,6 +35,7 @@ class Offers(NamedTuple):
     unread_range_w: Int64Array  # (rows, 2) the error of `baseline_w` from missing or old readings
     withheld_w: Int64Array  # (rows, 2) what the offering devices would add without limits
     overload_w: Int64Array  # (rows, 2) the part of that in a head that sheds replanning
+    expiring_w: Int64Array  # (rows, 2) by which expiring operator limits may move `baseline_w`
     baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
     fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed
     lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
@@ -56,7 +57,7 @@ def create_offers(row_count: int) -> Offers:
         (2, len(HORIZONS_S)),
         (2, 2),
         (EXPIRY_BIN_COUNT,),
-        *[(2,)] * 9,
+        *[(2,)] * 10,
     ]
     shapes += [()] * (len(Offers._fields) - len(shapes))
     return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellvpp.control.cell.baseline_steps import BaselineSteps
 from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
 from cellvpp.control.cell.evidence.estimator import HomeEstimator
 from cellvpp.control.cell.evidence.memory import EvidenceMemory
@@ -52,6 +53,7 @@ class CellOffering:
         self.record = EvidenceRecord(context, model, telemetry)
         self.memory = EvidenceMemory(context, state, model, self.record)
         self.estimator = HomeEstimator(self.record, telemetry, register.is_polled, context.timing)
+        self._baseline_steps = BaselineSteps(context, state, model.shard, telemetry, self.record)
         self.polled: PolledEstimator | None = None
         self.blocks: BlockIssuer | None = None
         if (terms := context.timing.polled) and register.is_polled.any():
@@ -116,12 +118,7 @@ class CellOffering:
             self.polled.update_offers(limits, flexibility, self.compliance.counts.sum(), offers)
             self.blocks.update_offers(leases.limits_w, limits.is_offering, is_reduced, offers)
         self.forecast = self.estimator.complete_offers(offers, now_s)
-        record = self.record
-        record.returns.record_round()
-        steps_w = record.returns.bound_baseline_steps_w(
-            record.weather, record.is_offering, flexibility.baseline_w
-        )
-        np.maximum(offers.unobserved_baseline_w, steps_w, out=offers.unobserved_baseline_w)
+        self._baseline_steps.add_bounds(offers, flexibility.baseline_w)
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)
         if self._context.is_shed(Priority.REPLANNING):

@@ -85,7 +85,8 @@ def compute_doubts(
     direct_w = estimate.error_w + clipping_w
 
     # A head that sheds replanning releases what its limits withhold at its next plan.
-    released_w, weather_w = totals.overload_w[::-1], compute_baseline_range_w(offers)
+    released_w = totals.overload_w[::-1] + totals.expiring_w
+    weather_w = compute_baseline_range_w(offers)
     movement_w = _estimate_movement_w(market, estimate, trend, prediction.end_s) + released_w
     sun_w = np.minimum(trend.swings_w[SUN], weather_w.sum(axis=0))
     onset_w = np.hypot(sun_w, _HOME_NOISE_W * market.home_count**0.5)
@@ -104,7 +105,7 @@ def compute_doubts(
     unobserved_w += split_by_side(totals.unreachable_lapse_change_w)[0] * unobserved_w.any()
     faults_w = np.maximum(faults_w, unobserved_w)
     uncorrected_w = _estimate_uncorrected_w(totals, prediction, drift_w)
-    net_export_w = np.maximum(_estimate_lag_w(movement_w, trend), uncorrected_w)
+    net_export_w = np.maximum(_estimate_lag_w(movement_w, trend, totals), uncorrected_w)
     net_export_w = np.hypot(response_w, net_export_w) + faults_w
     # What has not started is no reason for a shortfall, so it stays within the precision.
     net_export_w = np.maximum(net_export_w, onset_w.clip(max=HOME_PRECISION_W * market.home_count))
@@ -161,9 +162,9 @@ def _estimate_movement_w(
     return np.asarray(np.hypot(course_w, trend.swings_w[BASELINE]))
 
 
-def _estimate_lag_w(movement_w: Float64Array, trend: _Trend) -> Float64Array:
+def _estimate_lag_w(movement_w: Float64Array, trend: _Trend, totals: Offers) -> Float64Array:
     """A swing that the sun does not explain is of limits, and too fast for slow devices."""
-    limits_w = max(trend.swings_w[BASELINE] - trend.swings_w[SUN], 0)
+    limits_w = max(trend.swings_w[BASELINE] - trend.swings_w[SUN], 0) + totals.expiring_w
     limits_w *= 1 - trend.unmetered_fraction
     return np.asarray(np.hypot(_UNCORRECTED_FRACTION * movement_w, limits_w))
 

@@ -89,10 +89,10 @@ def sum_metered_baselines_w(
     table: DeviceTable,
     baseline_w: Int32Array,
     measured_w: Int32Array,
-    is_offering: BoolArray,
+    is_metered: BoolArray,
     is_direct: BoolArray,
 ) -> Int64Array:
-    """Sum the offering homes' devices by band. Meters take a polled one's power as its baseline."""
+    """Sum the metered homes' devices by band. Meters take a polled one's power as its baseline."""
     band_w = np.empty((len(table.home_start) - 1, KIND_COUNT), np.int64)
     for band in range(len(table.band_start) - 1):
         total_w = 0
@@ -103,6 +103,6 @@ def sum_metered_baselines_w(
                 measured_w[device],
             )
             power_w = direct_w if is_direct[home] else polled_w
-            total_w += power_w * (is_offering[home] & (power_w != UNKNOWN))
+            total_w += power_w * (is_metered[home] & (power_w != UNKNOWN))
         band_w[band // KIND_COUNT, band % KIND_COUNT] = total_w
     return band_w
