@@ -1,5 +1,7 @@
 """Seeds with a block whose reports were once false."""
 
+import pytest
+
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 
 
@@ -15,5 +17,6 @@ def test_reports_are_accurate_with_a_block_of_polled_batteries_under_faults():
     assert list_false_reports(50005023) == []
 
 
-def test_final_range_has_the_setpoints_of_homes_that_go_offline_on_slow_links():
-    assert run_seed(65000184, has_blocks=True, has_resources=True).failures == []
+@pytest.mark.parametrize("seed", [65000184, 65000142], ids=["slow links", "restart in a failover"])
+def test_final_range_holds_for_homes_that_leave_undetected(seed):
+    assert run_seed(seed, has_blocks=True, has_resources=True).failures == []

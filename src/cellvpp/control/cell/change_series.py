@@ -119,7 +119,10 @@ class ChangeReporter:
         """Call this after each round, with the resources that the shard has."""
         now_s = self._context.now_s
         is_starting = now_s < self._first_polls_due_s
-        if is_starting and len(self._telemetry.list_requests()) < len(self._telemetry.gateways):
+        # Telemetry that has arrived since the round is not in the evidence yet.
+        round_s, requests = self._offering.record.round_s, self._telemetry.list_requests()
+        answer_count = sum(request.received_s <= round_s for _, request in requests)
+        if is_starting and answer_count < len(self._telemetry.gateways):
             return
         known = self._resources
         self._resources = {each: known.get(each) or self._create_resource(each) for each in scopes}

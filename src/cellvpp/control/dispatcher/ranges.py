@@ -165,7 +165,7 @@ def _estimate_movement_w(
 def _estimate_lag_w(movement_w: Float64Array, trend: _Trend, totals: Offers) -> Float64Array:
     """A swing that the sun does not explain is of limits, and too fast for slow devices."""
     limits_w = max(trend.swings_w[BASELINE] - trend.swings_w[SUN], 0) + totals.expiring_w
-    limits_w *= 1 - trend.unmetered_fraction
+    limits_w = limits_w * (1 - trend.unmetered_fraction)
     return np.asarray(np.hypot(_UNCORRECTED_FRACTION * movement_w, limits_w))
 
 

@@ -44,6 +44,8 @@ class RestartEvents:
         # Its time, the fraction of the power that left, and the direct homes that have returned.
         self._event_s, self._fractions, self._return_counts, self._restart_counts = self.columns
         self._event_s[:] = -np.inf
+        # The direct homes that are logged as leased, while their gateway has yet to answer.
+        self._is_awaited = np.zeros_like(is_polled)
 
     def compute_restart_probabilities(self) -> tuple[float, float]:
         """Return the expected and the highest probability that a home in the event has restarted.
@@ -63,7 +65,8 @@ class RestartEvents:
         is_compared, is_lapsed = has_reading.copy(), status == LAPSED
         for gateway, _ in telemetry.list_requests():  # the others have yet to answer a new head
             is_compared[gateway.homes] = True
-        was_leased = self._is_direct & is_compared & (previous == LEASED)
+        was_leased = (self._is_direct & (previous == LEASED)) | self._is_awaited
+        self._is_awaited, was_leased = was_leased > is_compared, was_leased & is_compared
         has_left = was_leased & (is_lapsed | ((status == OFFLINE) & evidence.is_common))
         if has_left.any():
             weights = np.maximum(np.add(*evidence.leases.lapse_range_w), 1)

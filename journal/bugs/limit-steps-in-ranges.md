@@ -1,0 +1,15 @@
+# Ranges omitted steps of the baseline that the head was about to cause
+
+A range's movement comes from steps that a head has seen. Two steps of limits are known beforehand. Each was measured alone.
+
+| symptom | trace | fix | gain |
+| --- | --- | --- | --- |
+| `baseline_range_mw` ended at 12.21 MW for a true 12.61, in seed 3001 of the acceptance family `cuts` | The first leases of 966 returning homes were at their defaults, which took 1.1 MW from the offers' baseline. The round 1.3 s later returned it | For three rounds after homes report a lapse together, the baseline's range has all that their limits withhold. Before their first lease it also has the fall to their defaults | The range holds: 10.75 to 13.38 MW. Two reports later it is 0.04 MW wider than before |
+| It ended at 12.62 for a true 12.73, in seed 901 | Returned homes' limits grew over three rounds, while their cells' meters were unusable | the same | It ends at 13.08 |
+| All three ranges of an absolute target missed as an operator limit ended, by a step of 2.1 MW on 1,200 homes | The limit's expiry was in the table, but no range used it | Offers carry what limits withhold from the homes of a limit that expires within 8 s. It counts as movement, and in full for the net export of slow devices | All three hold. With half of it for the net export, that range still missed |
+
+**Cost.** Up to two earlier reports of an absolute target overstate their shortfall before an expiry. The first fix changes no shortfall.
+
+**Not foreseeable.** An operator's command that sets or lifts a limit follows the report of its interval. In four runs with both commands, no other report missed.
+
+**Tests.** `tests/acceptance/test_moving_baseline.py`.
