@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.protocol.limits import LimitList, LimitView, OperatorLimit
+from cellvpp.protocol.requests import ListLimits, SetLimit
 from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -19,7 +21,6 @@ from tests.acceptance.comparison import (
     compute_distance_mw,
     play_history,
 )
-from tests.control.limits.test_enforcement import set_limit
 
 GRID = {"homes": 1200, "cells": 6, "feeders": 2}
 FIELD = {"model": "realistic", "battery_state_of_charge": 0.6}
@@ -97,7 +98,9 @@ def test_ranges_allow_for_the_expiry_of_an_operator_limit(target):
     table["desk"] = {"targets": [{"at_s": 0} | target]}
     run = VirtualRun(cluster := VirtualCluster(msgspec.convert(table, Scenario), physics_step_s=1))
     expires_at = cluster.read_wall_clock() + timedelta(seconds=37)
-    set_limit(cluster, feeders=(0, 1), export_limit_mw=0.6, expires_at=expires_at)
+    limit = OperatorLimit(name="works", feeders=(0, 1), export_limit_mw=0.6, expires_at=expires_at)
+    version = cluster.send_request(ListLimits(), LimitList).version
+    cluster.send_request(SetLimit(limit, version), LimitView)
     series = compute_series(run.play_to_end(), from_s=24)
     assert np.diff(series["true_baseline_mw"]).max() > 1
     for name in ("covered", "baseline_covered", "net_export_covered"):
