@@ -10,7 +10,7 @@ from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety import box, sweeps
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.rows import CellRows, Gains
-from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_effects, compute_usage
+from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED
 from cellvpp.numerics.arrays import EXPORT
@@ -117,6 +117,16 @@ def test_copy_of_separate_trees_has_their_usage(phase_count):
     usage = rows.compute_usage(selection.homes.gather(requests.request_w))
     expected = selection.rows.gather(shard.compute_usage(requests.request_w).rows)
     np.testing.assert_array_equal(usage.rows, expected)
+
+
+def compute_effects(trees, power_w):
+    """Return the aligned, the opposed and the flow effects, from a sweep of each direction."""
+    (export_pu, export_w), (import_pu, import_w) = (
+        compute_usage(trees, power_w * mask) for mask in np.eye(2, dtype="f4")[..., None]
+    )
+    is_upper = [True, False]
+    aligned_pu, opposed_pu = np.where(is_upper, [export_pu, import_pu], [import_pu, export_pu])
+    return np.stack([aligned_pu, opposed_pu, export_w + import_w])
 
 
 def compute_tier_effects(cells, power_w):

@@ -15,9 +15,18 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.box import interpolate_limits
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.joint_trees import JointTrees, Selection
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, Reach, compute_usage, minimise_over_rows
-from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.envelopes.safety.rooms import compact_rows, find_loaded_buses, minimise_by_tree
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    Reach,
+    compute_usage,
+    find_trees,
+    minimise_over_rows,
+)
+from cellvpp.envelopes.safety.tiers import Tiers, sum_ports
+from cellvpp.envelopes.safety.trees import Trees
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
 
 # Of its rating, what a study may add to a branch that the assumed load may overload.
 _LEAST_LOADING_ROOM: Final = 3e-4
@@ -35,13 +44,25 @@ class ImportCeilings:
             tiers.cells.trees, tiers.feeders.trees, tiers.port_nodes, tiers.ratio
         )
         self._reach, self._gains = reach, gains
-        self._ceiling_pu = np.concatenate(
-            [
-                _compute_cell_room_pu(state.cells, tiers.cell_rating_va, tiers.planning),
-                _compute_feeder_room_pu(tiers, state.feeders),
-            ]
+        bus_count, feeders = len(gains), tiers.feeders.trees
+        self._ceiling_pu = np.full(
+            (bus_count + len(feeders.branches), *gains.shape[1:]), np.inf, np.float32
         )
-        self.has_full_branch = bool(np.isfinite(self._ceiling_pu).any())
+        self.has_full_branch = False
+        buses, rating_va = _find_full_buses(
+            self._trees.cells, state.cells, tiers.cell_rating_va, tiers.planning
+        )
+        if len(buses):
+            full = TierState(*(each[buses] for each in state.cells))
+            self._ceiling_pu[buses] = _compute_cell_room_pu(full, rating_va, tiers.planning)
+            self.has_full_branch = bool(np.isfinite(self._ceiling_pu[buses]).any())
+        if len(
+            _find_full_buses(
+                feeders, state.feeders, tiers.feeder_current_rating_va, tiers.planning
+            )[0]
+        ):
+            self._ceiling_pu[bus_count:] = _compute_feeder_room_pu(tiers, state.feeders)
+            self.has_full_branch |= bool(np.isfinite(self._ceiling_pu[bus_count:]).any())
 
     def select_trees(
         self, trees: JointTrees, reach: Reach, selection: Selection
@@ -65,7 +86,8 @@ class ImportCeilings:
         """Move the import of `limits_w` toward each of `floors_w` in turn, until it fits."""
         for floor_w in floors_w * self.has_full_branch:
             lower_w = np.minimum(floor_w, limits_w)
-            if (shares := self._compute_shares(lower_w, limits_w)).min() >= 1:
+            shares = self._compute_shares(lower_w, limits_w)
+            if shares is None or shares.min() >= 1:
                 break
             limits_w = self._scale_import(lower_w, limits_w, shares)
         return limits_w
@@ -80,39 +102,45 @@ class ImportCeilings:
         if not self.has_full_branch:
             return limits_w
         upper_w = np.maximum(charges_w, limits_w)
-        shares = self._compute_shares(charges_w, upper_w)
+        if (shares := self._compute_shares(charges_w, upper_w)) is None:
+            return limits_w
         upper_w = self._scale_import(charges_w, upper_w, shares)
         np.copyto(upper_w[IMPORT], previous_w[IMPORT], where=shares < 0)
         return np.minimum(limits_w, upper_w)
 
-    def _compute_shares(self, lower_w: Int32Array, upper_w: Int32Array) -> Float32Array:
-        """Return each home's share of its import above `lower_w`, or -1 if `lower_w` exceeds."""
+    def _compute_shares(self, lower_w: Int32Array, upper_w: Int32Array) -> Float32Array | None:
+        """Return each home's share of its import above `lower_w`, or -1 if `lower_w` exceeds.
+
+        The result is None if `upper_w` fits.
+        """
         cells, feeders, port_nodes, _ = self._trees
-        lower_pu, upper_pu = map(self._compute_usage_pu, (lower_w, upper_w))
+        # Only the cells that have a ceiling need a sweep.
+        selected = find_trees(cells, self._ceiling_pu[: len(self._gains)] < np.inf)
+        upper_pu = self._compute_usage_pu(upper_w, selected)
+        if not (is_exceeded := upper_pu > self._ceiling_pu + _TOLERANCE_PU).any():
+            return None
+        lower_pu = self._compute_usage_pu(lower_w, selected)
         free_pu, ratios = self._ceiling_pu - lower_pu, np.ones((2, *lower_pu.shape), np.float32)
         growth_pu = (upper_pu - lower_pu).clip(_TOLERANCE_PU)
-        is_exceeded = upper_pu > self._ceiling_pu + _TOLERANCE_PU
         np.divide(free_pu.clip(0), growth_pu, out=ratios[VOLTAGE], where=is_exceeded)
         ratios[VOLTAGE, free_pu < -_TOLERANCE_PU] = -1
         cell_ratios, feeder_ratios = map(np.copy, np.split(ratios, [len(self._gains)], axis=1))
         roots = cells.bus_start[:-1]
-        terminal_ratios = np.minimum.reduceat(cell_ratios[VOLTAGE], roots)
+        terminal_ratios = minimise_by_tree(cells, cell_ratios[VOLTAGE])
         np.minimum.at(feeder_ratios[VOLTAGE], port_nodes, terminal_ratios)
         port_shares = minimise_over_rows(feeders, feeder_ratios, feeders.list_trees())[IMPORT]
         # All import of a port passes the flow row of its transformer.
         cell_ratios[FLOW, roots, :, IMPORT] = port_shares.reshape(len(roots), -1)
-        return np.asarray(minimise_over_rows(cells, cell_ratios, cells.list_trees())[IMPORT])
+        limited = find_trees(cells, cell_ratios < 1)
+        return np.asarray(minimise_over_rows(cells, cell_ratios, limited)[IMPORT])
 
-    def _compute_usage_pu(self, limits_w: Int32Array) -> Float32Array:
-        (cells, feeders, port_nodes, ratio), power_w = (
-            self._trees,
-            self._reach.compute_power_w(limits_w),
-        )
+    def _compute_usage_pu(self, limits_w: Int32Array, selected: Int32Array) -> Float32Array:
+        """The rows of cells outside `selected` have only what comes through their MV tree."""
+        cells, feeders, port_nodes, ratio = self._trees
+        power_w = self._reach.compute_power_w(limits_w)
         power_w[EXPORT] = 0
-        usage = compute_usage(cells, power_w)
-        port_w = usage[FLOW, cells.bus_start[:-1]].reshape(-1, 2).T.copy()
-        feeder_pu = compute_usage(feeders, port_w)[VOLTAGE]
-        cell_pu = self._gains * usage[VOLTAGE]
+        feeder_pu = compute_usage(feeders, sum_ports(cells, power_w))[VOLTAGE]
+        cell_pu = self._gains * compute_usage(cells, power_w, selected)[VOLTAGE]
         cell_pu += cells.expand_to_buses(feeder_pu[port_nodes] * ratio[:, None, None])
         return np.concatenate([cell_pu, feeder_pu])
 
@@ -122,6 +150,28 @@ class ImportCeilings:
         return interpolate_limits(
             self._reach, lower_w, upper_w, np.stack([np.ones_like(shares), shares])
         )
+
+
+def compile_ceiling_kernels(tiers: Tiers) -> None:
+    """Load the kernels that only a full branch, or a row with no room, needs."""
+    trees = tiers.cells.trees
+    limits_w = np.zeros((2, len(trees.connection_slot)), np.int32)
+    reach = Reach(*np.zeros((2, *limits_w.shape), np.float32))
+    power_w = reach.compute_power_w(limits_w)
+    sum_ports(trees, power_w)
+    shares = minimise_over_rows(trees, compute_usage(trees, power_w), trees.list_trees())
+    interpolate_limits(reach, limits_w, limits_w, shares)
+
+
+def _find_full_buses(
+    trees: Trees, tier: TierState, rating_va: Float32Array, planning: Planning
+) -> tuple[Int64Array, Float32Array]:
+    """Return at least the buses whose branch needs more than V_min, and their `rating_va`."""
+    rating_va = np.full(len(trees.branches), np.ravel(rating_va), np.float32)
+    threshold_va = rating_va * np.float32(0.999 * planning.voltage_min_pu)  # less the rounding
+    flow_w, flow_var = compact_rows(trees, tier.flow_w), compact_rows(trees, tier.flow_var)
+    buses = find_loaded_buses(trees, flow_w, flow_var, threshold_va)
+    return buses, rating_va[buses, None, None]
 
 
 def _compute_cell_room_pu(

@@ -10,12 +10,13 @@ import numpy as np
 
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, create_bus_zeros
 from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
+from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int64Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
     compute_root,
+    get_largest_lane,
     load_vector,
     select_by_sign,
     select_larger,
@@ -153,6 +154,19 @@ def _close_unrelieving_phases(
             is_worst or overloaded_count < 3
         ):
             room_w[bus, phase, EXPORT] = 0
+
+
+@kernel
+def find_loaded_buses(
+    trees: Trees, flow_w: Float32Array, flow_var: Float32Array, threshold_va: Float32Array
+) -> Int64Array:
+    """Return the buses with a flow above their `threshold_va`, of shape (buses,)."""
+    is_loaded, zeros = np.empty(len(flow_w), np.bool_), create_bus_zeros(trees)
+    for bus in range(len(flow_w)):
+        own_w, own_var = load_vector(flow_w, (bus,), zeros), load_vector(flow_var, (bus,), zeros)
+        largest = get_largest_lane(own_w * own_w + own_var * own_var)
+        is_loaded[bus] = largest > threshold_va[bus] * threshold_va[bus]
+    return np.flatnonzero(is_loaded)
 
 
 @kernel

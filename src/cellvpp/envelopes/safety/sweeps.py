@@ -1,8 +1,7 @@
 """Linear sweeps over `Trees`.
 
-Powers have shape (2, connections), by direction. *Effects* have shape (3, buses, P, 2), by the
-kinds of `trees`. *Rows* have shape (2, buses, P, 2): each side of a bus's voltage, then each
-direction of its branch's flow.
+Powers have shape (2, connections), by direction. *Rows* have shape (2, buses, P, 2): each side of a
+bus's voltage, then each direction of its branch's flow. *Effects* have the three kinds of `trees`.
 """
 
 from typing import Any, Final, NamedTuple
@@ -112,25 +111,13 @@ def create_scratch(trees: Trees, selected: Int32Array) -> Scratch:
     )
 
 
-@inner_kernel
-def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
+@inline_kernel
+def _sweep_slots(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
     """Write one tree's `effects` from `slot_w`, by slot and column, and move it to the root slots.
 
-    Both arrays count from the tree's first slot or bus.
+    Padding lanes read the slot's next field, and mean nothing.
     """
-    _sweep_lanes(trees, tree, slot_w, effects, create_bus_zeros(trees), False)
-
-
-@inline_kernel
-def _sweep_lanes(
-    trees: Trees,
-    tree: int,
-    slot_w: Float32Array,
-    effects: Float32Array,
-    zeros: Vector,
-    is_streaming: bool,
-) -> None:
-    """`effects` has the lanes of `zeros`. Padding lanes read the next field, and mean nothing."""
+    zeros = pad_lanes(create_bus_zeros(trees))
     slots, no_power_w = trees.slots, create_vector(NO_COLUMNS)
     first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
     bus_count = trees.bus_start[tree + 1] - first_bus
@@ -138,8 +125,7 @@ def _sweep_lanes(
         for kind in range(3):
             store_vector(effects, (kind, bus), zeros)
     for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
-        if is_streaming:
-            prefetch_element(slots, trees.slot_start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
+        prefetch_element(slots, trees.slot_start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
         slot, own = slots[np.uint64(first_slot + index)], np.uint64(index)
         own_bus, power_w = slot.bus - first_bus, load_vector(slot_w, (index,), no_power_w)
         plain_w, import_w = slot_w[own, EXPORT], slot_w[own, IMPORT]
@@ -197,7 +183,7 @@ def sweep_box(trees: Trees, tree: int, box_w: Box, reach: Reach | None, scratch:
     for index, connection in enumerate(connections):
         power_w = load_vector(columns_w, (COLUMN_COUNT * index,), no_power_w)
         add_vector(slot_w, (trees.connection_slot[connection] - first_slot,), power_w)
-    _sweep_lanes(trees, tree, slot_w, scratch.effects, pad_lanes(create_bus_zeros(trees)), True)
+    _sweep_slots(trees, tree, slot_w, scratch.effects)
     for slot in range(min(2 ** len(trees.slots[0].share), len(slot_w))):
         store_vector(slot_w, (slot,), no_power_w)
 
@@ -220,18 +206,20 @@ def store_usage(trees: Trees, tree: int, scratch: Scratch, usage: Float32Array) 
             store_vector(usage, (row, bus), load_usage(scratch, row, index, zeros))
 
 
-def compute_effects(
-    trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
-) -> Float32Array:
-    """Return the worst effects of any powers in the box, or zero outside `selected` trees."""
-    return _sweep_selection(trees, box_w, selected, reach, 3)
+def require_box(box_w: Box, reach: Reach | None) -> Box:
+    """Return `box_w` in the one array type that the kernels take with `reach`, or with none."""
+    return np.require(box_w, np.float32 if reach is None else None, ["C", "W"])
 
 
 def compute_usage(
     trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
 ) -> Float32Array:
     """Return how much of each row the box uses, or zero outside `selected` trees."""
-    return _sweep_selection(trees, box_w, selected, reach, 2)
+    shape = 2, len(trees.branches), trees.phase_count, 2
+    usage = (np.empty if selected is None else np.zeros)(shape, np.float32)
+    selected = trees.list_trees() if selected is None else selected
+    _sweep_trees(trees, require_box(box_w, reach), reach, selected, usage)
+    return usage
 
 
 def sweep_changed_trees(
@@ -246,31 +234,14 @@ def sweep_changed_trees(
     return swept.usage
 
 
-def _sweep_selection(
-    trees: Trees, box_w: Box, selected: Int32Array | None, reach: Reach | None, kind_count: int
-) -> Float32Array:
-    shape = kind_count, len(trees.branches), trees.phase_count, 2
-    result = (np.empty if selected is None else np.zeros)(shape, np.float32)
-    _sweep_trees(trees, box_w, reach, trees.list_trees() if selected is None else selected, result)
-    return result
-
-
 @kernel
 def _sweep_trees(
-    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array, result: Float32Array
+    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array, usage: Float32Array
 ) -> None:
-    """`result` has the shape of effects, or that of rows."""
-    scratch, zeros = create_scratch(trees, selected), create_bus_zeros(trees)
+    scratch = create_scratch(trees, selected)
     for tree in selected:
         sweep_box(trees, tree + 0, box_w, reach, scratch)
-        if len(result) == 2:
-            store_usage(trees, tree + 0, scratch, result)
-            continue
-        for index, bus in enumerate(get_span(trees.bus_start, tree)):
-            for kind in range(3):
-                store_vector(
-                    result, (kind, bus), load_vector(scratch.effects, (kind, index), zeros)
-                )
+        store_usage(trees, tree + 0, scratch, usage)
 
 
 def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:

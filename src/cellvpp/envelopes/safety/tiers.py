@@ -21,6 +21,7 @@ from cellvpp.envelopes.safety.sweeps import (
     Reach,
     compute_usage,
     get_power_w,
+    require_box,
 )
 from cellvpp.envelopes.safety.trees import (
     EITHER,
@@ -86,7 +87,7 @@ class Tiers:
 
     def sum_ports(self, box_w: Box, reach: Reach | None = None) -> Float32Array:
         """Sum the homes' powers to shape (2, ports)."""
-        return _sum_ports(self.cells.trees, box_w, reach, False)[:2]
+        return sum_ports(self.cells.trees, box_w, reach)
 
     def sum_absorbing_ports(
         self, trees: Trees, limits_w: Int32Array, reach: Reach
@@ -286,6 +287,11 @@ def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:
     if base_w is None:
         return trees
     return trees._replace(base_column=(base_w < np.inf) * np.uint8(EITHER), base_w=base_w)
+
+
+def sum_ports(trees: Trees, box_w: Box, reach: Reach | None = None) -> Float32Array:
+    """Sum the powers of the homes of `trees` to shape (2, ports)."""
+    return _sum_ports(trees, require_box(box_w, reach), reach, False)[:2]
 
 
 @kernel
