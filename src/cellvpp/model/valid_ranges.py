@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.grid.model import Homes
 from cellvpp.market.devices import DeviceTable
-from cellvpp.market.offers import sum_spans
 from cellvpp.numerics.arrays import (
     BATTERY,
     EV_CHARGER,
@@ -22,6 +21,7 @@ from cellvpp.numerics.arrays import (
     UInt8Array,
 )
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.masks import sum_marked
 
 # Measurement error explains this much beyond a rating: a fraction, plus watts or watt-hours a home.
 RELATIVE_TOLERANCE: Final = 0.1
@@ -118,7 +118,8 @@ class ValidRanges:
     def sums(self) -> SumRanges:
         table, device_w = self._table, self.device_w
         ratings = device_w.maximum, -device_w.minimum, self.device_energy_wh.maximum
-        totals = np.array([sum_spans(values, table.band_start) for values in ratings])
+        is_counted = np.ones(len(table.home), np.bool_)
+        totals = np.array([sum_marked(values, is_counted, table.band_start) for values in ratings])
         band_export_w, band_import_w, _ = totals
         cell_export_w, cell_import_w, capacity_wh = totals.reshape(3, -1, KIND_COUNT).sum(axis=2)
         band_span_w, cell_span_w = band_export_w + band_import_w, cell_export_w + cell_import_w

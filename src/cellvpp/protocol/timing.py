@@ -4,12 +4,10 @@ import math
 from typing import Final
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseClass, LeaseMargins
-from cellvpp.numerics.arrays import Float64Array
 from cellvpp.protocol.history import MAX_SAMPLE_INTERVAL_S
 
 _MAXIMUM_RENEWAL_S: Final = MAX_SAMPLE_INTERVAL_S - 10  # the rest is for a failover
@@ -164,13 +162,6 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def compute_lifetime_s(self, lease_class: LeaseClass) -> float:
         """Return for how long a cell charges the longest lease of `lease_class`."""
         return self.compute_margins(lease_class).compute_expiry_s(0.0, lease_class.lease_s)
-
-    def predict_polls_s(self, fetched_s: Float64Array, now_s: Float64Array | float) -> Float64Array:
-        """Return the next poll after each last fetch. One less than `renewal_s` overdue counts."""
-        interval_s = (self.polled or LeaseClass()).renewal_s
-        age_s = np.nan_to_num(now_s - fetched_s, posinf=0)
-        poll_counts = np.ceil((age_s - self.renewal_s) / interval_s).clip(1)
-        return np.asarray(now_s - age_s + poll_counts * interval_s)
 
     @property
     def max_token_age_s(self) -> float:

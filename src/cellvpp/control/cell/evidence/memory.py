@@ -28,6 +28,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.masks import find_spans
 from cellvpp.numerics.packing import pack_columns, unpack_columns
 from cellvpp.protocol.entries import HomeEvidence
 from cellvpp.protocol.gateway_frames import LEASED
@@ -48,11 +49,7 @@ class EvidenceMemory:
     ) -> None:
         self._context, self._state, self._record = context, state, record
         self._register, self._home_ids = model.register, model.shard.homes
-        cells = np.arange(len(model.shard.cells)).repeat(np.diff(model.devices.home_start))
-        keys = np.asarray(model.shard.cells, np.int64)[cells] << 32
-        keys |= 2 * self._register.gateway + self._register.is_polled
-        self._keys, first_homes, self._groups = np.unique(keys, True, True)
-        self._group_cells = cells[first_homes]
+        self._keys, self._group_cells, self._groups = _find_groups(model)
         self._group_columns = np.zeros((_GROUP_COLUMN_COUNT, 0))
         self._sent_id, self._started_s = state.sent_id, context.now_s
         self._has_leases = not is_empty(state.ledger)
@@ -208,6 +205,21 @@ class EvidenceMemory:
         restoration.restore_commands(homes, ratings_w, fractions, expiries_s, commands)
 
 
+def _find_groups(model: ShardModel) -> tuple[Int64Array, Int64Array, Int32Array]:
+    """Return the groups' ascending keys and their cells, and the group of each home."""
+    classes, home_start = (
+        2 * model.register.gateway + model.register.is_polled,
+        model.devices.home_start,
+    )
+    is_run_start = np.diff(classes, prepend=classes[:1], append=classes[-1:]) != 0
+    is_run_start[home_start] = True
+    run_start = np.flatnonzero(is_run_start)  # sorting only one home of each run is far faster
+    cells = find_spans(run_start[:-1], home_start)
+    keys = np.asarray(model.shard.cells, np.int64)[cells] << 32 | classes[run_start[:-1]]
+    keys, first_runs, groups = np.unique(keys, True, True)
+    return keys, cells[first_runs], groups.astype(np.int32).repeat(np.diff(run_start))
+
+
 @kernel
 def _compare_rows(
     homes: Int64Array, rows: Float64Array, old_homes: Int64Array, old_rows: Float64Array
@@ -234,7 +246,7 @@ def _compare_rows(
 
 @kernel
 def _sum_groups(
-    groups: Int64Array,
+    groups: Int32Array,
     count: int,
     is_counted: BoolArray,
     leases: Leases,

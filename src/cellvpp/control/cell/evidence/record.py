@@ -211,9 +211,11 @@ class EvidenceRecord:
         The id does not name the revision, so their range stays as it is.
         """
         telemetry, commands = self._telemetry, self.evidence.commands
-        homes = gateway.home_indices[commands.state[gateway.homes] == arrays.UNREACHABLE]
-        has_arrived = self._sent_ids[telemetry.find_cells(homes)] == gateway.setpoints_id.pack()
-        homes = homes[has_arrived & (telemetry.status[homes] == LEASED) & self.is_offering[homes]]
+        if not (has_arrived := self._sent_ids == gateway.setpoints_id.pack()).any():
+            return
+        homes = gateway.home_indices.compress(commands.state[gateway.homes] == arrays.UNREACHABLE)
+        is_leased = (telemetry.status[homes] == LEASED) & self.is_offering[homes]
+        homes = homes[has_arrived[telemetry.find_cells(homes)] & is_leased]
         commands.held_w[homes] = commands.sent_w[homes]
         commands.held_expiry_s[homes] = commands.sent_expiry_s[homes]
 

@@ -35,7 +35,7 @@ class Groups(NamedTuple):
 
 def compile_restoration_kernels() -> None:
     """Only a head with a predecessor needs them."""
-    groups, flags, zeros = np.zeros(0, np.int64), np.zeros(0, np.bool_), np.zeros(0)
+    groups, flags, zeros = np.zeros(0, np.int32), np.zeros(0, np.bool_), np.zeros(0)
     limits_w = np.zeros((2, 0), np.int32)
     evidence, ratings_w = create_evidence(limits_w), (limits_w[0],) * 3
     restore_leases(
@@ -50,7 +50,7 @@ def compile_restoration_kernels() -> None:
 
 @kernel
 def restore_leases(
-    home_groups: Int64Array,
+    home_groups: Int32Array,
     groups: Groups,
     is_listed: BoolArray,
     limits: tuple[Int32Array, Int32Array, Int32Array, Int32Array],
@@ -92,7 +92,7 @@ def restore_leases(
 
 @kernel
 def sum_ratings(
-    home_groups: Int64Array, group_count: int, ratings_w: _Ratings, is_counted: BoolArray
+    home_groups: Int32Array, group_count: int, ratings_w: _Ratings, is_counted: BoolArray
 ) -> Int64Array:
     """Return the sums in shape (groups, kinds)."""
     sums_w = np.zeros((group_count, KIND_COUNT), np.int64)
@@ -104,7 +104,7 @@ def sum_ratings(
 
 @borrowing_kernel
 def restore_commands(
-    homes: tuple[Int64Array, BoolArray, BoolArray],
+    homes: tuple[Int32Array, BoolArray, BoolArray],
     ratings_w: _Ratings,
     fractions: Float64Array,
     expiries_s: tuple[Float64Array, Float64Array],

@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.control.cell.evidence.arrays import Evidence, Readings
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.market.home import clip_to_envelope
-from cellvpp.market.offers import DOWN, UP, sum_spans
+from cellvpp.market.offers import DOWN, UP
 from cellvpp.model.register import Register
 from cellvpp.numerics.arrays import (
     BATTERY,
@@ -22,6 +22,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.numerics.compiler import inline_kernel, kernel
+from cellvpp.numerics.masks import count_marked, sum_marked
 from cellvpp.numerics.vectorisation import get_span
 from cellvpp.protocol.gateway_frames import OFFLINE
 
@@ -49,8 +50,8 @@ class Weather:
         self.means = NeighbourMean(cell_count), NeighbourMean(cell_count)
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
         self.surroundings = np.full(4, np.nan)  # see `PlanTerms`
-        self._polled_rating_w = sum_spans(register.solar_w * register.is_polled, home_start)
-        self._polled_counts = sum_spans(register.is_polled.astype(np.int32), home_start)
+        self._polled_rating_w = sum_marked(register.solar_w, register.is_polled, home_start)
+        self._polled_counts = count_marked(register.is_polled, home_start)
         # Of the rounds in one poll interval: each cell's irradiance, and the observers' mean load.
         self._irradiances: deque[Float64Array] = deque(maxlen=poll_round_count)
         self._loads_w: deque[float] = deque(maxlen=poll_round_count)

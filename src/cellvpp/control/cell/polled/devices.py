@@ -73,6 +73,7 @@ class PolledDevices:
         indices = np.full((KIND_COUNT, len(register.solar_w)), _NO_DEVICE, np.int32)
         indices[kinds, table.home] = np.arange(len(kinds))
         self.indices = indices.take(homes, axis=1)  # (kinds, homes) of their devices
+        self._battery_columns = np.flatnonzero(self.indices[BATTERY] != _NO_DEVICE)
         self.solar_rating_w = register.solar_w[homes]
         self._charger_rating_w = register.ev_charger_w[homes]
         slots = np.flatnonzero(self.indices != _NO_DEVICE)
@@ -95,7 +96,9 @@ class PolledDevices:
 
     def gather_batteries(self, values: Int32Array) -> Int32Array:
         """Return each home's battery's element of `values`, (devices,). No battery gives 0."""
-        return np.asarray(np.append(values, np.int32(0)).take(self.indices[BATTERY]))
+        gathered = np.zeros(len(self.homes), np.int32)
+        gathered[self._battery_columns] = values[self.indices[BATTERY, self._battery_columns]]
+        return gathered
 
     def get_preferred_w(self, kind: int) -> Int32Array:
         return np.asarray(self._ranges.preferred_w[kind])

@@ -96,17 +96,16 @@ class BlockIssuer:
         weights = self._is_eligible[:, ::stride] * is_counted * estimator.responses.gains[::stride]
         weights = weights * len(devices.homes) / len(cells)
         periods = self._order.periods if self._order else ()
-        is_on_feeder = np.arange(len(self._feeder_ids))[:, None] == self._feeders[::stride]
+        feeders, feeder_count = self._feeders[::stride], len(self._feeder_ids)
         battery_w, limit_w = (
-            np.zeros((len(is_on_feeder), 2, count))
-            for count in (len(HORIZONS_S), LIMIT_LEVEL_COUNT)
+            np.zeros((feeder_count, 2, count)) for count in (len(HORIZONS_S), LIMIT_LEVEL_COUNT)
         )
         for side in (UP, DOWN):
             horizon_s = float(periods[0].end_s if periods else 0)
             sustained_w, change_w = compute_offers_w(self._capacity, stride, side, horizon_s)
-            feeder_weights = is_on_feeder * weights[side]
-            battery_w[:, side] = feeder_weights @ sustained_w.T
-            limit_w[:, side] = feeder_weights @ change_w.T
+            for sums_w, rows_w in ((battery_w, sustained_w), (limit_w, change_w)):
+                for column, row_w in enumerate(rows_w * weights[side]):
+                    sums_w[:, side, column] = np.bincount(feeders, row_w, feeder_count)
             total_w = (sustained_w[0] + change_w[-1].clip(0)) * weights[side]
             total_w *= is_offering
             offers.polled_w[:, side] = np.bincount(cells, total_w, len(offers.polled_w))

@@ -127,8 +127,9 @@ class BaselineTrend:
         polled_w = self._sum_homes(self._sun_gains * step_w)
         self._sun_steps_w.append(self._sum_homes(step_w) + polled_w)
         noise_w = _SOLAR_SYSTEM_W / home_counts + _THIN_CLOUD_HOME_W
-        edges_w = split_by_side(np.nan_to_num(step_w) * (1 + self._sun_gains)) - noise_w[:, None]
-        self._edges_w.append(tuple(edges_w.max(axis=0, initial=0)))
+        edge_w = step_w * (1 + self._sun_gains)
+        up_w, down_w = (np.fmax.reduce(each - noise_w, initial=0) for each in (edge_w, -edge_w))
+        self._edges_w.append((up_w, down_w))
         self._polled_sums_w.append((reading.time_s - age_s, self._polled_sums_w[-1][1] + polled_w))
         return polled_w
 
@@ -151,7 +152,7 @@ class BaselineTrend:
         return float(np.clip(0, bounds.min(), bounds.max()))
 
     def _sum_homes(self, mean_w: Float64Array) -> float:
-        return float(np.nansum(mean_w * self._home_counts))
+        return float((np.where(np.isnan(mean_w), 0, mean_w) * self._home_counts).sum())
 
 
 def _is_ramp(previous_w: float, step_w: float) -> bool:

@@ -5,12 +5,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from cellvpp.control.cell.tracking.response import KNOTS_S, ResponseCurve, interpolate_curve
+from cellvpp.control.cell.tracking.sums import sum_cells
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.numerics.arrays import (
-    BATTERY,
-    EV_CHARGER,
     KIND_COUNT,
-    SOLAR,
     BoolArray,
     Float64Array,
     Int32Array,
@@ -62,9 +60,9 @@ class CommandHistory:
     def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
         """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
         if is_counted is not None:
-            return _sum_cells(self.steps_w, is_counted)
+            return sum_cells(self.steps_w, is_counted)
         if not self._sums_w or self._sums_w[0] is not self.steps_w:
-            sums_w = _sum_cells(self.steps_w, np.ones(len(self.band_w), np.bool_))
+            sums_w = sum_cells(self.steps_w, np.ones(len(self.band_w), np.bool_))
             self._sums_w = self.steps_w, sums_w
         return self._sums_w[1]
 
@@ -114,28 +112,14 @@ class CommandHistory:
         first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
         stop = int(np.searchsorted(self.sent_s, now_s, side="right"))
         present_w = self.band_w - self.steps_w[stop:].sum(axis=0)
-        steps_w = np.concatenate([self.steps_w[first:stop], [band_w - present_w]])
-        steps_w[0] += self.steps_w[:first].sum(axis=0)
+        steps_w = np.concatenate([self.steps_w[first:stop], (band_w - present_w)[None]])
+        if first:
+            steps_w[0] += self.steps_w[:first].sum(axis=0)
         self.sent_s, self.steps_w = np.append(self.sent_s[first:stop], now_s), steps_w
         self.band_w = band_w.astype(np.float64)
 
 
 # These kernels index a step as (cells * kinds,), which gives LLVM a constant stride.
-@kernel
-def _sum_cells(steps_w: Float64Array, is_counted: BoolArray) -> Float64Array:
-    sums_w = np.empty((len(steps_w), KIND_COUNT))
-    for command in range(len(steps_w)):
-        step_w, battery_w, charger_w, solar_w = steps_w[command].ravel(), 0.0, 0.0, 0.0
-        for cell in range(len(is_counted)):
-            if is_counted[cell]:
-                battery_w += step_w[KIND_COUNT * cell + BATTERY]
-                charger_w += step_w[KIND_COUNT * cell + EV_CHARGER]
-                solar_w += step_w[KIND_COUNT * cell + SOLAR]
-        sums_w[command, BATTERY], sums_w[command, EV_CHARGER] = battery_w, charger_w
-        sums_w[command, SOLAR] = solar_w
-    return sums_w
-
-
 @kernel
 def _weigh_steps(steps_w: Float64Array, fractions: Float64Array) -> Float64Array:
     band_w = np.zeros(steps_w.shape[1:])

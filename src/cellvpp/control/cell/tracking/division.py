@@ -32,12 +32,13 @@ def divide_commands(
 
     `pulse_fractions` has shape (cells, kinds).
     """
-    band_w = _divide_kinds(commands.held_w, available_w)
+    zeros_w = np.zeros(pulse_fractions.shape, np.int32)
+    band_w = _divide_kinds(commands.held_w, available_w, zeros_w, np.ones(zeros_w.shape))
     excess_w = commands.pulse_w - commands.held_w
     if np.abs(excess_w).sum() < _MIN_PULSE_HOME_W * home_count:
         return Command(band_w)
-    room_w = (available_w + np.stack([-band_w, band_w], axis=1)) * pulse_fractions[:, None]
-    return Command(band_w, Pulse(band_w + _divide_kinds(excess_w, room_w), commands.pulse_s))
+    pulse_w = band_w + _divide_kinds(excess_w, available_w, band_w, pulse_fractions)
+    return Command(band_w, Pulse(pulse_w, commands.pulse_s))
 
 
 @kernel
@@ -99,9 +100,36 @@ def _compute_room_w(
     return room_w, sums_w
 
 
-def _divide_kinds(commands_w: Float64Array, available_w: Int64Array | Float64Array) -> Int32Array:
-    total_w = available_w.sum(axis=0)
-    bands = np.where(commands_w > 0, UP, DOWN), np.arange(KIND_COUNT)
-    fractions = commands_w / np.maximum(total_w[bands], 1)
-    totals_w = np.rint(available_w[:, *bands].cumsum(axis=0) * fractions)  # so that no watt is lost
-    return np.ascontiguousarray(np.diff(totals_w, axis=0, prepend=0), np.int32)
+@kernel
+def sum_offers(
+    available_w: Int64Array, pulse_fractions: Float64Array
+) -> tuple[Int64Array, Float64Array]:
+    """Return the sum over the cells, (2, kinds), and each kind's part that follows pulses."""
+    total_w, fractions = np.zeros((2, KIND_COUNT), np.int64), np.zeros(KIND_COUNT)
+    for kind in range(KIND_COUNT):
+        for cell in range(len(available_w)):
+            up_w, down_w = available_w[cell, UP, kind], available_w[cell, DOWN, kind]
+            total_w[UP, kind] += up_w
+            total_w[DOWN, kind] += down_w
+            fractions[kind] += pulse_fractions[cell, kind] * (up_w + down_w)
+        fractions[kind] /= max(total_w[UP, kind] + total_w[DOWN, kind], 1)
+    return total_w, fractions
+
+
+@kernel
+def _divide_kinds(
+    commands_w: Float64Array, available_w: Int64Array, used_w: Int32Array, weights: Float64Array
+) -> Int32Array:
+    """Divide pro rata to `weights` times what `used_w` leaves of the offers: (cells, kinds)."""
+    band_w, sums_w = np.empty_like(used_w), np.empty(len(used_w))
+    for kind in range(KIND_COUNT):
+        direction, sign = (UP, 1) if commands_w[kind] > 0 else (DOWN, -1)
+        total_w = previous_w = 0.0
+        for cell in range(len(used_w)):
+            room_w = available_w[cell, direction, kind] - sign * used_w[cell, kind]
+            sums_w[cell] = total_w = total_w + room_w * weights[cell, kind]
+        fraction = commands_w[kind] / max(total_w, 1)
+        for cell in range(len(used_w)):
+            rounded_w = np.rint(sums_w[cell] * fraction)  # of a running sum, so no watt is lost
+            band_w[cell, kind], previous_w = rounded_w - previous_w, rounded_w
+    return band_w

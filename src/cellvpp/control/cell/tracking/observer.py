@@ -20,6 +20,7 @@ from cellvpp.control.cell.tracking.response import (
     ResponseModel,
     compute_knot_weights,
 )
+from cellvpp.control.cell.tracking.sums import sum_cells, sum_kinds
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, HOME_TOLERANCE_W, is_material_change
 from cellvpp.numerics.arrays import KIND_COUNT, SOLAR, BoolArray, Float64Array
 
@@ -66,7 +67,7 @@ class PlantObserver:
         """
         previous_commands = copy(self.commands)
         self.commands.clip_commands(floors_w, reading.time_s - age_s)
-        has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
+        has_kinds = is_usable & np.isfinite(sum_kinds(reading.kind_change_w))
         if has_kinds.any():
             self._learn_response(reading, has_kinds, age_s, previous_commands)
         self._previous = reading, has_kinds, age_s
@@ -81,12 +82,13 @@ class PlantObserver:
 
     def is_exact(self, reading: ShardReading) -> bool:
         """Return whether `reading` equals the commands, and the kinds in use are instant."""
-        command_w, is_used = self.commands.band_w.sum(axis=1), self.commands.band_w.any(axis=0)
+        command_w = sum_kinds(self.commands.band_w)
         error_w = np.abs(reading.direct_change_w - command_w).sum()
         if np.isnan(error_w) or is_material_change(
             error_w, command_w.sum(), reading.home_count.sum()
         ):
             return False
+        is_used = self.commands.band_w.any(axis=0)
         rise_times_s = self.model.compute_rise_times_s(0.5)[is_used]
         return bool(is_used.any() and rise_times_s.max() < CORRECTION_PERIOD_S / 2)
 
@@ -188,7 +190,8 @@ class PlantObserver:
 
     def _compute_timing_errors_w(self, time_s: float, age_s: float) -> Float64Array:
         """An age beyond the link delay and the meter period shows samples at unknown instants."""
-        error_s = max(age_s - self.model.link_delay_s - CORRECTION_PERIOD_S / 2, 0)
+        if (error_s := age_s - self.model.link_delay_s - CORRECTION_PERIOD_S / 2) <= 0:
+            return np.zeros_like(self.model.values)
         late_w = self._compute_regressors_w(time_s + error_s, age_s)
         return (late_w - self._compute_regressors_w(time_s - error_s, age_s)) / 2
 
@@ -206,8 +209,8 @@ class PlantObserver:
             ages_s = previous.time_s - previous_commands.sent_s
             weights = compute_knot_weights(ages_s, self.model.link_delay_s, previous_age_s)
             regressors_w -= _WHITENING * previous_commands.sum_steps_w(cells).T @ weights
-            measured_w -= _WHITENING * previous.kind_change_w[cells].sum(axis=0)
-        change_w = reading.kind_change_w[cells].sum(axis=0)
+            measured_w -= _WHITENING * sum_cells(previous.kind_change_w[None], cells)[0]
+        change_w = sum_cells(reading.kind_change_w[None], cells)[0]
         home_count = reading.home_count[cells].sum()
         # Whitening hides a lasting error, which shows that devices have stopped or resumed.
         level_w = self._compute_regressors_w(reading.time_s, age_s, cells)

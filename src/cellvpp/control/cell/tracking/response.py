@@ -44,8 +44,11 @@ _HALF_RISE_TIMES_S, _STEEPNESSES = (
     )
 )
 _CURVES: Final = 1 / (1 + (_HALF_RISE_TIMES_S / KNOTS_S.clip(1e-3)) ** _STEEPNESSES)
-# Log-normal in the half rise time, with a floor for the instant candidates: (candidates, kinds).
-_PRIOR: Final = np.exp(-(np.log(_HALF_RISE_TIMES_S / _TYPICAL_HALF_RISE_TIMES_S).clip(-3) ** 2) / 2)
+# Log-normal in the half rise time, with a floor for the instant candidates: (kinds, candidates).
+_PRIOR: Final = np.exp(
+    -(np.log(_HALF_RISE_TIMES_S.T / _TYPICAL_HALF_RISE_TIMES_S[:, None]).clip(-3) ** 2) / 2
+)
+_CHANGE_WEIGHTS: Final = _CHANGE_PROBABILITY * _PRIOR / _PRIOR.sum(axis=1, keepdims=True)
 
 
 def compute_knot_weights(
@@ -138,9 +141,10 @@ class ResponseModel:
 
     def restore_values(self, values: Float64Array) -> None:
         """Continue from `values`, with the candidates that are near them."""
-        errors = _CURVES[:, None] * values[:, -1:] - values
+        errors = _CURVES * values[:, None, -1:] - values[:, None]
         distances = ((errors / _GAIN_DEVIATION) ** 2).sum(axis=2)
-        self._reset_candidates(np.exp(distances.min(axis=0) - distances), values[:, -1])
+        weights = np.exp(distances.min(axis=1, keepdims=True) - distances)
+        self._reset_candidates(weights, values[:, -1:])
         self.values: Float64Array = values
 
     def encode_posterior(self) -> bytes:
@@ -150,13 +154,13 @@ class ResponseModel:
         """
         is_kept = self._weights > _CHANGE_PROBABILITY
         columns = np.array([self._weights, self._gains, self._variances**0.5]) * is_kept
-        columns = columns.transpose(0, 2, 1).reshape(3 * KIND_COUNT, -1).astype(np.float16)
+        columns = columns.reshape(3 * KIND_COUNT, -1).astype(np.float16)
         return pack_columns(columns.astype(np.float32))
 
     def restore_posterior(self, data: bytes) -> None:
         columns = unpack_columns(data, 3 * KIND_COUNT).astype(np.float64)
-        weights, gains, deviations = columns.reshape(3, KIND_COUNT, -1).transpose(0, 2, 1)
-        mean_gains = (weights * gains).sum(axis=0) / weights.sum(axis=0)
+        weights, gains, deviations = columns.reshape(3, KIND_COUNT, -1)
+        mean_gains = np.average(gains, axis=1, weights=weights, keepdims=True)
         self._reset_candidates(weights, np.where(gains, gains, mean_gains))
         np.copyto(self._variances, deviations**2, where=gains > 0)
 
@@ -175,9 +179,9 @@ class ResponseModel:
 
     def compute_deviations_w(self, regressors_w: Float64Array) -> Float64Array:
         """Return the standard deviation of each kind's power for `regressors_w` (kinds, knots)."""
-        power_w, mean_w = _CURVES @ regressors_w.T, (self.values * regressors_w).sum(axis=1)
-        variances = (self._gains * power_w - mean_w) ** 2 + self._variances * power_w**2
-        return np.asarray((self._weights * variances).sum(axis=0) ** 0.5)
+        power_w, mean_w = regressors_w @ _CURVES.T, np.vecdot(self.values, regressors_w)
+        variances = (self._gains * power_w - mean_w[:, None]) ** 2 + self._variances * power_w**2
+        return np.asarray(np.vecdot(self._weights, variances) ** 0.5)
 
     def compute_fraction_deviations(self, age_s: Float64Array) -> Float64Array:
         """Return the standard deviations of `compute_fractions`."""
@@ -186,19 +190,19 @@ class ResponseModel:
 
     def compute_spreads_w(self, regressors_w: Float64Array) -> Float64Array:
         """Return the bound on the candidates' disagreement about each kind's power."""
-        power_w, weights = self._gains * (_CURVES @ regressors_w.T), self._weights
-        errors_w = power_w - (weights * power_w).sum(axis=0)
-        return np.asarray(NORMAL_QUANTILE * (weights * errors_w**2).sum(axis=0) ** 0.5)
+        power_w, weights = self._gains * (regressors_w @ _CURVES.T), self._weights
+        errors_w = power_w - np.vecdot(weights, power_w)[:, None]
+        return np.asarray(NORMAL_QUANTILE * np.vecdot(weights, errors_w**2) ** 0.5)
 
     def update_values(
         self, regressors_w: Float64Array, measured_w: Float64Array, noise_w: Float64Array
     ) -> None:
         """Apply one measurement per kind, with the standard deviation `noise_w`."""
-        power_w = _CURVES @ regressors_w.T
-        variances = self._variances * power_w**2 + noise_w**2
-        errors_w = measured_w - self._gains * power_w
+        power_w = regressors_w @ _CURVES.T
+        variances = self._variances * power_w**2 + noise_w[:, None] ** 2
+        errors_w = measured_w[:, None] - self._gains * power_w
         ratios = 1 + errors_w**2 / (_DEGREES_OF_FREEDOM * variances)
-        self._weights += _CHANGE_PROBABILITY * _PRIOR / _PRIOR.sum(axis=0)
+        self._weights += _CHANGE_WEIGHTS
         self._weights /= np.sqrt(variances * ratios ** (_DEGREES_OF_FREEDOM + 1))
         factors = self._variances * power_w / (variances * ratios)
         self._variances *= 1 - factors * power_w
@@ -206,18 +210,18 @@ class ResponseModel:
 
     def widen_gains(self, deviations: Float64Array) -> None:
         """Add standard `deviations` (kinds,) to the gains."""
-        self._variances += deviations**2
+        self._variances += deviations[:, None] ** 2
 
     def scale_gains(self, factors: Float64Array) -> None:
-        self._set_gains(self._gains * factors)
+        self._set_gains(self._gains * factors[:, None])
 
     def _reset_candidates(self, weights: Float64Array, gains: Float64Array | float) -> None:
-        """The candidates' arrays have shape (candidates, kinds)."""
+        """The candidates' arrays have shape (kinds, candidates)."""
         self._weights = weights
         self._variances = np.full_like(weights, _GAIN_DEVIATION**2)
         self._set_gains(np.ones_like(weights) * gains)
 
     def _set_gains(self, gains: Float64Array) -> None:
-        self._weights = self._weights / self._weights.sum(axis=0)
+        self._weights = self._weights / self._weights.sum(axis=1, keepdims=True)
         self._gains = gains.clip(MIN_GAIN, 1)
-        self.values = (self._weights * self._gains).T @ _CURVES
+        self.values = (self._weights * self._gains) @ _CURVES
