@@ -33,6 +33,7 @@ class ReturnDeferral:
     ) -> None:
         self._context, self._telemetry, self._evidence = context, telemetry, evidence
         self._is_direct = ~is_polled
+        self._deferred = np.zeros(0, np.int64)  # the homes that have a `due_s`
         # `_offline_until_s` ends the newest interval whose report counts a home as offline.
         self.due_s, self._offline_until_s = np.full((2, len(is_polled)), -np.inf)
 
@@ -42,7 +43,8 @@ class ReturnDeferral:
         The range of any other cell allows for a cloud that ends the whole lapse, as a return does.
         """
         is_offline = self._telemetry.status == OFFLINE
-        self._offline_until_s[is_offline & self._telemetry.expand_to_homes(is_observed)] = end_s
+        homes = np.flatnonzero(is_offline & self._telemetry.expand_to_homes(is_observed))
+        self._offline_until_s[homes] = end_s
 
     def defer_leases(self, defaults_w: Int32Array, request_round: Callable[[], None]) -> BoolArray:
         """Mark the homes that a round omits. It includes any whose default it lowers."""
@@ -57,10 +59,14 @@ class ReturnDeferral:
         if is_material_change(lapse_w, 0, len(self.due_s)):
             self.due_s[homes] = due_s = self._offline_until_s[homes].max() + _DELAY_S
             context.call_later(due_s - now_s + 1e-6, request_round)
-        homes = np.flatnonzero(self.due_s > -np.inf)
+            self._deferred = np.union1d(self._deferred, homes)
+        homes = self._deferred
         is_lowered = (defaults_w[:, homes] < telemetry.default_w[:, homes]).any(axis=0)
         self.due_s[homes[is_lowered | (self.due_s[homes] <= now_s)]] = -np.inf
-        return np.asarray(self.due_s > now_s)
+        self._deferred = homes[self.due_s[homes] > now_s]
+        is_deferred = np.zeros(len(self.due_s), np.bool_)
+        is_deferred[self._deferred] = True
+        return is_deferred
 
     def list_lapsed_homes(self) -> Int64Array:
         """Return the lapsed direct homes without the usual churn, which is independent doubt."""

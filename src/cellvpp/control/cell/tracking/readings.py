@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.control.cell.tracking.sums import sum_kinds
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.numerics.arrays import (
     KIND_COUNT,
@@ -72,7 +73,7 @@ def merge_readings(
     change_w, net_export_w, home_count, age_sums_s, weight_sums, direct_export_w, solar_w = totals
     age_s = age_sums_s / np.where(weight_sums, weight_sums, np.nan)
     power_w, kind_w = kinds_w
-    direct_w = np.where(has_polled_homes, kind_w.sum(axis=1), change_w)
+    direct_w = np.where(has_polled_homes, sum_kinds(kind_w), change_w)
     baseline_w = np.where(has_polled_homes, direct_export_w, net_export_w) - direct_w
     sums = change_w, net_export_w, home_count, age_s, power_w, kind_w
     return ShardReading(now_s, *sums, direct_w, baseline_w, solar_w)
@@ -94,7 +95,7 @@ def find_usable_cells(
     offering_counts, lapsed_counts, _, load_w, _, metered_counts = totals
     count_error = np.maximum(np.abs(reading.home_count - metered_counts), lapsed_counts)
     is_usable: BoolArray = count_error < _HOME_COUNT_TOLERANCE * offering_counts
-    load_error_w = np.abs(reading.kind_power_w.sum(axis=1) - reading.net_export_w - load_w)
+    load_error_w = np.abs(sum_kinds(reading.kind_power_w) - reading.net_export_w - load_w)
     is_usable &= ~(load_error_w > _LOAD_TOLERANCE * load_w + _LOAD_TOLERANCE_W)
     is_usable &= np.isfinite(reading.direct_change_w)
     if previous:

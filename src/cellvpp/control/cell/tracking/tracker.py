@@ -23,7 +23,12 @@ from cellvpp.control.cell.tracking import doubt
 from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 from cellvpp.control.cell.tracking.compliance import RESPONSE_TIMEOUT_S, DeviceReadings
 from cellvpp.control.cell.tracking.control_law import ControlLaw, FrameTimes
-from cellvpp.control.cell.tracking.division import Command, compute_pulse_fractions, divide_commands
+from cellvpp.control.cell.tracking.division import (
+    Command,
+    compute_pulse_fractions,
+    divide_commands,
+    sum_offers,
+)
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
 from cellvpp.control.cell.tracking.floors import Floors, sum_metered_baselines_w
 from cellvpp.control.cell.tracking.late_homes import (
@@ -42,6 +47,7 @@ from cellvpp.control.cell.tracking.readings import (
     find_usable_cells,
     merge_readings,
 )
+from cellvpp.control.cell.tracking.sums import sum_kinds
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import locate_charging
@@ -179,7 +185,8 @@ class Tracker:
 
     def get_available_w(self, addressed: BoolArray) -> Int64Array:
         """Return the offers that commands to the `addressed` cells may use."""
-        available_w = self._offers.available_w * addressed[:, None, None]
+        available_w = self._offers.available_w.copy()
+        available_w[~addressed] = 0
         return scale_battery_offers(available_w, self.terms.battery_fraction)
 
     def record_share(self, share_w: int) -> None:
@@ -435,11 +442,8 @@ class Tracker:
         if self.is_learning:
             solar_w, floors_w = available_w[:, DOWN, SOLAR], self._floors.floors_w
             solar_w[:] = np.minimum(solar_w, -(1 + _SOLAR_MARGIN) * floors_w[:, SOLAR])
-        ranges_w, fractions = available_w.sum(axis=1), self._pulse_fractions * self.is_learning
-        kind_fractions = (fractions * ranges_w).sum(axis=0) / ranges_w.sum(axis=0).clip(1)
-        commands = self._law.compute_commands(
-            share_w, available_w.sum(axis=0), kind_fractions, times
-        )
+        fractions = self._pulse_fractions * self.is_learning
+        commands = self._law.compute_commands(share_w, *sum_offers(available_w, fractions), times)
         return divide_commands(commands, available_w, fractions, self._scope.home_count)
 
     def _update_estimates(self, reading: ShardReading, metered_counts: Float64Array) -> None:
@@ -456,7 +460,7 @@ class Tracker:
             self._reset_response()
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
-        error_w = reading.direct_change_w - predicted_w.sum(axis=1)
+        error_w = reading.direct_change_w - sum_kinds(predicted_w)
         failing_w = self._offering.estimator.estimate_failing_w(now_s)
         self._offering.record.series.record_reading(
             np.where(self._scope.cells, error_w, np.nan), metered_counts, failing_w
