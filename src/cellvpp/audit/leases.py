@@ -32,7 +32,9 @@ from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 
+_FAULTS: Final = ("hold an expired lease", "exceed their envelope", "follow an expired setpoint")
 _MAX_LOWERED_COUNT: Final = 8  # parts, each of which costs a call in every check
+_CHECK_BLOCK_LENGTH: Final = 1024  # homes whose powers stay in the cache between two checks
 _BLOCK_LENGTH: Final = 128  # homes that are searched one by one if any has a lower limit
 
 
@@ -134,18 +136,15 @@ class LeaseChecker:
     ) -> dict[str, int]:
         """Return the number of homes that commit each kind of fault."""
         permissions = self._permissions
-        expired_count = dispatched_count = 0
         if self._setpoints_live_until_s < now_s <= self._envelopes_live_until_s:
             self._setpoints_live_until_s = permissions.setpoint_deadline_s.min()
-        if not (now_s <= self._envelopes_live_until_s and now_s <= self._setpoints_live_until_s):
-            expired_count, dispatched_count = _count_expired(
-                permissions, powers, state, now_s, self._decay_s
-            )
-        return {
-            "hold an expired lease": expired_count,
-            "exceed their envelope": self._count_outside(powers, now_s),
-            "follow an expired setpoint": dispatched_count,
-        }
+        may_expire = now_s > min(self._envelopes_live_until_s, self._setpoints_live_until_s)
+        permitted_w = np.full_like(permissions.default_w, -MAX_HOME_POWER_W)
+        for lowered in self._lowered:
+            raise_to_lowered_limits(lowered, now_s, permitted_w)
+        times_s = float(now_s), float(self._decay_s)
+        counts = _count_faults(permissions, permitted_w, powers, state, times_s, bool(may_expire))
+        return dict(zip(_FAULTS, counts, strict=True))
 
     def _keep_lowered(
         self,
@@ -162,13 +161,6 @@ class LeaseChecker:
         self._lowered.append(LoweredLimits(directions, homes.astype(np.int32), old_w, settled_s))
         if len(self._lowered) > _MAX_LOWERED_COUNT:
             self._lowered = [LoweredLimits.merge(self._lowered, now_s)]
-
-    def _count_outside(self, powers: HomePowers, now_s: float) -> int:
-        """Count the homes beyond every limit or default that they held within `settle_s`."""
-        permitted_w = np.full_like(self._permissions.default_w, -MAX_HOME_POWER_W)
-        for lowered in self._lowered:
-            raise_to_lowered_limits(lowered, now_s, permitted_w)
-        return _count_outside(self._permissions, permitted_w, powers, now_s)
 
 
 def _replace_limits(
@@ -251,13 +243,38 @@ def _get_permitted_w(
     return narrow_int32(max(old_w, limit_w, default_w))
 
 
-@kernel
+@noalias_kernel
+def _count_faults(
+    permissions: _Permissions,
+    permitted_w: Int32Array,
+    powers: HomePowers,
+    state: ControllerState,
+    times_s: tuple[float, float],
+    may_expire: bool,
+) -> tuple[int, int, int]:
+    """Return a count for each of `_FAULTS`. `times_s` has the time, and the devices' decay time."""
+    lease_count = outside_count = setpoint_count = 0
+    home_count, (now_s, decay_s) = len(powers.load_w), times_s
+    for start in range(0, home_count, _CHECK_BLOCK_LENGTH):
+        homes = range(np.uint64(start), np.uint64(min(start + _CHECK_BLOCK_LENGTH, home_count)))
+        outside_count += _count_outside(permissions, permitted_w, powers, homes, now_s)
+        if may_expire:
+            counts = _count_expired(permissions, powers, state, homes, now_s, decay_s)
+            lease_count, setpoint_count = lease_count + counts[0], setpoint_count + counts[1]
+    return lease_count, outside_count, setpoint_count
+
+
+@inline_kernel
 def _count_outside(
-    permissions: _Permissions, permitted_w: Int32Array, powers: HomePowers, now_s: float
+    permissions: _Permissions,
+    permitted_w: Int32Array,
+    powers: HomePowers,
+    homes: range,
+    now_s: float,
 ) -> int:
     """Count the homes that are beyond both `permitted_w` and their newest limit or default."""
     count, settled_s = 0, now_s - permissions.settle_s
-    for home in range(len(powers.load_w)):
+    for home in homes:
         total_w = sum_devices(powers.actual_w, home)
         is_live = settled_s <= permissions.deadline_s[home]
         export_w = _get_permitted_w(permissions, permitted_w, EXPORT, home, is_live)
@@ -267,11 +284,12 @@ def _count_outside(
     return count
 
 
-@kernel
+@inline_kernel
 def _count_expired(
     permissions: _Permissions,
     powers: HomePowers,
     state: ControllerState,
+    homes: range,
     now_s: float,
     decay_s: float,
 ) -> tuple[int, int]:
@@ -280,7 +298,7 @@ def _count_expired(
     The latter still command the setpoints, or are off their baseline `decay_s` later.
     """
     lease_count = count = 0
-    for home in range(len(powers.load_w)):
+    for home in homes:
         lease_count += state.is_leased[home] & (now_s > permissions.deadline_s[home])
         baseline_w = clamp_total(powers.preferred_w, state.applied_w, powers.load_w, home)
         baseline_w += powers.rounding_w[APPLIED, home]

@@ -89,6 +89,7 @@ class PowerFlow:
         self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self.phasors).ravel()
         self.imbalance, mv = create_imbalance(grid, self.phasors)
         self.tapped = TappedGrid(grid._replace(mv=mv), self.imbalance, self._mv_voltage_pu)
+        self._max_node_count = phase_count * int(np.diff(grid.lv.bus_start).max())  # of a cell
         self._diverged_feeders: set[int] = set()
 
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
@@ -166,8 +167,14 @@ class PowerFlow:
     def measure_home_voltages_pu(self, feeders: range | None = None) -> Float32Array:
         """Return the mean over its phases for each home of `feeders`, or of the grid."""
         grid, feeders = self._grid, feeders or range(self._grid.feeder_count)
-        start, stop = grid.mv.connection_start[[feeders.start, feeders.stop]].tolist()
-        return _measure_voltages_pu(grid.lv, self.phasors, (start, stop), self._lv_voltage_pu)
+        start, stop = (
+            int(grid.mv.connection_start[each]) for each in (feeders.start, feeders.stop)
+        )
+        home_start = grid.lv.connection_start
+        mean_pu = np.empty(home_start[stop] - home_start[start], np.float32)
+        arrays = self._lv_voltage_pu, np.empty(self._max_node_count, np.float32), mean_pu
+        _measure_voltages_pu(grid.lv, self.phasors, (start, stop), *arrays)
+        return mean_pu
 
     def measure_home_voltages_mpu(self) -> Int32Array:
         return _convert_to_mpu(self.measure_home_voltages_pu())
@@ -315,26 +322,29 @@ def _solve_feeders(
             add_imbalance_currents(mv, feeder, solution.imbalance, solution.mv)
 
 
-@kernel
+@noalias_kernel
 def _measure_voltages_pu(
-    lv: Forest, phasors: Phasors, cell_span: tuple[int, int], voltage_pu: ComplexArray
-) -> Float32Array:
-    phase_count, (start, stop) = len(phasors), cell_span
-    voltage_pu = voltage_pu[lv.bus_start[start] * phase_count : lv.bus_start[stop] * phase_count]
-    magnitude_pu = np.empty(len(voltage_pu), np.float32)
-    for index in range(len(voltage_pu)):
-        magnitude_pu[index] = compute_sqrt(square_magnitude(voltage_pu[index]))
-    mean_pu = np.empty(len(lv.connection_bus), np.float32)
-    for cell in range(start, stop):
-        cell_pu = magnitude_pu[(lv.bus_start[cell] - lv.bus_start[start]) * phase_count :]
+    lv: Forest,
+    phasors: Phasors,
+    cell_span: tuple[int, int],
+    voltage_pu: ComplexArray,
+    magnitude_pu: Float32Array,
+    mean_pu: Float32Array,
+) -> None:
+    """`magnitude_pu` is space for one cell, and `mean_pu` starts at the first cell's homes."""
+    first_home = np.uint64(lv.connection_start[cell_span[0]])
+    for cell in range(*cell_span):
+        nodes = slice(lv.bus_start[cell] * len(phasors), lv.bus_start[cell + 1] * len(phasors))
+        cell_pu = voltage_pu[nodes]
+        for node in range(len(cell_pu)):
+            magnitude_pu[node] = compute_sqrt(square_magnitude(cell_pu[node]))
         for home in get_span(lv.connection_start, cell):
-            mean_pu[home] = average_over_phases(lv, phasors, home, cell_pu)
-    return mean_pu[lv.connection_start[start] : lv.connection_start[stop]]
+            mean_pu[home - first_home] = average_over_phases(lv, phasors, home, magnitude_pu)
 
 
 @kernel
 def _convert_to_mpu(voltages_pu: Float32Array) -> Int32Array:
     voltages_mpu = np.empty(len(voltages_pu), np.int32)
     for index in range(len(voltages_pu)):
-        voltages_mpu[index] = min(1000 * voltages_pu[index] + 0.5, 32_000)
+        voltages_mpu[index] = np.int32(min(1000 * voltages_pu[index] + 0.5, 32_000))
     return voltages_mpu

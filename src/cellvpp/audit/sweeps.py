@@ -142,7 +142,8 @@ def average_over_phases(
     if only_phase >= 0:
         return values[np.uint32(first_node + only_phase)]
     mean = np.float32(0)
-    for phase in range(phase_count):
+    # With a constant bound, LLVM would vectorise the caller with a slow gather for each phase.
+    for phase in range(forest.resistance_pu.shape[1]):
         share = get_phase_share(phase_mask, phase, phase_count)
         mean += share * values[np.uint32(first_node + phase)]
     return mean

@@ -85,7 +85,9 @@ def test_screen_agrees_with_a_precise_solution_of_each_planning_case(has_curves)
         box = box.select_homes(feeder.homes)
         cases = list(iterate_planning_cases(feeder, limits, box))
         suspects = _screen_cases(feeder, limits, box, cases)
-        for is_suspect, (corner, conditions, _) in zip(suspects, cases, strict=True):
-            injections = _settle_corner(feeder, box, corner, conditions)
-            verdicts.append((is_suspect, compute_excess(feeder, limits, injections)[0]))
+        for index, (corner, conditions, _) in enumerate(cases):
+            fractions = np.zeros_like(box.curve_va)
+            injections = _settle_corner(feeder, box, corner, conditions, fractions)
+            verdicts.append((index in suspects, compute_excess(feeder, limits, injections)[0]))
+            np.testing.assert_allclose(suspects.get(index, fractions), fractions, atol=5e-3)
     check_verdicts(verdicts)

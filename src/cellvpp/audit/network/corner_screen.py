@@ -56,7 +56,7 @@ from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 from cellvpp.numerics.vectorisation import get_span
 
 _MARGIN_PU: Final = 3e-4  # covers the error of the screen's power flow
-_INITIAL_GAIN: Final = 0.75
+_INITIAL_GAIN: Final = 0.7
 
 
 class Cases(NamedTuple):
@@ -98,12 +98,11 @@ class Cases(NamedTuple):
 class ScreenResult(NamedTuple):
     is_suspect: BoolArray  # (feeders, cases)
     extremes_pu: Float32Array  # (2, cells) over all cases; NaN on a feeder that did not converge
+    fractions: list[Float32Array]  # by case, for the feeders' homes; empty without curves
 
 
 class _Workspace(NamedTuple):
-    """For one feeder at a time."""
-
-    fractions: BatchArray  # (homes,)
+    fractions: Float32Array  # (homes,) batches, of all the feeders
     magnitude_pu: BatchArray  # (LV nodes,) of one cell
     is_suspect: BatchArray  # (feeders,) 1 or 0
 
@@ -113,7 +112,7 @@ class CornerScreen:
         self._grid, self._limits, self._flow = grid, limits, PowerFlow(grid)
         phase_count, cell_start = len(self._flow.phasors), grid.mv.connection_start
         self._node_counts = phase_count * np.diff(grid.lv.bus_start[cell_start])
-        self._home_counts = np.diff(grid.lv.connection_start[cell_start])
+        self._home_start = grid.lv.connection_start[cell_start]
         self._imbalance = self._flow.imbalance.create_batch()
         self._by_cell = create_batches((4, grid.cell_count))
         self._mv_nodes = create_batches((3, len(grid.mv.parent) * phase_count), is_complex=True)
@@ -125,14 +124,25 @@ class CornerScreen:
         flow, load_alone = self._flow, conditions.load_alone
         cells = slice(*self._grid.mv.connection_start[[feeders.start, feeders.stop]])
         extremes_pu = np.full((2, cells.stop - cells.start), np.nan, np.float32)
+        homes = self._home_start[feeders.stop] - self._home_start[feeders.start]
+        fractions = create_batches((len(batches), int(homes) * bool(len(box.curve_va))))
+        fractions.lanes[:] = 0
+        by_case = [
+            lanes[:, case]
+            for cases, lanes in zip(batches, fractions.lanes, strict=True)
+            for case in range(cases.case_count)
+        ]
         if flow.tapped.taps.size:
             if load_alone.taps is None:  # each case has its own taps
-                case_count = sum(cases.case_count for cases in batches)
-                return ScreenResult(np.ones((len(feeders), case_count), np.bool_), extremes_pu)
+                is_suspect = np.ones((len(feeders), len(by_case)), np.bool_)
+                return ScreenResult(is_suspect, extremes_pu, by_case)
             flow.tapped.set_taps(load_alone.taps)
-        solution, workspace = self._create_workspace(box, load_alone.fixed_shares, feeders)
+        solution = self._create_solution(load_alone.fixed_shares, feeders)
+        sizes = len(solution.lv.voltage_pu), len(feeders)
+        magnitude_pu, marks = (create_batches((size,)) for size in sizes)
         loads, masks = (conditions.load_w, load_alone.active_w, load_alone.reactive_var), []
-        for cases in batches:
+        for cases, batch_fractions in zip(batches, fractions, strict=True):
+            workspace = _Workspace(batch_fractions, magnitude_pu, marks)
             _screen_feeders(
                 (flow.tapped.mv, flow.tapped.lv),
                 flow.phasors,
@@ -147,16 +157,15 @@ class CornerScreen:
             lanes_pu = solution.extremes_pu.lanes[:, cells]  # type: ignore[attr-defined]
             np.fmin(extremes_pu[MINIMUM], lanes_pu[MINIMUM].min(axis=1), out=extremes_pu[MINIMUM])
             np.fmax(extremes_pu[MAXIMUM], lanes_pu[MAXIMUM].max(axis=1), out=extremes_pu[MAXIMUM])
-        return ScreenResult(np.hstack(masks), extremes_pu)
+        return ScreenResult(np.hstack(masks), extremes_pu, by_case)
 
-    def _create_workspace(
-        self, box: Box, fixed_shares: tuple[float, float], feeders: range
-    ) -> tuple[Solution, _Workspace]:
+    def _create_solution(self, fixed_shares: tuple[float, float], feeders: range) -> Solution:
+        """Its LV arrays hold one of `feeders` at a time."""
         own, by_cell, mv_nodes = slice(feeders.start, feeders.stop), self._by_cell, self._mv_nodes
         node_count, no_flags = int(self._node_counts[own].max()), np.zeros(0, np.bool_)
         voltage_pu, current_pu = create_batches((2, node_count), is_complex=True)
         # A cell's powers are summed for each sweep, so its currents can overwrite them.
-        solution = Solution(
+        return Solution(
             Flow(by_cell[0], by_cell[1], fixed_shares, *mv_nodes),
             Flow(by_cell[0, :0], by_cell[1, :0], fixed_shares, current_pu, voltage_pu, current_pu),
             by_cell[2:],
@@ -165,8 +174,6 @@ class CornerScreen:
             self._flow.tapped.gain,
             self._imbalance,
         )
-        sizes = int(self._home_counts[own].max()) * bool(len(box.curve_va)), node_count
-        return solution, _Workspace(*(create_batches((size,)) for size in (*sizes, len(feeders))))
 
 
 _Inputs = tuple[Box, Cases, tuple[Float32Array, Float32Array, Float32Array]]
@@ -184,11 +191,14 @@ def _screen_feeders(
     workspace: _Workspace,
 ) -> None:
     mv, lv = forests
+    span_home = lv.connection_start[mv.connection_start[feeder_span[0]]]
     for index, feeder in enumerate(range(*feeder_span)):
         first_bus = np.int64(lv.bus_start[mv.connection_start[feeder]])
         flow = Flow(*shared.lv[:-1], int(first_bus))
         solution = Solution(shared.mv, flow, *shared[2:])
-        if _solve_feeder(forests, phasors, inputs, feeder, source_pu[feeder], solution, workspace):
+        first_home = lv.connection_start[mv.connection_start[feeder]]
+        own = _Workspace(workspace.fractions[first_home - span_home :], *workspace[1:])
+        if _solve_feeder(forests, phasors, inputs, feeder, source_pu[feeder], solution, own):
             excess_pu, loading = measure_feeder(
                 forests, len(phasors), limits, solution, feeder, True
             )
@@ -196,6 +206,9 @@ def _screen_feeders(
             workspace.is_suspect[index] = select_if_greater(excess, 0, 1, 0)
         else:
             workspace.is_suspect[index] = 1
+            stop_home = lv.connection_start[mv.connection_start[feeder + 1]]
+            for home in range(min(stop_home - first_home, len(own.fractions))):
+                own.fractions[home] = 0
             for cell in get_span(mv.connection_start, feeder):
                 solution.extremes_pu[MINIMUM, cell] = solution.extremes_pu[MAXIMUM, cell] = np.nan
 
@@ -270,8 +283,8 @@ def _sum_cell_power(
 ) -> Number:
     """Move the fractions towards their curves, and set the cell's part of `flow.power_va`.
 
-    `curves` has space for the voltage magnitudes, the cell's fractions, and the gain, which resets
-    them if it is 0. Return their largest error before the move.
+    `curves` has space for the voltage magnitudes, the cell's fractions, and the gain. Return
+    their largest error before the move.
     """
     (box, cases, loads), (magnitude_pu, fractions, gain) = inputs, curves
     nodes, largest_error = get_nodes(lv, phasors, cell, flow), 0.0
@@ -284,10 +297,9 @@ def _sum_cell_power(
     for home in get_span(lv.connection_start, cell):
         fraction = np.float32(0)
         if len(box.curve_va) and box.curve_va[home] > 0:
-            fraction = select_if_greater(gain, 0, fractions[home - first_home], 0)
-            error = (
-                compute_fraction(average_over_phases(lv, phasors, home, magnitude_pu)) - fraction
-            )
+            fraction = fractions[home - first_home]
+            home_pu = average_over_phases(lv, phasors, home, magnitude_pu)
+            error = compute_fraction(home_pu) - fraction
             largest_error = max(largest_error, abs(error))
             fractions[home - first_home] = fraction = fraction + gain * error
         bit = box.home_bit[home]

@@ -46,12 +46,13 @@ def check_default_box(
     context = f"in the worst case of the {box_name}"
     limit_values = np.where(feeder.is_voltage, feeder.get_voltage_limits_pu(limits.normal), 1)
     cases = list(iterate_planning_cases(feeder, limits, box))
-    is_suspect = _screen_cases(feeder, limits, box, cases)
+    suspects = _screen_cases(feeder, limits, box, cases)
     for index, (corner, conditions, is_checked) in enumerate(cases):
         yield None
-        if not is_suspect[index]:
+        if index not in suspects:
             continue
-        case = feeder.measure_constraints(_settle_corner(feeder, box, corner, conditions))
+        injections = _settle_corner(feeder, box, corner, conditions, suspects[index].copy())
+        case = feeder.measure_constraints(injections)
         if (case.values <= limit_values).all():
             continue
         load_alone = feeder.measure_constraints(conditions.load_alone)
@@ -64,30 +65,31 @@ def check_default_box(
 
 def _screen_cases(
     feeder: Feeder, limits: NetworkLimits, box: Box, cases: list[tuple[int, Conditions, BoolArray]]
-) -> BoolArray:
-    """Mark the cases of `iterate_planning_cases` that may be beyond a limit."""
+) -> dict[int, Float32Array]:
+    """Return the curves' fractions in each case that may be beyond a limit, by its index."""
     screen = CornerScreen(feeder.grid, ScreenLimits.from_grid(feeder.grid, limits))
-    is_suspect, stop = np.empty(len(cases), np.bool_), -len(_UNIFORM_LOAD_FRACTIONS)
+    indices, stop, groups = range(len(cases)), -len(_UNIFORM_LOAD_FRACTIONS), []
     for edge in (MINIMUM, MAXIMUM):
         corners, conditions, _ = zip(*cases[edge:stop:2], strict=True)
         relief_va = np.array([each.load_alone.terminal_va for each in conditions])
         batches = Cases.from_corners(corners, (1, 0), relief_va)
-        # In the first corner, every home has its load.
-        result = screen.screen_feeders(box, batches, conditions[0], range(1))
-        is_suspect[edge:stop:2] = result.is_suspect[0]
+        groups.append((indices[edge:stop:2], batches, conditions[0]))  # every home has its load
     corners, conditions, _ = zip(*cases[stop:], strict=True)
     batches = Cases.from_corners(corners, (0, _UNIFORM_LOAD_FRACTIONS))
-    is_suspect[stop:] = screen.screen_feeders(box, batches, conditions[-1], range(1)).is_suspect[0]
-    return is_suspect
+    suspects = {}
+    groups.append((indices[stop:], batches, conditions[-1]))
+    for members, batches, base in groups:
+        result = screen.screen_feeders(box, batches, base, range(1))
+        for case in np.flatnonzero(result.is_suspect[0]).tolist():
+            suspects[members[case]] = result.fractions[case]
+    return suspects
 
 
-def _settle_corner(feeder: Feeder, box: Box, corner: int, conditions: Conditions) -> Injections:
-    return settle_curves(
-        box.curve_va,
-        partial(box.build_corner, corner, conditions),
-        feeder.solve_home_voltages_pu,
-        np.zeros_like(box.curve_va),
-    )
+def _settle_corner(
+    feeder: Feeder, box: Box, corner: int, conditions: Conditions, fractions: Float32Array
+) -> Injections:
+    build_corner = partial(box.build_corner, corner, conditions)
+    return settle_curves(box.curve_va, build_corner, feeder.solve_home_voltages_pu, fractions)
 
 
 def iterate_planning_cases(

@@ -42,9 +42,13 @@ class Absorption:
         """A home that has settled on its default absorbs nothing."""
         _update_caps(homes, powers, self._state, self.settled_w, self.var_per_kw, self._cap_w)
 
-    def compute_absorbed_var(self, net_export_w: Float32Array) -> Float32Array:
-        """An inverter that ignores its limit ignores this too."""
-        return _compute_absorbed_var(net_export_w, self.settled_w[EXPORT], self.var_per_kw)
+    def subtract_absorbed_var(
+        self, net_export_w: Float32Array, export_var: Float32Array
+    ) -> Float32Array:
+        """An inverter that ignores its limit does not absorb either."""
+        return _subtract_absorbed_var(
+            net_export_w, export_var, self.settled_w[EXPORT], self.var_per_kw
+        )
 
     def apply_limits(self, homes: Int64Array | None) -> None:
         """Call this when `settled_w` has changed for `homes`. None selects every home."""
@@ -108,12 +112,16 @@ def _apply_limits(
 
 
 @kernel
-def _compute_absorbed_var(
-    net_export_w: Float32Array, limit_w: Int32Array, var_per_kw: Int32Array
+def _subtract_absorbed_var(
+    net_export_w: Float32Array,
+    export_var: Float32Array,
+    limit_w: Int32Array,
+    var_per_kw: Int32Array,
 ) -> Float32Array:
-    absorbed_var = np.empty_like(net_export_w)
+    remaining_var = np.empty_like(net_export_w)
     for home in range(len(net_export_w)):
         export_w = np.float64(net_export_w[home])
         is_absorbing = (export_w > 0) & (export_w <= limit_w[home])
-        absorbed_var[home] = export_w * is_absorbing * var_per_kw[home] / 1000
-    return absorbed_var
+        absorbed_var = np.float32(export_w * is_absorbing * var_per_kw[home] / 1000)
+        remaining_var[home] = export_var[home] - absorbed_var
+    return remaining_var

@@ -91,6 +91,8 @@ class TelemetryCollector:
 
         def read_homes(is_delivered: BoolArray) -> None:
             if has_delay:
+                if self._has_all_reports():  # they replace the polled homes' answers
+                    is_delivered = is_delivered & self._homes.polled.is_direct
                 part = self._read_homes(is_delivered)
                 answers.append(part._replace(arrays=narrow_arrays(part.arrays)))
                 self._add_missing_arrays(self._received, answers[-1])
@@ -109,7 +111,8 @@ class TelemetryCollector:
         self.has_report = (is_due & is_served) | (~is_due & self.has_report)
         answers = self._read_homes(is_served)
         self._add_missing_arrays(self._reports, answers)
-        answers.copy_into(self._reports, self._homes.equipment.table, is_served)
+        for target in (self._reports, self._received):  # a new model may make a home direct
+            answers.copy_into(target, self._homes.equipment.table, is_served)
 
     def create_telemetry(self, header: tuple[int, int, int], token: Token) -> Telemetry:
         self._receive_answers(token.time_s)
@@ -163,6 +166,14 @@ class TelemetryCollector:
             is_sending = self._is_online & ~impairments.is_offline & homes.polled.is_direct
             sent_s = now_s - FleetSettings.physics_step_s
             homes.leases.record_tokens(is_sending, sent_s, -impairments.delay_s)
+
+    def _has_all_reports(self) -> bool:
+        """Return whether the polled homes' reports have every field that a poll now reads."""
+        return (
+            bool(self._reports)
+            and ("measured_w" in self._reports or not self._needs_device_readings)
+            and ("capabilities" in self._reports or not self._needs_home_readings)
+        )
 
     def _insert_reports(self, arrays: TelemetryArrays) -> None:
         polled, table = self._homes.polled, self._homes.equipment.table

@@ -37,7 +37,10 @@ class Uplink:
         start = 0
         for sent_s, first, old_sums in samples:
             if start < self.bucket_count:
-                self._samples.append((sent_s, start, old_sums[start - first :]))
+                kept = old_sums[start - first :]
+                if 2 * (self.bucket_count - start) < self.bucket_count:  # frees the other buckets
+                    kept = kept.copy("K")
+                self._samples.append((sent_s, start, kept))
             start = _count_arrived_buckets(samples[0][0] - sent_s)
 
     def sum_newest(self, now_s: float) -> Int32Array:
