@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.plans.solver import Claims
+from cellvpp.envelopes.plans.claims import Claims
 from cellvpp.envelopes.safety.joint_trees import Spans
 from cellvpp.envelopes.safety.sweeps import Reach, get_power_w
 from cellvpp.numerics.arrays import Float32Array, Int32Array

@@ -80,8 +80,8 @@ class _RowInputs(NamedTuple):
 
 
 def flatten_rows(*arrays: Any) -> list[Any]:
-    """Return views with one axis in place of (buses, P, 2), over which a kernel can vectorise."""
-    return [each.reshape(*each.shape[:-3], -1, copy=False) for each in arrays]
+    """Return contiguous `arrays` with one axis for (buses, P, 2), which a kernel can vectorise."""
+    return [each.reshape(*each.shape[:-3], -1) for each in arrays]
 
 
 @inline_kernel

@@ -4,6 +4,7 @@ Arrays of rows have all LV buses, and then all MV buses. A *tree* is an MV tree 
 row depends on another tree, so a computation on a copy gives the same result for its trees.
 """
 
+from itertools import accumulate
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -19,21 +20,23 @@ class Spans:
     """Ranges of indices along `axis`. `edges`, of shape (n, 2), has their starts and ends."""
 
     def __init__(self, edges: NDArray[Any], axis: int) -> None:
-        self._axis, self._sizes = axis, edges[:, 1] - edges[:, 0]
-        self._offsets = edges[:, 1] - np.cumsum(self._sizes)
-        others = (slice(None),) * (-1 - axis)
-        prefix = (...,) * (axis < 0)
-        self._indices = [(*prefix, slice(*each), *others) for each in edges.tolist()]
+        self._axis, ends = axis, list(accumulate(end - start for start, end in edges.tolist()))
+        self._sources = [slice(*each) for each in edges.tolist()]
+        self._targets = list(map(slice, [0, *ends], ends))
+        prefix, suffix = (...,) * (axis < 0), (slice(None),) * (-1 - axis)
+        self._source_indices, self._target_indices = (
+            [(*prefix, each, *suffix) for each in slices]
+            for slices in (self._sources, self._targets)
+        )
 
     def gather(self, values: Any) -> Any:
         """Return a contiguous copy of the ranges of `values`."""
-        return np.concatenate([values[index] for index in self._indices], self._axis)
+        return np.concatenate([values[index] for index in self._source_indices], self._axis)
 
     def scatter(self, values: Any, gathered: Any) -> None:
         """Replace the ranges of `values` by `gathered`."""
-        parts = np.split(gathered, np.cumsum(self._sizes[:-1]), self._axis)
-        for index, part in zip(self._indices, parts, strict=True):
-            values[index] = part
+        for source, target in zip(self._source_indices, self._target_indices, strict=True):
+            values[source] = gathered[target]
 
     def gather_records(self, records: Any) -> Any:
         """NumPy would copy records field by field."""
@@ -41,9 +44,9 @@ class Spans:
 
     def renumber_indices(self, indices: NDArray[Any], owners: "Spans") -> None:
         """Make `indices`, which `owners` has gathered, refer to what these ranges gather."""
-        parts = np.split(indices, np.cumsum(owners._sizes[:-1]))
-        for part, offset in zip(parts, self._offsets.tolist(), strict=True):
-            part -= offset
+        for own, source, target in zip(owners._targets, self._sources, self._targets, strict=True):
+            part = indices[own]
+            part -= source.start - target.start
 
 
 class Selection(NamedTuple):
