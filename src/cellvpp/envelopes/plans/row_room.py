@@ -12,10 +12,11 @@ from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.estimation import State
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.joint_trees import Selection
+from cellvpp.envelopes.safety.load_effects import bound_load_effect
 from cellvpp.envelopes.safety.load_steps import APPLIANCE_W, bound_single_load_pu
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows, FeederRows
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect, compute_usage
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, noalias_kernel
