@@ -12,9 +12,11 @@ from cellvpp.control.cell.polled.issuer import compile_order_kernels
 from cellvpp.control.cell.tracking.division import divide_pulse
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
+from cellvpp.envelopes.curves.energisation import compile_screen_kernels
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.full_branches import compile_ceiling_kernels
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unread_power import compile_evidence_kernels
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.grid.source import PolledGrid
 from cellvpp.leases.terms import LeaseId, Token
@@ -70,7 +72,10 @@ def compile_kernels(phase_count: int) -> None:
                     node.receive_from_gateway(gateway_id, answer, now_s)
             if output.has_background_work:
                 node.run_background(now_s)
-    compile_ceiling_kernels(Tiers(MinimalGrid(phase_count).build(range(1)), Planning()))
+    tiers = Tiers(MinimalGrid(phase_count).build(range(1)), Planning())
+    compile_ceiling_kernels(tiers)
+    compile_evidence_kernels(tiers)
+    compile_screen_kernels(tiers)
     _compile_pulse_kernels()
     compile_restoration_kernels()
     compile_order_kernels()

@@ -21,8 +21,7 @@ HOME_COUNT = 400
 def solve_responses(solver, device_va, rating_va, fractions):
     ceiling_w = np.where(rating_va > 0, rating_va * np.sqrt(1 - fractions**2), np.inf)
     power_va = np.minimum(device_va.real, ceiling_w) + 1j * (device_va.imag + fractions * rating_va)
-    zeros = np.zeros(HOME_COUNT, np.float32)
-    return solver.solve_flow(power_va, zeros, zeros)
+    return solver.solve_flow(power_va)
 
 
 def settle_fractions(solver, device_va, rating_va):

@@ -61,6 +61,12 @@ def spread_residuals(trees, residual_pu, unmetered_pu):
     return np.maximum(worst_pu, np.maximum(mean_pu, mean_pu[parents]) + METER_ERROR_PU)
 
 
+def bound_hidden_pu(trees, errors_pu, usage_pu):
+    sides_pu = [spread_residuals(trees, each_pu, 0 * usage_pu)[..., 0] for each_pu in errors_pu]
+    spread_pu = np.dstack(sides_pu) - METER_ERROR_PU
+    return np.where(np.isnan(spread_pu), usage_pu, spread_pu.clip(0))
+
+
 def spread_readings(trees, distance_pu, residual_pu):
     def cross_branch(evidence, branch_pu):
         sums_pu, weights = evidence
@@ -104,9 +110,9 @@ def bound_load_effect(trees, load_w, is_single):
     return rows
 
 
-def compute_rows(cases, unmetered, additions, constants):
-    idle_pu, curves_pu, commanded_pu, _ = np.moveaxis(cases.voltage_pu, 2, 0)[..., None]
-    _, curves_va, commanded_va, _ = np.moveaxis(cases.flow_va, 2, 0)[..., None]
+def compute_rows(cases, unmetered, additions, changes, constants):
+    idle_pu, curves_pu, commanded_pu, measured_pu = np.moveaxis(cases.voltage_pu, 2, 0)[..., None]
+    idle_va, curves_va, commanded_va, _ = np.moveaxis(cases.flow_va, 2, 0)[..., None]
     (unmetered_w, unmetered_var), (correction_pu, usage) = unmetered, additions
     signed_pu = idle_pu * SIDE_SIGNS + ((commanded_pu - curves_pu) * SIDE_SIGNS).clip(0)
     flow_va = np.where(abs(commanded_va.imag) > abs(curves_va.imag), commanded_va, curves_va)
@@ -115,6 +121,8 @@ def compute_rows(cases, unmetered, additions, constants):
         SIDE_SIGNS * constants[:2] - signed_pu - correction_pu - usage[VOLTAGE],
         flow_va.real * SIDE_SIGNS + unmetered_w + usage[FLOW],
         (flow_var + constants[2] * usage[FLOW, ..., 1:]).repeat(2, axis=2),
+        np.minimum(changes[0], (changes[1] + idle_va.real).clip(0) + np.array([np.inf, 0])),
+        (0.08 * (idle_pu - measured_pu) * SIDE_SIGNS).clip(0) + 0.0008,
     )
 
 
@@ -123,8 +131,9 @@ class CorrectionFilter:
         self.first_pu = self.confirmed_pu = self.lowest_pu = self.highest_pu = prior_pu
         self.window_end_s = -np.inf
 
-    def add_sample(self, correction_pu, hidden_pu, priors_pu, read_span_s, now_s):
-        silent_pu = priors_pu[0] - self.first_pu
+    def add_sample(self, correction_pu, effect_pu, prior_pu, read_span_s, now_s):
+        hidden_pu = (prior_pu - correction_pu).clip(0, effect_pu)
+        silent_pu = prior_pu - self.first_pu
         possible_pu = correction_pu - silent_pu + hidden_pu
         self.lowest_pu = np.minimum(self.lowest_pu, possible_pu)
         self.highest_pu = np.maximum(self.highest_pu, possible_pu)
@@ -137,7 +146,7 @@ class CorrectionFilter:
         confirmed_pu = self.confirmed_pu + silent_pu
         hidden_pu = (confirmed_pu - correction_pu).clip(0, hidden_pu)
         correction_pu = np.maximum(
-            correction_pu + hidden_pu, np.minimum(confirmed_pu, priors_pu[1])
+            correction_pu + hidden_pu, np.minimum(confirmed_pu, -prior_pu[..., ::-1])
         )
         return correction_pu, hidden_pu, (confirmed_pu - correction_pu).clip(0)
 

@@ -5,13 +5,16 @@ import pytest
 
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety import reading_memory, residuals, sample_flows
-from cellvpp.envelopes.safety.confirmation import CorrectionFilter
+from cellvpp.envelopes.safety.bus_rows import Prior
+from cellvpp.envelopes.safety.confirmation import Changes, CorrectionFilter, Corrections
 from cellvpp.envelopes.safety.evidence import spread_readings
 from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.load_effects import bound_load_effect, bound_unknown_effect
+from cellvpp.envelopes.safety.power_errors import PowerErrors
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tier_flows import Cases, TierSolver
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unread_power import UnreadPower
 from tests.envelopes.safety import estimate_oracle as oracle
 from tests.grid.support import build_whole_grid
 
@@ -79,8 +82,14 @@ def test_rows_take_the_worse_case(tiers, generator):
     shape = tiers.cell_prior_pu.shape
     values = draw_values(generator, (3, *shape[:2], sample_flows.CASE_COUNT), 1, -1)
     cases = Cases(values[0], (values[1] + 1j * values[2]).astype(np.complex64))
-    rows = draw_values(generator, (5, *shape), 1)
-    arguments = cases, (rows[0], rows[1]), (rows[2], rows[3:]), (1.1, 0.94, 0.3)
+    rows = draw_values(generator, (7, *shape), 1)
+    arguments = (
+        cases,
+        (rows[0], rows[1]),
+        (rows[2], rows[3:5]),
+        (rows[5], rows[6, ..., :1].copy()),
+        (1.1, 0.94, 0.3),
+    )
 
     actual = sample_flows.compute_rows(tiers.cells.trees, *arguments)
 
@@ -132,9 +141,11 @@ def test_sparse_load_uses_the_oracles_rows(tiers, generator, is_single):
 def test_unknown_load_takes_the_worse_power_factor(tiers, generator):
     trees = tiers.cells.trees
     voltage_w, flow_w = draw_values(generator, (2, HOME_COUNT), 5000) * mark_homes(generator, trees)
+    terminal_pu = draw_values(generator, (CELL_COUNT, trees.phase_count, 2), 0.01)
 
-    rows = bound_unknown_effect(trees, voltage_w, flow_w)
+    rows = bound_unknown_effect(trees, flow_w, flow_w - voltage_w, terminal_pu)
 
+    rows[VOLTAGE] -= trees.expand_to_buses(terminal_pu)
     unity_pu = compute_usage(trees, np.stack([0 * voltage_w, voltage_w]))[VOLTAGE]
     planned_pu = oracle.bound_load_effect(trees, voltage_w, False)[VOLTAGE]
     np.testing.assert_allclose(rows[VOLTAGE], np.maximum(unity_pu, planned_pu), atol=1e-7)
@@ -142,14 +153,58 @@ def test_unknown_load_takes_the_worse_power_factor(tiers, generator):
     np.testing.assert_allclose(rows[FLOW], expected_w, rtol=1e-5)
 
 
-def test_confirmed_corrections_are_the_oracles(generator):
-    first_pu = draw_values(generator, (50, 3, 2), 0.02)
-    filters = CorrectionFilter(first_pu), oracle.CorrectionFilter(first_pu)
+def test_confirmed_corrections_are_the_oracles(tiers, generator):
+    trees, shape = tiers.cells.trees, tiers.cell_prior_pu.shape
+    first_pu = draw_values(generator, shape, 0.02)
+    actual, expected = CorrectionFilter(trees, first_pu), oracle.CorrectionFilter(first_pu)
 
     for now_s in range(0, 200, 8):
-        correction_pu, hidden_pu, prior_pu = draw_values(generator, (3, 50, 3, 2), 0.02)
-        sample = 3 * correction_pu - 0.04, hidden_pu, (prior_pu, -prior_pu), now_s % 5, now_s
-        np.testing.assert_allclose(*(each.add_sample(*sample) for each in filters), atol=1e-7)
+        current_pu, held_pu = draw_values(generator, (2, *shape), 0.02, -0.04)
+        effect_pu, path_pu, change_pu = draw_values(generator, (3, *shape), 0.02)
+        source_pu, held_pu[::3] = draw_values(generator, (CELL_COUNT, *shape[1:]), 0.005), np.nan
+        prior, changes = Prior(source_pu, path_pu), Changes(change_pu, source_pu, 0.005)
+        checked_pu, hidden_pu, unconfirmed_pu = expected.add_sample(
+            np.fmax(current_pu, held_pu), effect_pu, prior.expand_to_buses(trees), now_s % 5, now_s
+        )
+
+        sample = Corrections(current_pu, held_pu, effect_pu)
+        results_pu = actual.add_sample(sample, prior, changes, now_s % 5, now_s)
+
+        change_pu += trees.expand_to_buses(source_pu) - hidden_pu.clip(max=0.005)
+        expected_pu = checked_pu, unconfirmed_pu, change_pu
+        np.testing.assert_allclose((current_pu, *results_pu), expected_pu, atol=1e-7)
+
+
+def test_power_errors_are_the_oracles(tiers, generator):
+    trees, errors = tiers.cells.trees, PowerErrors(tiers)
+    is_stale, read_s = generator.random(HOME_COUNT) < 0.5, np.zeros(HOME_COUNT)
+    held_pu, is_new = np.zeros((2, HOME_COUNT), np.float32), np.ones(HOME_COUNT, np.bool_)
+
+    for now_s in range(0, 40, 8):
+        error_w, read_s[is_new] = draw_values(generator, (2, HOME_COUNT), 3000), now_s
+        residual_pu = draw_residuals(generator, trees)
+        errors.add_sample(error_w, read_s, is_stale, residual_pu)
+
+        usage_pu = tiers.compute_usage(error_w)[0][VOLTAGE]
+        np.copyto(held_pu, residuals.gather_cases(trees, usage_pu), where=is_new)
+        expected_pu = oracle.bound_hidden_pu(trees, held_pu + 0 * residual_pu, usage_pu)
+        np.testing.assert_allclose(errors.effect_pu, expected_pu, atol=1e-6)
+        is_new = ~is_stale | (generator.random(HOME_COUNT) < 0.3)
+
+
+def test_silent_load_that_changes_in_some_cells_gives_the_prior_of_a_new_start(tiers, generator):
+    updated, fresh = UnreadPower(tiers), UnreadPower(tiers)
+    first_w = draw_values(generator, HOME_COUNT, 3000)
+    second_w = first_w * mark_homes(generator, tiers.cells.trees)
+
+    updated.set_silent_load(first_w)
+    updated.set_silent_load(second_w)
+    fresh.set_silent_load(second_w)
+
+    expected_pu = oracle.bound_load_effect(tiers.cells.trees, second_w, False)[VOLTAGE]
+    assert (updated.cell_path_pu >= expected_pu - 1e-7).all()
+    np.testing.assert_equal(updated.cell_prior, fresh.cell_prior)
+    assert not tiers.cells.unmetered_pu.any()
 
 
 def test_memory_of_readings_is_the_oracles(tiers, generator):

@@ -120,8 +120,8 @@ class CurveCorrection:
         yield
         unity = solver.solve_cases(devices, np.zeros_like(rating_va), fractions)
         settled = yield from solver.settle_cases(devices, rating_va, fractions)
+        yield
         if (stopping_va := rating_va * may_stop).any():
-            yield
             firm, firm_va = unity, rating_va - stopping_va
             if firm_va.any():
                 firm = solver.solve_cases(devices, firm_va, fractions)

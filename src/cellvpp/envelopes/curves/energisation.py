@@ -21,6 +21,8 @@ from cellvpp.envelopes.curves.settling import (
     list_corner_shares,
 )
 from cellvpp.envelopes.safety.flows import Phasors
+from cellvpp.envelopes.safety.tier_flows import Cases
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
 from cellvpp.numerics.arrays import PHASORS, BoolArray, Float32Array, Int32Array
 from cellvpp.numerics.compiler import kernel
@@ -28,6 +30,7 @@ from cellvpp.numerics.simd import create_vector, store_vector
 
 _ZERO: Final = np.float32(0)
 _MIN_VOLTAGE_PU: Final = np.float32(0.5)  # keeps the loading at a collapsed voltage finite
+_PHASE_CASE_COUNT: Final = 4  # a power of two, with a case for each MV phase
 _MAX_PASS_COUNT: Final = 16
 # What curves may always add to a constraint, in pu or as a fraction of the rating.
 _LEAST_ROOM: Final = np.float32(0.001)
@@ -70,10 +73,9 @@ class Screen:
             dtype=np.float32,
         )
         edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
-        zeros = np.zeros(len(device_va), np.float32)
-        self._fractions = zeros if fractions is None else fractions
+        self._fractions = np.zeros(len(device_va), np.float32) if fractions is None else fractions
         self._settled: tuple[Float32Array, Float32Array] | None = None  # ratings, and constraints
-        self._unity = self._measure_constraints(solver.solve_flow(device_va, zeros, zeros))
+        self._unity = self._measure_constraints(solver.solve_flow(device_va))
         limits = np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2).astype(np.float32)
         room = np.tile(limits, (*self._unity.shape[:2], 1)) - self._unity
         room[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
@@ -107,10 +109,9 @@ class Screen:
         if tiers.cells.trees.phase_count == 1 or not running_va[may_stop].any():
             return is_off
         values = yield from self._settle_constraints(running_va)
-        shares = compute_feeder_phase_shares(tiers) * may_stop
-        harms = yield from self._measure_harms(running_va, values, shares)
-        effect = values - self._unity - np.minimum(harms, 0).sum(axis=0)
-        if (_MAX_FEEDBACK * effect > self.room).any():
+        is_stopped = (compute_feeder_phase_shares(tiers) > 0) & may_stop
+        harms = yield from self._measure_harms(running_va, values, is_stopped)
+        if _check_lapses(*(each.ravel() for each in (values, self._unity, self.room, harms))):
             for kept_shares in list_corner_shares(tiers)[-2::-1]:
                 kept_va = rating_va * (~may_stop | (kept_shares > 0))
                 is_off, _ = yield from self.select_inverters(kept_va, can_switch, is_off)
@@ -165,7 +166,12 @@ class Screen:
 
     def _measure_constraints(self, flow: Flow) -> Float32Array:
         voltage_pu = flow.voltage_pu.astype(np.float32, copy=False)
-        return _compute_constraints(voltage_pu, flow.flow_va, self._rating_va, self._cell_bus_count)
+        cases = Cases(voltage_pu[..., None], flow.flow_va[..., None])
+        return np.asarray(self._measure_cases(cases, np.zeros_like(voltage_pu), 1)[0])
+
+    def _measure_cases(self, cases: Cases, offset_pu: Float32Array, count: int) -> Float32Array:
+        """Return the constraints of the first `count` cases."""
+        return _compute_constraints(cases, offset_pu, self._rating_va, self._cell_bus_count, count)
 
     def _settle_constraints(self, rating_va: Float32Array) -> Generator[None, None, Float32Array]:
         if self._settled is None or not np.array_equal(rating_va, self._settled[0]):
@@ -176,17 +182,17 @@ class Screen:
         return self._settled[1]
 
     def _measure_harms(
-        self, rating_va: Float32Array, values: Float32Array, shares: Float32Array
-    ) -> Generator[None, None, list[Float32Array]]:
-        """Return what the var of the homes in each row of `shares` adds to the settled `values`."""
-        harms = []
-        for share in shares:
-            yield
-            flow = self._solver.solve_flow(
-                self._device_va, rating_va, self._fractions * (share == 0)
-            )
-            harms.append(values - self._measure_constraints(flow))
-        return harms
+        self, rating_va: Float32Array, values: Float32Array, is_stopped: BoolArray
+    ) -> Generator[None, None, Float32Array]:
+        """Return what the var of the homes in each row of `is_stopped` adds to settled `values`."""
+        yield
+        fractions = np.zeros((len(rating_va), _PHASE_CASE_COUNT), np.float32)
+        for case, is_marked in enumerate(is_stopped):
+            np.multiply(self._fractions, ~is_marked, out=fractions[:, case])
+        cases = self._solver.solve_responses(self._device_va, rating_va, fractions)
+        yield
+        stopped = self._measure_cases(cases, self._solver.offset_pu, len(is_stopped))
+        return np.subtract(values, stopped, out=stopped)
 
     def _find_harmful(
         self,
@@ -201,7 +207,7 @@ class Screen:
         """
         tiers, is_harmful = self._solver.tiers, np.zeros_like(is_candidate)
         shares = compute_feeder_phase_shares(tiers) * is_candidate
-        harms = yield from self._measure_harms(rating_va, values, shares)
+        harms = yield from self._measure_harms(rating_va, values, shares > 0)
         excess = np.where(np.max(harms, axis=0) > _LEAST_ROOM, excess, 0)
         response_var = abs(self._fractions) * rating_va * shares
         for buses, home_spans in self._list_scopes(excess.max(axis=(1, 2)) > 0):
@@ -240,24 +246,41 @@ class Screen:
 
 @kernel
 def _compute_constraints(
-    voltage_pu: Float32Array, flow_va: Phasors, rating_va: Float32Array, cell_bus_count: int
+    cases: Cases, offset_pu: Float32Array, rating_va: Float32Array, cell_bus_count: int, count: int
 ) -> Float32Array:
-    """`rating_va` has shape (buses, 1)."""
-    bus_count, phase_count = voltage_pu.shape
-    values = np.empty((bus_count, phase_count, 4), np.float32)
+    """Return those of the first `count` cases, by case. `rating_va` has shape (buses, 1)."""
+    (voltage_pu, flow_va), (bus_count, phase_count) = cases, offset_pu.shape
+    values, currents = np.empty((count, bus_count, phase_count, 4), np.float32), PHASORS.copy()
     for bus in range(bus_count):
-        for phase in range(phase_count):
-            own_pu, own_va = voltage_pu[bus, phase], flow_va[bus, phase]
-            loading = np.sqrt(own_va.real * own_va.real + own_va.imag * own_va.imag)
-            loading /= rating_va[bus, 0] * max(own_pu, _MIN_VOLTAGE_PU)
-            store_vector(values, (bus, phase), create_vector((own_pu, -own_pu, loading, _ZERO)))
-    for bus in range(cell_bus_count, bus_count):
-        currents = np.conj(flow_va[bus]) / np.maximum(voltage_pu[bus], _MIN_VOLTAGE_PU)
-        for phase in range(phase_count):
-            other = (phase - 1) % phase_count
-            current = currents[phase] * PHASORS[phase] - currents[other] * PHASORS[other]
-            values[bus, phase, 3] = abs(current) / (np.sqrt(3) * rating_va[bus, 0])
+        for case in range(count):
+            for phase in range(phase_count):
+                own_pu = voltage_pu[bus, phase, case] + offset_pu[bus, phase]
+                own_va = flow_va[bus, phase, case]
+                inverse = np.float32(1) / (rating_va[bus, 0] * max(own_pu, _MIN_VOLTAGE_PU))
+                loading = np.sqrt(own_va.real * own_va.real + own_va.imag * own_va.imag) * inverse
+                store_vector(
+                    values, (case, bus, phase), create_vector((own_pu, -own_pu, loading, _ZERO))
+                )
+                if bus >= cell_bus_count:
+                    currents[phase] = own_va.conjugate() * inverse * PHASORS[phase]
+            for phase in range(phase_count if bus >= cell_bus_count else 0):
+                current = currents[phase] - currents[(phase - 1) % phase_count]
+                values[case, bus, phase, 3] = np.sqrt((current.real**2 + current.imag**2) / 3)
     return values
+
+
+@kernel
+def _check_lapses(
+    values: Float32Array, unity: Float32Array, room: Float32Array, harms: Float32Array
+) -> bool:
+    """Return whether a constraint may exceed its `room` without the relief of all three phases."""
+    size, is_exceeded = len(values), False
+    for index in range(size):
+        effect = values[index] - unity[index]
+        for phase in range(3):
+            effect -= np.minimum(harms[np.uint64(phase * size + index)], _ZERO)
+        is_exceeded |= np.float32(_MAX_FEEDBACK) * effect > room[index]
+    return is_exceeded
 
 
 def select_lease_inverters(
@@ -281,3 +304,11 @@ def select_lease_inverters(
     is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, is_off)
     is_off = yield from screen.select_for_lapses(rating_va, can_switch, is_off, is_default_off)
     return Selection(is_off, is_uncontrolled)
+
+
+def compile_screen_kernels(tiers: Tiers) -> None:
+    """Only unsafe curves, and those that stop when their lease ends, need some of them."""
+    zeros_va, rating_va = np.zeros_like(tiers.planned_load_w, np.complex64), tiers.planned_load_w
+    fractions = np.zeros((len(rating_va), _PHASE_CASE_COUNT), np.float32)
+    CurveSolver(tiers, zeros_va).solve_responses(zeros_va, rating_va, fractions)
+    _check_lapses(*[np.zeros(0, np.float32)] * 4)

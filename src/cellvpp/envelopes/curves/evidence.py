@@ -11,9 +11,10 @@ import numpy as np
 from cellvpp.envelopes.planning import VoltVarCurve
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.compiler import noalias_kernel
 
 # A smaller response, as a fraction of the rating, is lost in the reactive power of the load.
-_LEAST_FRACTION: Final = 0.05
+_LEAST_FRACTION: Final = np.float32(0.05)
 _SMOOTHING: Final = np.float32(0.3)  # of one sample, in which a response may lag
 
 
@@ -25,13 +26,24 @@ class CurveEvidence:
 
     def add_sample(self, readings: Readings, rating_va: Float32Array) -> None:
         fractions = self._curve.compute_fractions(readings.voltage_pu)
-        homes = np.flatnonzero((abs(fractions) > _LEAST_FRACTION) & (rating_va > 0))
-        ratios = -readings.absorbed_var[homes] / (fractions * rating_va)[homes]
-        earlier = np.where(np.isnan(self._ratios[homes]), ratios, self._ratios[homes])
-        self._ratios[homes] = earlier + _SMOOTHING * (ratios - earlier)
+        _smooth_ratios(self._ratios, fractions, readings.absorbed_var, rating_va)
 
     def discard_evidence(self, is_discarded: BoolArray) -> None:
         self._ratios[is_discarded] = np.nan
 
     def compute_credited_va(self, rating_va: Float32Array) -> Float32Array:
-        return np.asarray(rating_va * np.nan_to_num(self._ratios).clip(0, 1))
+        return np.asarray(rating_va * np.fmax(self._ratios, 0).clip(max=1))
+
+
+@noalias_kernel
+def _smooth_ratios(
+    ratios: Float32Array,
+    fractions: Float32Array,
+    absorbed_var: Float32Array,
+    rating_va: Float32Array,
+) -> None:
+    for home in range(len(ratios)):
+        ratio, earlier = -absorbed_var[home] / (fractions[home] * rating_va[home]), ratios[home]
+        smoothed = ratio if np.isnan(earlier) else earlier + _SMOOTHING * (ratio - earlier)
+        is_acting = (abs(fractions[home]) > _LEAST_FRACTION) & (rating_va[home] > 0)
+        ratios[home] = smoothed if is_acting else earlier

@@ -63,7 +63,8 @@ class CurveSolver:
         self._solver = TierSolver(tiers, idle_pu[roots] - model_pu[roots], tap_pu, relief_va)
         idle = self._solve_base()
         self.idle = idle._replace(voltage_pu=idle_pu)
-        self._offset_pu = np.subtract(idle_pu, idle.voltage_pu, dtype=np.float32)
+        # By which N is above the model.
+        self.offset_pu: Float32Array = np.subtract(idle_pu, idle.voltage_pu, dtype=np.float32)
 
     @classmethod
     def from_state(cls, tiers: Tiers, state: State) -> "CurveSolver":
@@ -84,27 +85,32 @@ class CurveSolver:
             np.empty((len(homes), case_count), np.complex64),
         )
 
-    def solve_flow(
-        self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array
-    ) -> Flow:
-        """Solve one case, in which each curve has its given fraction."""
-        if not (device_va.any() or (rating_va * fractions).any()):
+    def solve_flow(self, device_va: Phasors) -> Flow:
+        """Solve one case with no curves."""
+        if not device_va.any():
             return self.idle
-        devices = self._select_case(device_va, rating_va)
-        return self._get_flow(self.solve_cases(devices, rating_va, fractions[:, None]))
+        zeros = np.zeros((len(device_va), 1), np.float32)
+        return self._get_flow(self.solve_responses(device_va, zeros[:, 0], zeros))
+
+    def solve_responses(
+        self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array
+    ) -> Cases:
+        """Solve a case for each column of `fractions`. The voltages lack `offset_pu`."""
+        devices = self._select_homes(device_va, rating_va, fractions.shape[1])
+        return self.solve_cases(devices, rating_va, fractions)
 
     def settle_curves(
         self, device_va: Phasors, rating_va: Float32Array, fractions: Float32Array, margin_pu: float
     ) -> Generator[None, None, Flow]:
         """Apply `settle_cases` to one case, whose arrays have shape (homes,)."""
-        devices = self._select_case(device_va, rating_va)
+        devices = self._select_homes(device_va, rating_va, 1)
         cases = yield from self.settle_cases(devices, rating_va, fractions[:, None], margin_pu)
         return self._get_flow(cases)
 
     def solve_cases(
         self, devices: Devices, rating_va: Float32Array, fractions: Float32Array
     ) -> Cases:
-        """`fractions` has shape (homes, cases). The voltages lack N's offset from the model."""
+        """`fractions` has shape (homes, cases). The voltages lack `offset_pu`."""
         cases = Cases.allocate(self.tiers, fractions.shape[1])
         is_selected = np.ones(len(self.tiers.ratio), np.bool_)
         self._inject_power((devices, rating_va, fractions), is_selected, cases)
@@ -138,7 +144,7 @@ class CurveSolver:
             is_selected = is_outdated | update_fractions(
                 tiers.cells.trees,
                 inverters,
-                (cases.voltage_pu, self._offset_pu, terminals),
+                (cases.voltage_pu, self.offset_pu, terminals),
                 iteration,
                 is_selected,
                 get_case_zeros(case_count),
@@ -148,13 +154,16 @@ class CurveSolver:
         self._solver.shift_voltages(cases, terminals)
         return cases
 
-    def _select_case(self, device_va: Phasors, rating_va: Float32Array) -> Devices:
-        devices = self.select_devices((rating_va > 0) | (device_va != 0), 1)
-        devices.power_va[:, 0] = device_va[devices.homes]
-        return devices
+    def _select_homes(
+        self, device_va: Phasors, rating_va: Float32Array, case_count: int
+    ) -> Devices:
+        """Give each case the power `device_va`."""
+        devices = self.select_devices((rating_va > 0) | (device_va != 0), case_count)
+        power_va = device_va.take(devices.homes).astype(np.complex64, copy=False)
+        return devices._replace(power_va=power_va.repeat(case_count).reshape(-1, case_count))
 
     def _get_flow(self, cases: Cases) -> Flow:
-        return Flow(cases.voltage_pu[..., 0] + self._offset_pu, cases.flow_va[..., 0])
+        return Flow(cases.voltage_pu[..., 0] + self.offset_pu, cases.flow_va[..., 0])
 
     def _solve_base(self) -> Flow:
         cases = Cases.allocate(self.tiers, 1)

@@ -146,7 +146,9 @@ def spread_readings(
             store_vector(evidence, (bus, WEIGHT), zeros)
         for connection in get_span(trees.connection_start, tree):
             bus, own = trees.connection_bus[connection], residual_pu[connection]
-            own_pu, is_read = select_reading_rows(trees, connection, own, own)
+            own_pu, is_read = select_reading_rows(
+                trees, connection, (own, own), create_bus_zeros(trees)
+            )
             add_vector(
                 evidence, (bus, SUM), convert_lanes(select_by_sign(is_read, own_pu, 0), _DOUBLE)
             )

@@ -23,6 +23,7 @@ from cellvpp.numerics.simd import (
     get_largest_lane,
     load_vector,
     multiply_add,
+    prefetch_element,
     repeat_lanes,
     replace_lane,
     select_even_lanes,
@@ -38,6 +39,7 @@ CaseZeros = tuple[np.float32, ...]  # one for each case; a kernel is compiled fo
 
 SINGLE_SHARE: Final = PHASE_SHARE.astype(np.float32)
 _CACHE_LINE_BYTES: Final = 64
+_PREFETCH_BUS_COUNT: Final = 96  # so that the next tree loads during this one's sweeps
 _MAX_SWEEP_COUNT: Final = 16
 _TOLERANCE_PU: Final = 4e-4  # of one sweep's change; the remaining error is a tenth of that
 _MIN_SQUARED_PU: Final = np.float32(0.25)  # keeps the currents of a collapsed voltage finite
@@ -153,6 +155,7 @@ def _iterate_sweeps(
         changes = zeros
         for row in range(1, row_count):
             branch = branches[np.uint32(source_bus + row)]
+            prefetch_element(branches, source_bus + row + _PREFETCH_BUS_COUNT)
             above = branch.parent - source_bus if row > 1 else 0
             for phase in range(phase_count):
                 resistive = reactive = zeros
@@ -197,6 +200,8 @@ def solve_tree(
         bus = source_bus + row
         above = trees.branches[np.uint32(bus)].parent - source_bus if row > 1 else 0
         for phase in range(get_phase_count(trees)):
+            ahead = (bus + _PREFETCH_BUS_COUNT) * get_phase_count(trees) + phase
+            prefetch_element(magnitude_pu, ahead * (len(zeros) // 2))
             squared_pu = _square_magnitudes(load_vector(voltage_pu, (row, phase), zeros))
             store_vector(magnitude_pu, (bus, phase), compute_root(squared_pu))
             flow_va = _multiply_by_conjugate(

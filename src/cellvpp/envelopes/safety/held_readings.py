@@ -51,13 +51,12 @@ class HeldReadings:
                 )
                 side_pu[outliers.homes] = np.nan
 
-    def restrict_correction(self, correction_pu: Float32Array) -> Float32Array:
-        """Return the worse of `correction_pu`, of shape (buses, P, 2), and that of all readings."""
+    def compute_correction_pu(self) -> Float32Array:
+        """Return the correction of all readings, (buses, P, 2). It is empty if none is held."""
         if self.residual_pu is None:
-            return correction_pu
+            return np.zeros((0, 0, 0), np.float32)
         (high_pu, low_pu), cells = self.residual_pu, self._cells
-        held_pu = spread_residuals(cells.trees, high_pu, low_pu, cells.unmetered_pu)
-        return np.fmax(correction_pu, held_pu, out=held_pu)
+        return spread_residuals(cells.trees, high_pu, low_pu, cells.unmetered_pu)
 
 
 @noalias_kernel

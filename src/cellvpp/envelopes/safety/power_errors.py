@@ -10,11 +10,29 @@ from typing import Final
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.residuals import gather_cases, spread_residuals
-from cellvpp.envelopes.safety.sweeps import VOLTAGE
+from cellvpp.envelopes.safety.flows import SINGLE_SHARE, get_phase_count
+from cellvpp.envelopes.safety.residuals import create_spread_scratch, spread_tree
+from cellvpp.envelopes.safety.sweeps import (
+    VOLTAGE,
+    compute_usage,
+    count_largest_span,
+    create_bus_zeros,
+    create_scratch,
+    load_usage,
+    sweep_box,
+)
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array
-from cellvpp.numerics.compiler import noalias_kernel
+from cellvpp.numerics.compiler import inner_kernel, kernel
+from cellvpp.numerics.simd import (
+    create_vector,
+    load_vector,
+    multiply_add,
+    select_larger,
+    store_vector,
+)
+from cellvpp.numerics.vectorisation import get_span
 
 READ_TIME_ERROR_S: Final = 4.0  # from the varying delay of the frames that repeat one reading
 
@@ -24,10 +42,9 @@ class PowerErrors:
 
     def __init__(self, tiers: Tiers) -> None:
         self._tiers, home_count = tiers, len(tiers.planned_load_w)
-        self._error_pu = np.zeros((2, home_count), np.float32)  # of each home's newest reading
+        self._error_pu = np.zeros((home_count, 2), np.float32)  # of each home's newest reading
         self._read_s = np.full(home_count, -np.inf)
-        self._no_effect_pu = np.zeros_like(tiers.cell_unmetered_pu)
-        self.effect_pu: Float32Array = self._no_effect_pu
+        self.effect_pu: Float32Array = np.zeros_like(tiers.cell_unmetered_pu)
 
     def add_sample(
         self,
@@ -38,37 +55,65 @@ class PowerErrors:
     ) -> None:
         """A NaN in `residual_pu` gives no room. A cell with no others has the present effect."""
         if not (error_w.any() or self._error_pu.any()):
-            self.effect_pu = self._no_effect_pu
+            self.effect_pu.fill(0)
             return
-        trees, usage_pu = self._tiers.cells.trees, self._tiers.compute_usage(error_w)[0][VOLTAGE]
-        signed_pu = gather_cases(trees, usage_pu)
-        _hold_errors((self._error_pu, self._read_s), (read_s, is_stale, residual_pu), signed_pu)
-        spread_pu = spread_residuals(
-            trees, signed_pu[EXPORT], signed_pu[IMPORT], self._no_effect_pu
-        )
-        spread_pu -= np.float32(METER_ERROR_PU)  # the correction has it already
-        self.effect_pu = np.maximum(spread_pu, self._no_effect_pu, out=spread_pu)
-        if (is_unread := np.isnan(spread_pu)).any():
-            np.copyto(self.effect_pu, usage_pu, where=is_unread)
+        tiers, sample = self._tiers, (read_s, is_stale, residual_pu)
+        feeder_pu = compute_usage(tiers.feeders.trees, tiers.sum_ports(error_w))[VOLTAGE]
+        errors, held = (error_w, tiers.refer_to_cells(feeder_pu)), (self._error_pu, self._read_s)
+        _bound_effects(tiers.cells.trees, errors, held, sample, self.effect_pu)
 
 
-@noalias_kernel
-def _hold_errors(
+@kernel
+def _bound_effects(
+    trees: Trees,
+    errors: tuple[Float32Array, Float32Array],
     held: tuple[Float32Array, Float64Array],
     sample: tuple[Float64Array, BoolArray, Float32Array],
-    present_pu: Float32Array,
+    effect_pu: Float32Array,
 ) -> None:
-    """Store `present_pu` for each new reading, and replace it by the errors of the used readings.
+    """Write `effect_pu`. `errors` has the homes' powers, and their effect at each LV source."""
+    (error_w, terminal_pu), cells = errors, np.arange(len(trees.bus_start) - 1).astype(np.int32)
+    scratch, spread_scratch = create_scratch(trees, cells), create_spread_scratch(trees)
+    used_pu = np.empty((2, count_largest_span(trees.connection_start, cells)), np.float32)
+    zeros, sides_pu = create_bus_zeros(trees), (used_pu[EXPORT], used_pu[IMPORT])
+    for cell in range(len(cells)):
+        sweep_box(trees, cell, error_w, None, scratch)
+        for index, bus in enumerate(get_span(trees.bus_start, cell)):
+            own_pu = load_usage(scratch, VOLTAGE, index, zeros)
+            store_vector(effect_pu, (bus,), own_pu + load_vector(terminal_pu, (cell,), zeros))
+        if not _hold_errors(trees, cell, effect_pu, held, sample, used_pu):
+            continue
+        spread_tree(trees, cell, sides_pu, effect_pu[:0], spread_scratch, effect_pu)
+        for bus in get_span(trees.bus_start, cell):  # the correction has the meter's error already
+            own_pu = load_vector(effect_pu, (bus,), zeros) - METER_ERROR_PU
+            store_vector(effect_pu, (bus,), select_larger(zeros, own_pu))
 
-    Those get the sign of their side.
+
+@inner_kernel
+def _hold_errors(
+    trees: Trees,
+    cell: int,
+    present_pu: Float32Array,
+    held: tuple[Float32Array, Float64Array],
+    sample: tuple[Float64Array, BoolArray, Float32Array],
+    used_pu: Float32Array,
+) -> bool:
+    """Store the rows `present_pu` for each new reading of `cell`, and return whether any is used.
+
+    `used_pu`, of shape (2, homes of the cell), gets the errors with their side's sign, or NaN.
     """
     (error_pu, held_s), (read_s, is_stale, residual_pu) = held, sample
-    for home in range(len(held_s)):
-        new_s, old_s = read_s[home], held_s[home]
-        is_old = is_stale[home] & (new_s <= old_s + READ_TIME_ERROR_S)
-        held_s[home] = old_s if is_old else new_s
-        factor = np.float32(np.nan if np.isnan(residual_pu[home]) else 1)
-        for side in range(2):
-            old_pu, new_pu = error_pu[side, home], present_pu[side, home]
-            own_pu = error_pu[side, home] = old_pu if is_old else new_pu
-            present_pu[side, home] = np.float32(1 - 2 * side) * factor * own_pu
+    zeros, has_used = create_vector((np.float32(0), np.float32(0))), False
+    for index, home in enumerate(get_span(trees.connection_start, cell)):
+        own_pu = load_vector(error_pu, (home,), zeros)
+        if not is_stale[home] & (read_s[home] <= held_s[home] + READ_TIME_ERROR_S):
+            bus, own_pu = trees.bus_start[cell] + trees.connection_bus[home], zeros
+            for phase in range(get_phase_count(trees)):
+                share = SINGLE_SHARE[trees.connection_set[home], phase]
+                own_pu = multiply_add(load_vector(present_pu, (bus, phase), zeros), share, own_pu)
+            store_vector(error_pu, (home,), own_pu)
+            held_s[home] = read_s[home]
+        own_pu += np.float32(0) * residual_pu[home]  # NaN if it is not used
+        used_pu[EXPORT, index], used_pu[IMPORT, index] = own_pu[EXPORT], -own_pu[IMPORT]
+        has_used |= not np.isnan(residual_pu[home])
+    return has_used

@@ -55,6 +55,16 @@ class Powers(NamedTuple):
     device_va: Phasors
 
 
+class Rows(NamedTuple):
+    """As in `TierState` and `State`."""
+
+    voltage_room_pu: Float32Array
+    flow_w: Float32Array
+    flow_var: Float32Array
+    flow_change_w: Float32Array
+    doubt_pu: Float32Array
+
+
 @kernel
 def inject_sample(trees: Trees, powers: Powers, bus_va: Phasors) -> None:
     """Write each case's injection to `bus_va`, of shape (buses, P, cases)."""
@@ -99,11 +109,13 @@ def compute_rows(
     cases: Cases,
     unmetered: tuple[Float32Array, Float32Array],
     additions: tuple[Float32Array, Float32Array],
+    changes: tuple[Float32Array, Float32Array],
     constants: tuple[float, float, float],
-) -> tuple[Float32Array, Float32Array, Float32Array]:
-    """Return one tier's `voltage_room_pu`, `flow_w` and `flow_var`, as in `TierState`.
+) -> Rows:
+    """Return one tier's rows, each with the worse division of the metered var.
 
-    Each row takes the worse division of the metered var. `unmetered` has the tier's active and
+    `changes` has the flow rows of the change bound, and the planned load's flow, (buses, P, 1).
+    `unmetered` has the tier's active and
     reactive flows, and `additions` its correction and the rows of its unknown load. `constants`
     has the upper and the lower voltage limit, and the load's var per watt.
     """
@@ -112,7 +124,8 @@ def compute_rows(
     flows, zeros = flow_va.view(np.float32), 0 * signs
     edges_pu = blend_pairs(zeros + constants[EXPORT], zeros - constants[IMPORT])
     room_pu, flow_w = np.empty_like(correction_pu), np.empty_like(correction_pu)
-    flow_var = np.empty_like(correction_pu)
+    flow_var, doubt_pu = np.empty_like(correction_pu), np.empty_like(correction_pu)
+    (change_w, planned_w), flow_change_w = changes, np.empty_like(correction_pu)
     for bus in range(len(correction_pu)):
         change_pu = _load_case(trees, voltage_pu, bus, COMMANDED) - _load_case(
             trees, voltage_pu, bus, CURVES
@@ -138,18 +151,7 @@ def compute_rows(
         own_var += load_vector(unmetered_var, (bus,), zeros)
         unknown_var = constants[2] * blend_pairs(swap_pairs(unknown_w), unknown_w)
         store_vector(flow_var, (bus,), select_larger(own_var, swap_pairs(own_var)) + unknown_var)
-    return room_pu, flow_w, flow_var
 
-
-@kernel
-def compute_growth_rows(
-    trees: Trees, cases: Cases, planned_flow_w: Float32Array, change_w: Float32Array
-) -> tuple[Float32Array, Float32Array]:
-    """Return the cells' `doubt_pu`, and their `flow_change_w` for the change bound `change_w`."""
-    doubt_pu, flow_change_w = np.empty_like(change_w), np.empty_like(change_w)
-    (voltage_pu, flow_va), signs = cases, _create_signs(trees)
-    flows, zeros, planned_w = flow_va.view(np.float32), 0 * signs, planned_flow_w[:, :, None]
-    for bus in range(len(change_w)):
         effect_pu = _load_case(trees, voltage_pu, bus, IDLE) - _load_case(
             trees, voltage_pu, bus, MEASURED
         )
@@ -160,4 +162,4 @@ def compute_growth_rows(
         own_w = load_vector(change_w, (bus,), zeros)
         import_w = select_smaller(own_w, select_larger(zeros, unused_w))
         store_vector(flow_change_w, (bus,), blend_pairs(own_w, import_w))
-    return doubt_pu, flow_change_w
+    return Rows(room_pu, flow_w, flow_var, flow_change_w, doubt_pu)

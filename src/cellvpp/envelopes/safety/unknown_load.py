@@ -10,8 +10,12 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.bus_rows import add_terminal_rows, compute_increments
-from cellvpp.envelopes.safety.load_effects import bound_load_effect, bound_unknown_effect
+from cellvpp.envelopes.safety.bus_rows import compute_increments
+from cellvpp.envelopes.safety.load_effects import (
+    bound_load_effect,
+    bound_unknown_effect,
+    sum_port_loads,
+)
 from cellvpp.envelopes.safety.load_steps import APPLIANCE_W
 from cellvpp.envelopes.safety.residuals import spread_residuals
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
@@ -32,22 +36,21 @@ class UnknownLoad(NamedTuple):
     ) -> tuple[Float32Array, Float32Array]:
         """Return the rows that it uses in each tier. `read_shares` counts each port's voltages."""
         cells, feeders = tiers.cells.trees, tiers.feeders.trees
-        if not self.total_w.any():
-            return np.zeros_like(tiers.cell_change), np.zeros_like(tiers.feeder_change)
-        port_w, port_unread_w = tiers.sum_ports(np.stack([self.total_w, self.unread_w]))
-        port_silent_w, _ = tiers.sum_ports(np.stack([self.silent_w, self.silent_w]))
-        usage = bound_unknown_effect(cells, self.total_w - self.silent_w, self.total_w)
-        feeder_usage = bound_unknown_effect(feeders, port_w - port_unread_w, port_w)
-        offline_w = port_unread_w - port_silent_w
-        offline_pu = bound_unknown_effect(feeders, offline_w, offline_w)[VOLTAGE]
+        port_w, port_unread_w, port_silent_w = sum_port_loads(
+            cells, (self.total_w, self.unread_w, self.silent_w)
+        )
+        feeder_usage = bound_unknown_effect(feeders, port_w, port_unread_w)
+        offline_pu = bound_unknown_effect(feeders, port_unread_w - port_silent_w)[VOLTAGE]
         port_pu = np.where(read_shares.ravel() > 0, np.float32(0), np.float32(np.nan))
         unobserved_pu = spread_residuals(
-            tiers.regulation.zone_trees, port_pu, port_pu, compute_increments(feeders, offline_pu)
+            tiers.regulation.zone_trees,
+            port_pu,
+            port_pu,
+            compute_increments(feeders, offline_pu)[0],
         )
         feeder_usage[VOLTAGE] += np.fmin(unobserved_pu - np.float32(METER_ERROR_PU), offline_pu)
         terminal_pu = tiers.refer_to_cells(feeder_usage[VOLTAGE])
-        usage[VOLTAGE] = add_terminal_rows(cells, usage[VOLTAGE], terminal_pu)
-        return usage, feeder_usage
+        return bound_unknown_effect(cells, self.total_w, self.silent_w, terminal_pu), feeder_usage
 
     def mark_weak_rows(
         self, tiers: Tiers, is_unread: BoolArray, room_pu: Float32Array
@@ -62,8 +65,7 @@ class UnknownLoad(NamedTuple):
             return False
         step_w = min(1000 * tiers.planning.direct_change.load_step_kw, APPLIANCE_W)
         appliance_pu = bound_load_effect(trees, np.float32(step_w) * (self.assumed_w > 0), True)
-        offline_w = self.assumed_w - self.silent_w
-        reported_pu = room_pu + bound_unknown_effect(trees, offline_w, offline_w)[VOLTAGE]
+        reported_pu = room_pu + bound_unknown_effect(trees, self.assumed_w, self.silent_w)[VOLTAGE]
         reported_pu += bound_load_effect(trees, self.silent_w, False)[VOLTAGE]
         is_weak = (reported_pu > METER_ERROR_PU) & (reported_pu < appliance_pu[VOLTAGE])
         return np.asarray(is_weak & trees.expand_to_buses(is_unread)[:, None, None])

@@ -13,12 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.bus_rows import (
-    accumulate_increments,
-    add_terminal_rows,
-    compute_increments,
-    negate_other_side,
-)
+from cellvpp.envelopes.safety.bus_rows import Prior, add_increments, compute_increments
 from cellvpp.envelopes.safety.evidence import (
     SUM,
     WEIGHT,
@@ -27,7 +22,7 @@ from cellvpp.envelopes.safety.evidence import (
     spread_readings,
     tighten_bounds,
 )
-from cellvpp.envelopes.safety.load_effects import bound_load_effect
+from cellvpp.envelopes.safety.load_effects import bound_load_effect, sum_port_loads
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import accumulate_paths
@@ -41,25 +36,34 @@ class Corrections(NamedTuple):
 
 
 class UnreadPower:
-    """Its effects, for one bound `silent_load_w` on each silent home's load."""
+    """Its effects, for the newest bound on each silent home's load."""
 
-    def __init__(self, tiers: Tiers, silent_load_w: Float32Array) -> None:
-        self._tiers, self.silent_load_w = tiers, silent_load_w
-        # What each branch adds, and the correction with no reading:
-        self.cell_distance_pu, self.cell_prior_pu = tiers.cells.unmetered_pu, tiers.cell_prior_pu
-        self._feeder_distance_pu = tiers.feeders.unmetered_pu
-        self.feeder_prior_pu = tiers.feeder_prior_pu
-        self.cell_path_pu = tiers.cell_unmetered_pu  # the sum of the distances from the MV bus
-        self._phase_difference_pu = tiers.phase_difference_pu
-        self._flow_va = tiers.feeders.unmetered_w + np.complex64(1j) * tiers.feeders.unmetered_var
-        if silent_load_w.any():
-            self._add_silent_homes()
-        # The lowest correction that the prior explains.
-        self.cell_least_pu = negate_other_side(tiers.cells.trees, self.cell_prior_pu)
-        self._settled_prior_pu, self._phase_difference_pu = tiers.regulation.apply_bands(
-            self.feeder_prior_pu, self._phase_difference_pu, self._flow_va
+    def __init__(self, tiers: Tiers) -> None:
+        self._tiers, self._silent_load_w = tiers, np.zeros(len(tiers.planned_load_w), np.float32)
+        # What each branch adds to the correction with no reading, and the sums from the MV bus.
+        self.cell_distance_pu, self.cell_path_pu = tiers.cells.unmetered_pu, tiers.cell_unmetered_pu
+        self._has_unmetered = bool(tiers.feeders.unmetered_pu.any() or self.cell_distance_pu.any())
+        self._update_feeders()
+
+    def set_silent_load(self, load_w: Float32Array) -> None:
+        """Only the cells in which `load_w` has changed are swept again."""
+        tiers, trees = self._tiers, self._tiers.cells.trees
+        homes = np.flatnonzero(load_w != self._silent_load_w)
+        if not len(homes):
+            return
+        if self.cell_distance_pu is tiers.cells.unmetered_pu:
+            self.cell_distance_pu, self.cell_path_pu = (
+                self.cell_distance_pu.copy(),
+                self.cell_path_pu.copy(),
+            )
+        cells = np.unique(trees.connection_start.searchsorted(homes, side="right") - 1).astype(
+            np.int32
         )
-        self.has_effect = bool(self._feeder_distance_pu.any() or self.cell_distance_pu.any())
+        added_pu = bound_load_effect(trees, load_w, False, cells)[VOLTAGE]
+        result = self.cell_distance_pu, self.cell_path_pu
+        add_increments(trees, cells, added_pu, tiers.cells.unmetered_pu, result)
+        self._silent_load_w = load_w
+        self._update_feeders()
 
     def bound_corrections(self, residual_pu: Float32Array) -> Corrections:
         """Return corrections that hold if each of the homes' `residual_pu` is true, or NaN."""
@@ -118,24 +122,26 @@ class UnreadPower:
         tighten_bounds(trees, self._feeder_distance_pu, all_pu)
         return all_pu, np.minimum(outside_pu, np.maximum(self.feeder_prior_pu, all_pu))
 
-    def _add_silent_homes(self) -> None:
-        tiers, load_w = self._tiers, self.silent_load_w
-        cells, feeders = tiers.cells.trees, tiers.feeders.trees
-        port_w = tiers.sum_ports(np.stack([load_w, load_w]))[0]
-        cell_pu = compute_increments(cells, bound_load_effect(cells, load_w, False)[VOLTAGE])
-        feeder_pu, flow_w = bound_load_effect(feeders, port_w, False)
-        feeder_pu = compute_increments(feeders, feeder_pu)
-        self._flow_va = self._flow_va + flow_w * np.complex64(
-            1 + 1j * tiers.planning.reactive_ratio
+    def _update_feeders(self) -> None:
+        tiers, feeders = self._tiers, self._tiers.feeders
+        port_w = sum_port_loads(tiers.cells.trees, (self._silent_load_w,) * 3)[0]
+        added_pu, flow_w = bound_load_effect(feeders.trees, port_w, False)
+        distance_pu, path_pu = compute_increments(feeders.trees, added_pu)
+        self._feeder_distance_pu = feeders.unmetered_pu + distance_pu
+        self.feeder_prior_pu = tiers.feeder_prior_pu + path_pu
+        self.cell_prior = Prior(tiers.refer_to_cells(self.feeder_prior_pu), self.cell_path_pu)
+        self.has_effect = self._has_unmetered or bool(port_w.any())
+        flow_va = feeders.unmetered_w + np.complex64(1j) * feeders.unmetered_var
+        self._settled_prior_pu, self._phase_difference_pu = tiers.regulation.apply_bands(
+            self.feeder_prior_pu,
+            tiers.phase_difference_pu + path_pu.max(axis=1).sum(axis=1),
+            flow_va + flow_w * np.complex64(1 + 1j * tiers.planning.reactive_ratio),
         )
-        self.cell_distance_pu = self.cell_distance_pu + cell_pu
-        self._feeder_distance_pu = self._feeder_distance_pu + feeder_pu
-        self.cell_path_pu = accumulate_increments(cells, self.cell_distance_pu)
-        path_pu = accumulate_increments(feeders, feeder_pu)
-        self.feeder_prior_pu = self.feeder_prior_pu + path_pu
-        self._phase_difference_pu = self._phase_difference_pu + path_pu.max(axis=1).sum(axis=1)
-        terminal_pu = tiers.refer_to_cells(self.feeder_prior_pu)
-        self.cell_prior_pu = add_terminal_rows(cells, self.cell_path_pu, terminal_pu)
+
+
+def compile_evidence_kernels(tiers: Tiers) -> None:
+    """Only a shard with unread power, or with a cell that has one reading, needs them."""
+    UnreadPower(tiers).bound_corrections(np.zeros(len(tiers.planned_load_w), np.float32))
 
 
 def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array:

@@ -107,7 +107,9 @@ class CurveTracker:
         if not rating_va.any():
             self._set_alarms(is_uncontrolled)
             return state, None
+        yield
         solver = CurveSolver.from_state(self._tiers, measured)
+        yield
         unread_w = readings.unknown_load_w * self._model.register.installed_w.any(axis=0)
         is_uncontrolled = yield from self._screen_leases(
             solver, unread_w, rating_va, can_switch & is_online, now_s
