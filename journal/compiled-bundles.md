@@ -13,7 +13,7 @@ settings, so a release that added one made the node refuse its own log.
 | ids in the index | runs of consecutive ids: one per shard at first, and two more per inserted home | a table by home: 400 MB for 100 million |
 | file format | a header by field name, then aligned arrays, mapped copy-on-write | `.npz` cannot be mapped. A read-only map gives every kernel a second Numba signature, and the arrays include scratch space |
 | what a bundle names | no version and no timing, so an unchanged shard keeps its digest | |
-| partial compiles | a cache of each three-phase cell's calibration, keyed by its inputs | splicing compiled arrays by feeder. It needs the axis of every envelope array, and 1,000 random solar systems touch about two thirds of 900 feeders, while they change no calibration. The rest of a 250,000-home balanced shard takes 0.07 s |
+| partial compiles | an unchanged shard keeps its bundle; a cache of each cell's calibration across versions was planned, and not built | splicing compiled arrays by feeder. It needs the axis of every envelope array, and 1,000 random solar systems touch about two thirds of 900 feeders, while they change no calibration. The rest of a 250,000-home balanced shard takes 0.07 s |
 | names of a preset | derived from the id; a name equal to its default is dropped | 3 million strings |
 | search by name | one sorted file per version, on every node | asking every cell head, which fails while any shard has none |
 
