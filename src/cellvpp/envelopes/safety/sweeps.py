@@ -320,31 +320,3 @@ def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array)
                 least = get_minimum(trees, tree + 0, scratch, direction, connection)
                 result[direction, connection] = least
     return result
-
-
-@kernel
-def bound_load_effect(trees: Trees, load_w: Float32Array, is_single: bool) -> Float32Array:
-    """Return the rows that added `load_w` uses: at any connections or, if `is_single`, at one."""
-    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
-    rows = np.zeros((2, len(trees.branches), phase_count, 2), np.float32)
-    slot_w = np.zeros(len(slots), np.float32)
-    for connection in range(len(load_w)):
-        own, power_w = np.uint32(trees.connection_slot[connection]), load_w[connection]
-        slot_w[own] = max(slot_w[own], power_w) if is_single else slot_w[own] + power_w
-    for index in range(len(slots) - 1, -1, -1):
-        slot, power_w = slots[index], slot_w[index]
-        if slot.parent != index:
-            above_w = slot_w[slot.parent]
-            slot_w[slot.parent] = max(above_w, power_w) if is_single else above_w + power_w
-        for phase in range(phase_count):
-            for row, side in ((VOLTAGE, 0), (VOLTAGE, 1), (FLOW, 1)):
-                per_w = slot.share[phase] if row else slot.load_effect[phase, side]
-                used = rows[row, slot.bus, phase, side]
-                added = max(per_w * power_w - used, 0) if is_single else per_w * power_w
-                rows[row, slot.bus, phase, side] = used + added
-    for bus in range(len(trees.branches)):
-        parent = trees.branches[bus].parent
-        for phase in range(phase_count if parent != bus else 0):
-            for side in range(2):
-                rows[VOLTAGE, bus, phase, side] += rows[VOLTAGE, parent, phase, side]
-    return rows
