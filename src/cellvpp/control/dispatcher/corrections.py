@@ -9,6 +9,8 @@ more than was cleared. A correction moves all shards one way, and gives a shard 
 another held only after that one's `ShareReceipt`.
 """
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
@@ -21,6 +23,10 @@ from cellvpp.numerics.arrays import BoolArray, Int64Array
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.gateway_frames import REVISION_COUNT
 from cellvpp.protocol.messages import ShareQuery, ShareReceipt
+
+# Both a clearing's cost and the rate of new offers grow with the shard count. This gap between
+# clearings, for each shard, bounds their share of the head's time. See journal/time-table.md.
+_CLEARING_GAP_S_PER_SHARD: Final = 0.001
 
 
 class Corrector:
@@ -55,6 +61,7 @@ class Corrector:
         # The epoch orders this head's corrections after those of a previous head of the plan.
         self._correction = LeaseId(context.epoch, 0).pack()
         self._unscheduled_s = -np.inf  # the time of the last correction between two periods
+        self._clearing_due_s, self._is_clearing_deferred = -np.inf, False
         # The last period's midpoint, which its shares are for, is the end of the interval.
         remaining_s = (end_s - CORRECTION_PERIOD_S / 2 - context.now_s) % CORRECTION_PERIOD_S
         self._period_start_s = context.now_s + remaining_s - CORRECTION_PERIOD_S
@@ -66,8 +73,20 @@ class Corrector:
     def handle_new_offers(self) -> None:
         """Correct at once, unless that rate would use up the revisions within an interval."""
         min_gap_s = 2 * self._context.timing.dispatch_interval_s / REVISION_COUNT
-        if self._context.now_s >= self._unscheduled_s + min_gap_s and self._correct_plan():
-            self._unscheduled_s = self._context.now_s
+        now_s = self._context.now_s
+        if self._is_clearing_deferred or now_s < self._unscheduled_s + min_gap_s:
+            return
+        if now_s < self._clearing_due_s:
+            self._is_clearing_deferred = True
+            self._context.call_later(self._clearing_due_s - now_s, self._clear_deferred_offers)
+            return
+        self._clearing_due_s = now_s + _CLEARING_GAP_S_PER_SHARD * (len(self._share_w) - 1)
+        if self._correct_plan():
+            self._unscheduled_s = now_s
+
+    def _clear_deferred_offers(self) -> None:
+        self._clearing_due_s, self._is_clearing_deferred = -np.inf, False
+        self.handle_new_offers()
 
     def handle_receipt(self, receipt: ShareReceipt) -> None:
         """Pass on withheld power, once every available shard has answered."""
