@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.consensus.messages import Announcement, Heartbeat
+from cellvpp.consensus.messages import Announcement, Heartbeat, ProgressBound
+from cellvpp.consensus.storage import Reformation
 from checks.harness.consensus import start_cluster
 
 
@@ -60,3 +61,48 @@ def test_only_a_heartbeat_without_changes_is_routine(changes):
         peer.incarnation, 999, 1, peers.identity.incarnation, 1, None, boot_id=peer.boot_id
     )
     assert peers.is_routine_heartbeat(1, replace(heartbeat, **changes)) == (not changes)
+
+
+def announce_and_record_marks(cluster, sender, receiver):
+    """Return the marks in the heartbeats that carry the next announcement of `sender`."""
+    peers, recorded = cluster.get_host(receiver).peers, []
+    handle_heartbeat = peers.handle_heartbeat
+
+    def record_marks(node, heartbeat):
+        if node == sender and heartbeat.high_water_marks:
+            recorded.append(heartbeat.high_water_marks)
+        return handle_heartbeat(node, heartbeat)
+
+    peers.handle_heartbeat = record_marks
+    cluster.get_host(sender).peers.is_announcement_stale = True
+    cluster.run_for(1.0)
+    del peers.handle_heartbeat
+    return recorded
+
+
+def test_announcement_has_reformations_only_until_the_peer_has_confirmed_them():
+    cluster = start_cluster(0, 9, shard_count=9)
+    high_water = cluster.get_host(0).high_water
+    for _ in range(2):
+        announce_and_record_marks(cluster, 0, 1)
+    assert len(high_water.marks.reformations) == 19
+    marks = announce_and_record_marks(cluster, 0, 1)
+    assert marks and all(each == replace(high_water.marks, reformations={}) for each in marks)
+
+    high_water.merge_reformations({99: Reformation(7, 3)})
+    cluster.cut_links.add((0, 1))
+    assert not announce_and_record_marks(cluster, 0, 1)
+    cluster.cut_links.clear()
+    announce_and_record_marks(cluster, 0, 1)
+    assert cluster.get_host(1).high_water.marks.reformations == high_water.marks.reformations
+
+
+def test_confirmation_from_before_a_restart_does_not_omit_reformations():
+    peers = start_cluster(0).get_host(0).peers
+    peer = peers.by_node[1]
+    earlier_bound = ProgressBound(peers._outbox.boot_id + 1, 1, 0.0)
+    heartbeat = Heartbeat(peer.incarnation, 10**6, 1, peers.identity.incarnation, 10**6, None)
+    peers.handle_heartbeat(
+        1, replace(heartbeat, boot_id=peer.boot_id, receiver_bound=earlier_bound)
+    )
+    assert peers._select_marks(peer).reformations == peers.high_water.marks.reformations != {}

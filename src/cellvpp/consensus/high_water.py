@@ -28,6 +28,8 @@ class HighWaterTracker:
         self.marks = self._written = marks
         self.read_term_floor = read_term_floor
         self._outbox = outbox
+        # The last pair without a skipped term. Most announcements repeat it.
+        self._consistent: tuple[Mapping[int, Reformation], Mapping[int, int]] = {}, {}
 
     def get_reformation(self, group: int) -> Reformation:
         return self.marks.reformations.get(group, Reformation())
@@ -48,6 +50,8 @@ class HighWaterTracker:
     def merge_reformations(self, reformations: Mapping[int, Reformation]) -> None:
         known, newer = self.marks.reformations, {}
         for group, reformation in reformations.items():
+            if reformation == known.get(group):
+                continue
             own = self.get_reformation(group)
             forced_term = max(own.forced_term, reformation.forced_term)
             if (merged := max(own, reformation)._replace(forced_term=forced_term)) != own:
@@ -57,14 +61,21 @@ class HighWaterTracker:
 
     def has_skipped_term(self, served_terms: Mapping[int, int]) -> bool:
         """Return whether a re-formation has skipped one of `served_terms`."""
-        return any(
-            reformation.previous_term < served_terms.get(group, 0) < reformation.term
-            for group, reformation in self.marks.reformations.items()
-        )
+        reformations = self.marks.reformations
+        if self._consistent[0] is reformations and self._consistent[1] == served_terms:
+            return False
+        if any(
+            previous_term < served_terms.get(group, 0) < term
+            for group, (term, previous_term, _) in reformations.items()
+        ):
+            return True
+        self._consistent = reformations, served_terms
+        return False
 
     def merge_terms(self, terms: Mapping[int, int]) -> dict[int, int]:
         """Return the items of `terms` that were above the marks."""
-        known = self.marks.terms
+        if terms == (known := self.marks.terms):
+            return {}
         newer = {group: term for group, term in terms.items() if term > known.get(group, 0)}
         if newer:
             self.marks = replace(self.marks, terms=known | newer)

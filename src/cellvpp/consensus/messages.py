@@ -181,7 +181,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     heard_incarnation: int | None  # the receiver's, if the sender hears it
     heard_version: int  # of the receiver's announcement
     announcement: Announcement | None  # repeated until the receiver confirms its version
-    high_water_marks: HighWaterMarks | None = None  # with each announcement
+    high_water_marks: HighWaterMarks | None = None  # with each announcement; may omit known ones
     takeover_ticks: int = 0  # the sender is slow or starting heads, and may be silent for this long
     boot_id: int = 0  # sequences and versions restart with it
     clock_s: float = 0.0

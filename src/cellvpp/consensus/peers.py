@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Final
 
+from msgspec.structs import replace
+
 from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.link_latency import LinkLatency
 from cellvpp.consensus.membership import Member, Membership
@@ -20,7 +22,7 @@ from cellvpp.consensus.messages import (
 )
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.rollback import advance_bound, check_progress, merge_heartbeat
-from cellvpp.consensus.storage import DrainFlags, RecoveredState, RecoveryDecision
+from cellvpp.consensus.storage import DrainFlags, HighWaterMarks, RecoveredState, RecoveryDecision
 from cellvpp.consensus.timing import ConsensusTiming
 
 # No election depends on a peer that shares no group, so it gets fewer heartbeats. An idle one
@@ -64,6 +66,7 @@ class Peer:
     received_version: int = 0  # of its announcement
     echoed_version: int = 0  # `received_version` in this node's last heartbeat
     confirmed_version: int = 0  # of this node's announcement
+    has_heard_process: bool = False  # `confirmed_version` is of this process, not an earlier one
 
 
 class Peers:
@@ -102,6 +105,8 @@ class Peers:
         self._neighbour_period_ticks = min(period_ticks, _MAX_NEIGHBOUR_PERIOD_TICKS)
         self._announcement = Announcement(1, [], False, self.drains)
         self.sent_sequence = 0
+        # The first announcement of which every copy has had these re-formations to send.
+        self._reformations, self._reformations_version = self.high_water.marks.reformations, 1
 
     def add_node(self, node: int) -> None:
         if node != self.identity.node and node not in self.by_node:
@@ -301,7 +306,9 @@ class Peers:
         peer.link_report = heartbeat.link_report
         peer.progress_bound = merge_heartbeat(peer.progress_bound, heartbeat)
         peer.period_ticks, peer.confirmed_version = heartbeat.period_ticks, heartbeat.heard_version
-        if (bound := heartbeat.receiver_bound) and bound.boot_id == self._outbox.boot_id:
+        bound = heartbeat.receiver_bound
+        peer.has_heard_process = bound is not None and bound.boot_id == self._outbox.boot_id
+        if bound and peer.has_heard_process:
             peer.echoed_sequence = bound.sequence
             self._record_round_trip(peer, self.now_s - bound.clock_s, heartbeat.takeover_ticks)
         previous_state = peer.is_heard, peer.is_reachable
@@ -363,6 +370,16 @@ class Peers:
             peer.is_disconnected &= not is_reachable
             self.changed_nodes.add(node)
 
+    def _select_marks(self, peer: Peer) -> HighWaterMarks:
+        """Omit re-formations that `peer` has merged. They are most of an announcement's cost."""
+        marks = self.high_water.marks
+        if marks.reformations is not self._reformations:
+            self._reformations = marks.reformations
+            self._reformations_version = self._announcement.version + 1
+        if peer.has_heard_process and peer.confirmed_version >= self._reformations_version:
+            return replace(marks, reformations={})
+        return marks
+
     def _send_heartbeat(self, node: int, peer: Peer) -> None:
         self.sent_sequence += 1
         peer.echoed_version = peer.received_version
@@ -377,7 +394,7 @@ class Peers:
             peer.incarnation if peer.is_heard else None,
             peer.received_version,
             self._announcement if needs_announcement else None,
-            self.high_water.marks if needs_announcement else None,
+            self._select_marks(peer) if needs_announcement else None,
             max(self.takeover_ticks, self._stall_ticks),
             self._outbox.boot_id,
             self.now_s,
