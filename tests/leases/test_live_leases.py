@@ -39,3 +39,20 @@ def test_merged_slots_at_most_double_the_delay_of_a_release():
         live.add_round(sequence, np.array([[1000 - sequence]], np.int32), np.ones(1, bool))
         live.release(np.array([sequence - delay], np.int32), 0)
         assert compute_charges(live, (1, 1)) <= 1000 - (sequence - 2 * delay)
+
+
+def test_charges_follow_each_kind_of_change_since_they_were_last_read():
+    live, is_leased = LiveLeases((1, 1)), np.ones(1, bool)
+    steps = [
+        (lambda: live.add_round(1, np.int32([[90]]), is_leased, expiry_s=10), 90),
+        (lambda: live.add_round(2, np.int32([[70]]), is_leased, expiry_s=20), 90),
+        (lambda: live.add_round(3, np.int32([[50]]), is_leased, expiry_s=30), 90),
+        (lambda: live.cap_rounds(np.int32([2]), np.int32([[80]])), 80),
+        (lambda: live.expire_rounds(now_s=10), 70),
+        (lambda: live.release(np.int32([3]), 0), 50),
+        (lambda: live.add_round(4, np.int32([[60]]), is_leased, expiry_s=40), 60),
+        (lambda: live.discard_leases(np.int32([0])), 0),
+    ]
+    for change_leases, expected in steps:
+        change_leases()
+        assert compute_charges(live, (1, 1)) == expected

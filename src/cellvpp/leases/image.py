@@ -7,6 +7,7 @@ int32, split into byte planes and compressed with Zstandard. The image's other a
 Their differences follow in the same list, at indices that continue from one array to the next.
 """
 
+from itertools import pairwise
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -122,16 +123,12 @@ def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
     starts = residuals[0].searchsorted(size * np.arange(1, len(image), dtype=np.int32))
     _add_residuals(image.limits.ravel(), image.charges.ravel(), residuals, int(starts[0]))
     arrays: dict[str, Any] = {}
-    for block, (name, start, end) in enumerate(
-        zip(image._fields[2:], starts[:-1], starts[1:], strict=True), 1
-    ):
+    for name, (start, end) in zip(image._fields[2:], pairwise(starts.tolist()), strict=True):
         if start < end:
             array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
-            np.add.at(
-                array.ravel(), residuals[0, start:end] - block * size, residuals[1, start:end]
-            )
-            is_absent = name != "retired_ceilings" and array.min() == array.max() == _NO_LIMIT
-            arrays[name] = None if is_absent else array
+            _add_differences(array.ravel(), residuals, start, end)
+            is_absent = array.flat[0] == _NO_LIMIT and (array == _NO_LIMIT).all()
+            arrays[name] = None if is_absent and name != "retired_ceilings" else array
     image = image._replace(**arrays)
     if arrays.keys() & {"defaults", "default_charges"} and np.array_equal(*image[3:5]):  # type: ignore[arg-type]
         return image._replace(default_charges=image.defaults)  # one copy, on every replica
@@ -223,3 +220,11 @@ def _add_residuals(
         own = np.uint32(residuals[0, column])
         limits[own] += residuals[1, column]
         charges[own] = max(charges[own], limits[own]) + residuals[2, column]
+
+
+@kernel
+def _add_differences(array: Int32Array, residuals: Int32Array, start: int, end: int) -> None:
+    """Add columns `start` to `end` of `residuals`, whose indices are all in one of the arrays."""
+    first_index = residuals[0, start] // len(array) * len(array)
+    for column in range(start, end):
+        array[np.uint32(residuals[0, column] - first_index)] += residuals[1, column]

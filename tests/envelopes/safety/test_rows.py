@@ -7,7 +7,7 @@ import pytest
 
 from cellvpp.envelopes.safety.box import limit_growth, reduce_to_fit
 from cellvpp.envelopes.safety.rows import NO_POWER_W
-from cellvpp.envelopes.safety.sweeps import compute_usage
+from cellvpp.envelopes.safety.sweeps import SweptBox, compute_usage
 from cellvpp.envelopes.safety.tiers import add_absorption
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
@@ -61,7 +61,10 @@ def test_kernels_give_the_limits_of_the_numpy_oracle(phase_count):
         fitted_w = reduce_to_fit(trees, room, reach, floors_w, target_w)
         assert np.array_equal(fitted_w, oracle.reduce_to_fit(room, floors_w, target_w))
         held_w = charges_w, previous_w
-        grown_w = limit_growth(trees, room, reach, held_w, target_w, is_gradual=is_gradual)
+        swept = SweptBox(charges_w.copy(), compute_usage(trees, charges_w, reach=reach))
+        arguments = trees, room, reach, held_w, target_w
+        grown_w = limit_growth(*arguments, is_gradual=is_gradual, swept=swept)
+        assert np.array_equal(swept.usage, compute_usage(trees, swept.limits_w, reach=reach))
         assert np.array_equal(grown_w, oracle.limit_growth(room, *held_w, target_w, is_gradual))
         lowered_counts += (fitted_w < target_w).any(), (grown_w < target_w).any()
     assert (lowered_counts > 20).all()
