@@ -16,7 +16,7 @@ from cellvpp.envelopes.safety.tier_flows import Cases
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, ABSORBING, Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.numerics.compiler import inner_kernel, kernel
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
     compute_absolute,
@@ -93,35 +93,36 @@ def compute_absorption_relief_pu(tiers: Tiers, inverters: Inverters) -> Float32A
     That export is as much as their var covers. The result has shape (buses, P, 2, corners), with
     no bus if no inverter has a rating.
     """
+    cells, feeders, corner_count = tiers.cells.trees, tiers.feeders.trees, inverters[2].shape[1]
     port_buses, port_phases = (each.astype(np.int64) for each in tiers.port_nodes)
-    scale = 1 / tiers.planning.voltage_max_pu
     ports = port_buses, port_phases, tiers.ratio.astype(np.float32)
-    case_zeros = get_case_zeros(inverters[2].shape[1])
-    return _sweep_tiers(tiers.cells.trees, tiers.feeders.trees, ports, inverters, scale, case_zeros)
+    bus_count = (len(cells.branches) + len(feeders.branches)) * bool(inverters[1].any())
+    arrays = (
+        np.zeros((np.diff(cells.slot_start).max(), corner_count), np.float32),
+        np.zeros((len(feeders.slots), corner_count), np.float32),
+        np.zeros((bus_count, cells.phase_count, 2, corner_count), np.float32),
+    )
+    scale, case_zeros = 1 / tiers.planning.voltage_max_pu, get_case_zeros(corner_count)
+    _sweep_tiers((cells, feeders), ports, inverters, scale, arrays, case_zeros)
+    return arrays[2]
 
 
-@kernel
+@borrowing_kernel
 def _sweep_tiers(
-    cells: Trees,
-    feeders: Trees,
+    trees: tuple[Trees, Trees],
     ports: tuple[Int64Array, Int64Array, Float32Array],
     inverters: Inverters,
     scale: float,
+    arrays: tuple[Float32Array, Float32Array, Float32Array],
     case_zeros: CaseZeros,
-) -> Float32Array:
+) -> None:
+    """`arrays` has zeros for the slots of one cell, for those of the feeders and for the result."""
     (devices, ratings_va, fractions), (port_buses, port_phases, ratio) = inverters, ports
-    lanes, phase_count, bus_count = (
-        create_vector(case_zeros),
-        get_phase_count(cells),
-        len(cells.branches),
-    )
-    if not ratings_va.any():
-        return np.zeros((0, phase_count, 2, len(lanes)), np.float32)
-    relief_pu = np.zeros(
-        (bus_count + len(feeders.branches), phase_count, 2, len(lanes)), np.float32
-    )
-    slot_w = np.zeros((np.diff(cells.slot_start).max(), len(lanes)), np.float32)
-    feeder_slot_w = np.zeros((len(feeders.slots), len(lanes)), np.float32)
+    (cells, feeders), (slot_w, feeder_slot_w, relief_pu) = trees, arrays
+    lanes, bus_count = create_vector(case_zeros), len(cells.branches)
+    phase_count = get_phase_count(cells)
+    if not len(relief_pu):
+        return
     for cell in range(len(ratio)):
         has_power = False
         for index in get_span(devices.cell_start, cell):
@@ -152,7 +153,6 @@ def _sweep_tiers(
                 terminal_pu = load_vector(relief_pu, node, lanes) * ratio[cell]
                 for bus in get_span(cells.bus_start, cell):
                     add_vector(relief_pu, (bus, phase, side), terminal_pu)
-    return relief_pu
 
 
 @inner_kernel

@@ -23,7 +23,14 @@ from cellvpp.envelopes.safety.sweeps import (
 )
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.numerics.compiler import inner_kernel, kernel
 from cellvpp.numerics.simd import (
     create_vector,
@@ -57,22 +64,24 @@ class PowerErrors:
         if not (error_w.any() or self._error_pu.any()):
             self.effect_pu.fill(0)
             return
-        tiers, sample = self._tiers, (read_s, is_stale, residual_pu)
+        tiers, trees = self._tiers, self._tiers.cells.trees
+        sample = read_s, is_stale, residual_pu
         feeder_pu = compute_usage(tiers.feeders.trees, tiers.sum_ports(error_w))[VOLTAGE]
         errors, held = (error_w, tiers.refer_to_cells(feeder_pu)), (self._error_pu, self._read_s)
-        _bound_effects(tiers.cells.trees, errors, held, sample, self.effect_pu)
+        _bound_effects(trees, trees.list_trees(), errors, held, sample, self.effect_pu)
 
 
 @kernel
 def _bound_effects(
     trees: Trees,
+    cells: Int32Array,
     errors: tuple[Float32Array, Float32Array],
     held: tuple[Float32Array, Float64Array],
     sample: tuple[Float64Array, BoolArray, Float32Array],
     effect_pu: Float32Array,
 ) -> None:
     """Write `effect_pu`. `errors` has the homes' powers, and their effect at each LV source."""
-    (error_w, terminal_pu), cells = errors, np.arange(len(trees.bus_start) - 1).astype(np.int32)
+    error_w, terminal_pu = errors
     scratch, spread_scratch = create_scratch(trees, cells), create_spread_scratch(trees)
     used_pu = np.empty((2, count_largest_span(trees.connection_start, cells)), np.float32)
     zeros, sides_pu = create_bus_zeros(trees), (used_pu[EXPORT], used_pu[IMPORT])
