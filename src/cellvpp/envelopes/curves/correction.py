@@ -127,4 +127,5 @@ class CurveCorrection:
                 firm = solver.solve_cases(devices, firm_va, fractions)
             settled = settled._replace(voltage_pu=firm.voltage_pu)
         relief_pu = compute_absorption_relief_pu(solver.tiers, (devices, stopping_va, fractions))
+        yield
         return bound_corners(unity, settled, solver.idle.flow_va, relief_pu, self._case_zeros)

@@ -300,6 +300,7 @@ def select_lease_inverters(
         load_va = unread_w * np.complex64(complex(1, solver.tiers.planning.reactive_ratio))
         screen = Screen(solver, -load_va, METER_ERROR_PU, fractions[0])
         is_off, _ = yield from screen.select_inverters(rating_va, can_switch, is_off)
+    yield
     screen = Screen(solver, np.zeros(len(rating_va), np.complex64), METER_ERROR_PU, fractions[1])
     is_off, is_uncontrolled = yield from screen.select_inverters(rating_va, can_switch, is_off)
     is_off = yield from screen.select_for_lapses(rating_va, can_switch, is_off, is_default_off)

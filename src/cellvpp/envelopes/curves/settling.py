@@ -24,6 +24,7 @@ from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
 
 _MAX_ITERATION_COUNT: Final = 30
+_LARGE_STEP_FRACTION: Final = 0.5  # of the cells, above which an iteration is two steps
 # N is the middle of its bounds, but at most this far below the upper one. The lower one includes
 # assumed load, under which no curve would act.
 _MAX_UNCERTAINTY_PU: Final = 0.01
@@ -141,6 +142,8 @@ class CurveSolver:
             yield
             self._inject_power(inverters, is_selected, cases)
             is_outdated = self._solver.solve_cells(cases, terminals, is_selected)
+            if is_selected.mean() > _LARGE_STEP_FRACTION:
+                yield
             is_selected = is_outdated | update_fractions(
                 tiers.cells.trees,
                 inverters,

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, ABSORBING, Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
-from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.numerics.compiler import allocating_kernel, inline_kernel, inner_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
     blend_pairs,
@@ -52,13 +52,16 @@ def get_case_zeros(case_count: int) -> CaseZeros:
     return _ONE_CASE * case_count
 
 
-@kernel
 def allocate_phasors(bus_count: int, phase_count: int, case_count: int) -> Phasors:
     """Return an uninitialised array in which no vector of cases spans two cache lines."""
     size = bus_count * phase_count * case_count
     buffer = np.empty(size + _CACHE_LINE_BYTES // 8, np.complex64)
     start = -np.int64(buffer.ctypes.data) % _CACHE_LINE_BYTES // 8
     return buffer[start : start + size].reshape(bus_count, phase_count, case_count)
+
+
+# Large arrays come from NumPy, which requests huge pages for them.
+allocate_scratch = allocating_kernel(allocate_phasors)
 
 
 @inline_kernel
@@ -240,7 +243,7 @@ def solve_flows(
 def _solve_trees(trees: Trees, bus_va: Phasors, source_pu: Float32Array) -> Float32Array:
     magnitude_pu, lanes = np.empty(bus_va.shape, np.float32), create_vector(_ONE_CASE)
     shape = count_scratch_rows(trees), get_phase_count(trees) + 0, len(lanes)
-    scratch = allocate_phasors(*shape), allocate_phasors(*shape)
+    scratch = allocate_scratch(*shape), allocate_scratch(*shape)
     for tree in range(len(source_pu)):
         for phase in range(get_phase_count(trees)):
             set_source(scratch, phase, lanes + source_pu[tree, phase])
@@ -298,9 +301,9 @@ def calibrate_trees(
     (uncontrolled_va, reach_w), phase_count = power, get_phase_count(trees)
     lanes = create_vector(case_zeros)
     zeros, shape = repeat_lanes(lanes), (count_scratch_rows(trees), phase_count + 0, len(lanes))
-    linear = allocate_phasors(*shape), allocate_phasors(*shape)
-    solved = allocate_phasors(*shape), linear[1]
-    corner_va = allocate_phasors(*shape)
+    linear = allocate_scratch(*shape), allocate_scratch(*shape)
+    solved = allocate_scratch(*shape), linear[1]
+    corner_va = allocate_scratch(*shape)
     for tree in selected:
         first_bus = trees.bus_start[tree]
         bus_count = trees.bus_start[tree + 1] - first_bus

@@ -8,6 +8,7 @@ from cellvpp.envelopes.safety.flows import (
     CaseZeros,
     Phasors,
     allocate_phasors,
+    allocate_scratch,
     clear_buses,
     count_scratch_rows,
     get_case_zeros,
@@ -176,8 +177,8 @@ def solve_substations(
     lanes, phase_count = create_vector(case_zeros), get_phase_count(cells)
     row_count = max(count_scratch_rows(cells), count_scratch_rows(feeders))
     shape, zeros = (row_count, phase_count + 0, len(lanes)), repeat_lanes(lanes)
-    scratch = allocate_phasors(*shape), allocate_phasors(*shape)
-    port_va = allocate_phasors(len(supply.ratio), phase_count + 0, len(lanes))
+    scratch = allocate_scratch(*shape), allocate_scratch(*shape)
+    port_va = allocate_scratch(len(supply.ratio), phase_count + 0, len(lanes))
     (voltage_pu, flow_va), terminals = solution
     feeder = voltage_pu[len(cells.branches) :], flow_va[len(cells.branches) :]
     is_outdated = np.zeros(len(is_selected), np.bool_)
