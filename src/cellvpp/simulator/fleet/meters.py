@@ -38,6 +38,7 @@ _KIND_POWER: Final = slice(4, 4 + KIND_COUNT)
 _KIND_CHANGE: Final = slice(4 + KIND_COUNT, 4 + 2 * KIND_COUNT)
 _AVAILABLE_SOLAR: Final = _KIND_CHANGE.stop
 _POLLED_NET_EXPORT: Final = _AVAILABLE_SOLAR + 1  # only the sums have this row
+_REPORT_ROW_COUNT: Final = FIRST_KIND + KIND_COUNT  # the later rows cover only direct homes
 
 
 class Meters:
@@ -58,7 +59,7 @@ class Meters:
         self._polled_homes = np.flatnonzero(~is_direct)
         self._polled_start = self._polled_homes.searchsorted(home_start)
         # The polled homes' last reports and their sums, in which row `_MEAN_AGE` is unused.
-        self._reports = np.zeros((ROW_COUNT, len(self._polled_homes)), np.int32)
+        self._reports = np.zeros((_REPORT_ROW_COUNT, len(self._polled_homes)), np.int32)
         self._report_sums = np.zeros((_POLLED_NET_EXPORT, len(home_start) - 1))
         self._measured, self._state = measured, state
         read_meters(measured, state, self._polled_homes[:0])  # loads the kernel before the run
@@ -130,11 +131,11 @@ class Meters:
         """Replace the reports of the polled homes that are due. One that is not served has none."""
         columns = np.flatnonzero(is_due[self._polled_homes])
         homes = self._polled_homes[columns]
-        reports = read_meters(self._measured, self._state, homes) * is_served[homes]
-        reports[FIRST_KIND + KIND_COUNT :] = 0  # these rows cover only direct homes
+        reports = read_meters(self._measured, self._state, homes)[:_REPORT_ROW_COUNT]
+        reports *= is_served[homes]
         cells = self._polled_start.searchsorted(columns, side="right") - 1
         changes = np.insert(reports - self._reports[:, columns], _MEAN_AGE, 0, axis=0)
-        np.add.at(self._report_sums.T, cells, changes.T.astype(np.float64))
+        np.add.at(self._report_sums[: len(changes)].T, cells, changes.T.astype(np.float64))
         self._reports[:, columns] = reports
 
     def read_arrays(self, now_s: float) -> list[Any]:

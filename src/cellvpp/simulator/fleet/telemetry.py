@@ -93,8 +93,7 @@ class TelemetryCollector:
             if has_delay:
                 if self._has_all_reports():  # they replace the polled homes' answers
                     is_delivered = is_delivered & self._homes.polled.is_direct
-                part = self._read_homes(is_delivered)
-                answers.append(part._replace(arrays=narrow_arrays(part.arrays)))
+                answers.append(self._read_narrow_answers(is_delivered))
                 self._add_missing_arrays(self._received, answers[-1])
                 if not cell_sums:
                     cell_sums.update(self._read_cell_sums())
@@ -109,7 +108,7 @@ class TelemetryCollector:
 
     def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
         self.has_report = (is_due & is_served) | (~is_due & self.has_report)
-        answers = self._read_homes(is_served)
+        answers = self._read_narrow_answers(is_served)
         self._add_missing_arrays(self._reports, answers)
         for target in (self._reports, self._received):  # a new model may make a home direct
             answers.copy_into(target, self._homes.equipment.table, is_served)
@@ -204,6 +203,10 @@ class TelemetryCollector:
             PULSE_CONTROL
         )
         return capabilities
+
+    def _read_narrow_answers(self, is_read: BoolArray) -> Answers:
+        answers = self._read_homes(is_read)
+        return answers._replace(arrays=narrow_arrays(answers.arrays))
 
     def _read_homes(self, is_read: BoolArray) -> Answers:
         homes, sensors, indices = self._homes, self._homes.sensors, np.flatnonzero(is_read)
