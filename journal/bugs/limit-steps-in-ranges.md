@@ -8,6 +8,10 @@ A range's movement comes from steps that a head has seen. Two steps of limits ar
 | It ended at 12.62 for a true 12.73, in seed 901 | Returned homes' limits grew over three rounds, while their cells' meters were unusable | the same | It ends at 13.08 |
 | All three ranges of an absolute target missed as an operator limit ended, by a step of 2.1 MW on 1,200 homes | The limit's expiry was in the table, but no range used it | Offers carry what limits withhold from the homes of a limit that expires within 8 s. It counts as movement, and in full for the net export of slow devices | All three hold. With half of it for the net export, that range still missed |
 
+**On new seeds.** With `checks.acceptance --families cuts --first 7100 --count 3 --homes 3000`, the baseline's range holds in 96.7% of reports, against 94.4% before. No other figure
+changes. In the two seeds that were traced, four misses remain about 10 s after 30% of the homes go offline, when the true baseline falls by up to 0.4 MW, probably through their neighbours' limits. One miss, of 8 kW, is
+in the report just after their return.
+
 **Cost.** Up to two earlier reports of an absolute target overstate their shortfall before an expiry. The first fix changes no shortfall.
 
 **Not foreseeable.** An operator's command that sets or lifts a limit follows the report of its interval. In four runs with both commands, no other report missed.
