@@ -87,3 +87,19 @@ A shard costs about 5 ms a second: 30,000 homes took 3.3 microseconds each in on
 
 Steps of that one shard took up to 18 ms with curves, apart from the planner's 24 and 60 ms. Without curves, a new head's first offers took 39 ms and one round's check 30.
 A default shard has 83,000 homes, so most steps should take under 30 ms, and those over 50. That is scaled, not measured; `cellvpp_longest_step_seconds` shows it live.
+
+## The fit after the speed work
+
+Each run had three nodes, one fleet and a killed head, and lasted 48 s on 4 cores of a machine with a load of 21 to 26. The peak now counts every mapped page.
+A node's cost omits 0.11 core for the node itself.
+
+| run | nodes; fleet, ns per home-second | peak | earlier model | model |
+| --- | --- | --- | --- | --- |
+| 1,500,000 ideal | 320; 290 | 3.98 GB | 3.23 GB | 3.95 GB |
+| 1,500,000 realistic | 530; 550 | 4.71 GB | 3.83 GB | 4.70 GB |
+| 600,000 with three phases | 950; 790 | 3.27 GB | 2.76 GB | 3.26 GB |
+| the same with curves | 1,830; 1,060 | 3.15 GB | 2.76 GB | 3.26 GB |
+
+Three-phase nodes now count 1.0 microseconds, and curves 1.9 times that. A process counts 250 MB, and a home 1,800 B, 2,300 B, or 1,050 B more. Four runs with five
+processes cannot separate those two terms, so the 250 MB is estimated from [one node's parts](operations-cost.md). The other constants stay: that load made equal
+code about 1.4 times slower.

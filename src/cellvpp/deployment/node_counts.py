@@ -7,8 +7,8 @@ from typing import Final
 
 # Node CPU per home in the realistic field; see `journal/process-counts.md`.
 _BALANCED_HOME_CORES: Final = 0.52e-6
-_THREE_PHASE_HOME_CORES: Final = 1.5e-6
-_CURVE_FACTOR: Final = 2.2  # for volt-var curves, which only three phases have
+_THREE_PHASE_HOME_CORES: Final = 1.0e-6
+_CURVE_FACTOR: Final = 1.9  # for volt-var curves, which only three phases have
 _MAX_LOAD: Final = 0.7  # of a surviving node; the rest is for takeovers and model changes
 _MIN_SITE_COUNT: Final = 3  # with fewer, the loss of a site stops its groups anyway
 

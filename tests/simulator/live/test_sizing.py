@@ -18,10 +18,10 @@ GIB = 2**30
 @pytest.mark.parametrize(
     ("table", "home_count", "machine", "expected"),
     [
-        ({}, 3_000_000, Machine(2, 6 * GIB), (3, 2)),
+        ({}, 3_000_000, Machine(2, 7 * GIB), (3, 2)),
         ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
         ({}, 30_000_000, Machine(32, 128 * GIB), (13, 16)),
-        ({}, 3_000_000, Machine(32, 6 * GIB), (3, 3)),
+        ({}, 3_000_000, Machine(32, 15 * GIB // 2), (3, 3)),
         ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
         ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),
         ({"nodes": 7, "fleets": 2}, 30_000, Machine(1, 4 * GIB), (7, 2)),
@@ -35,10 +35,11 @@ def test_process_counts(table, home_count, machine, expected):
     ("options", "site_count", "core_count", "expected"),
     [
         ((1, False), 1, 32, 6),
-        ((3, False), 1, 32, 8),
-        ((3, False), 1, 12, 6),
-        ((3, False), 3, 32, 11),
-        ((3, True), 3, 64, 23),
+        ((1, False), 3, 32, 6),
+        ((3, False), 3, 32, 8),
+        ((3, True), 1, 32, 10),
+        ((3, True), 1, 12, 6),
+        ((3, True), 3, 64, 14),
     ],
 )
 def test_node_count_follows_phases_curves_and_sites(options, site_count, core_count, expected):
@@ -55,8 +56,8 @@ def test_grid_larger_than_memory_is_refused():
 
 @pytest.mark.parametrize("options", [("realistic", 1), ("ideal", 3)])
 def test_realistic_field_and_three_phases_need_more_memory(options):
-    with pytest.raises(InputError, match=r"6\.0 GiB is available"):
-        choose_process_counts(ClusterTable(), Workload(3_000_000, *options), Machine(2, 6 * GIB))
+    with pytest.raises(InputError, match=r"7\.0 GiB is available"):
+        choose_process_counts(ClusterTable(), Workload(3_000_000, *options), Machine(2, 7 * GIB))
 
 
 @pytest.mark.parametrize(

@@ -21,9 +21,9 @@ MAX_DEFAULT_NODE_COUNT: Final = 12  # for latency alone
 MIN_FLEET_COUNT: Final = 2
 
 # Fits to measured peaks through a failover; see `journal/process-counts.md`.
-PROCESS_BYTES: Final = 150e6
-HOME_BYTES: Final = {"ideal": 1650, "realistic": 2050}
-THREE_PHASE_HOME_BYTES: Final = 1300  # in addition
+PROCESS_BYTES: Final = 250e6  # a node with its history writer
+HOME_BYTES: Final = {"ideal": 1800, "realistic": 2300}
+THREE_PHASE_HOME_BYTES: Final = 1050  # in addition
 HOME_CORES: Final = {"ideal": 0.4e-6, "realistic": 0.66e-6}
 THREE_PHASE_HOME_CORES: Final = 0.7e-6  # in addition
 _NODE_CORE_FACTORS: Final = {"ideal": 0.5, "realistic": 1.0}
