@@ -21,6 +21,7 @@ worst corner without them. The linear rows still cover the subsets between the c
 | Melbourne, polled | 70% | 31.1% | 35.5% |
 
 **Cost.** A shard with any curve solves both tiers at least 32 times in a sample, where it did three or four. Other shards pay nothing.
+The corners later became the lanes of one solution ([the cost of a sample](estimate-cost.md)).
 
 **Checks.** The audit settles the curves with its own solver. `test_limits_with_curves_hold_in_every_corner_of_opendss` replays a cluster's
 limits under OpenDSS's own volt-var control.
