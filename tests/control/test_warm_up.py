@@ -17,26 +17,57 @@ kernels = solve_slice, calibrate_trees, sum_bus_powers, divide_bands, store_answ
 print([len(kernel.signatures) for kernel in kernels])
 """
 
-LATE_KERNEL_SCRIPT = """
+WATCHER_SCRIPT = """
+import sys
 from numba.core.dispatcher import Dispatcher
 from cellvpp.control import warm_up
-from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome
-from cellvpp.simulator import field_events as events
-from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet import warm_up as fleet_warm_up
-from cellvpp.simulator.model_events import ApplyModelEvent
-from cellvpp.simulator.virtual.model_player import ModelPlayer
-from tests.control.support import start_cluster
-from tests.simulator.virtual import clusters
 
-warm_up.compile_kernels(1)
-fleet_warm_up.compile_kernels(1)
+warm_up.compile_kernels(int(sys.argv[1]))
+fleet_warm_up.compile_kernels(int(sys.argv[1]))
 compile_signature = Dispatcher.compile
 
 def print_and_compile(kernel, signature):
     if not kernel.__module__.startswith("cellvpp.grid"):  # a process builds its grid at the start
         print(kernel.__name__)
     return compile_signature(kernel, signature)
+"""
+
+THREE_PHASE_SCRIPT = """
+import msgspec
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+polled = {"polled_fraction": 1.0, "poll_interval_s": 10, "silent_homes": True}
+scenario = {
+    "start_time": "12:00",
+    "duration_s": 60,
+    "grid": {"homes": 3000, "phases": 3, "size_skew": 1.0, "feeders": 3},
+    "desk": {"regulation_mw": 0.4},
+    "events": [
+        {"kind": "cloud_edge", "at_s": 8, "duration_s": 24, "ramp_s": 10, "solar_systems": 800},
+        {"kind": "cut_cells", "at_s": 20, "duration_s": 30, "cells": 2},
+        {"kind": "reboot_devices", "at_s": 30, "duration_s": 8, "devices": 300},
+        {"kind": "kill_node", "at_s": 40, "duration_s": 10, "node": "cell_head"},
+    ],
+}
+for field in ({}, polled | {"volt_var": True, "volt_watt": True}):
+    table = scenario | {"field": field | {"model": "realistic"}}
+    Dispatcher.compile = compile_signature  # no node or fleet compiles a model
+    cluster = VirtualCluster(msgspec.convert(table, Scenario))
+    Dispatcher.compile = print_and_compile
+    VirtualRun(cluster).cluster.run_for(60)
+"""
+
+LATE_KERNEL_SCRIPT = """
+from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome
+from cellvpp.simulator import field_events as events
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.model_player import ModelPlayer
+from tests.control.support import start_cluster
+from tests.simulator.virtual import clusters
 
 Dispatcher.compile = print_and_compile
 cluster = start_cluster([
@@ -88,7 +119,11 @@ def test_warm_up_reaches_both_loops_in_a_new_process(phase_count):
 
 
 def test_no_kernel_is_loaded_after_the_warm_up():
-    assert run_script(LATE_KERNEL_SCRIPT).split() == []
+    assert run_script(WATCHER_SCRIPT + LATE_KERNEL_SCRIPT, "1").split() == []
+
+
+def test_no_kernel_is_loaded_after_the_warm_up_on_three_phases():
+    assert run_script(WATCHER_SCRIPT + THREE_PHASE_SCRIPT, "3").split() == []
 
 
 def test_running_process_logs_the_name_of_a_kernel_that_the_warm_up_missed():
