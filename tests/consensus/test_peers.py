@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cellvpp.consensus.messages import Announcement, Heartbeat, ProgressBound
 from cellvpp.consensus.storage import Reformation
+from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
 
 
@@ -106,3 +107,21 @@ def test_confirmation_from_before_a_restart_does_not_omit_reformations():
         1, replace(heartbeat, boot_id=peer.boot_id, receiver_bound=earlier_bound)
     )
     assert peers._select_marks(peer).reformations == peers.high_water.marks.reformations != {}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_restarted_node_gets_the_reformations_that_its_earlier_process_had_confirmed(seed):
+    cluster = start_cluster(seed, 3, shard_count=2)
+    for _ in range(3):
+        for sender in (0, 2):
+            announce_and_record_marks(cluster, sender, 1)
+    cluster.cut_links |= {(1, 0), (1, 2)}
+    for sender in (0, 2):
+        cluster.get_host(sender).peers.is_announcement_stale = True
+    cluster.run_for(0.05)
+    cluster.restart_node(1, VirtualDisk())  # its peers still address the earlier process
+    cluster.run_for(0.15)
+    cluster.cut_links.clear()
+    cluster.run_for(20)
+    expected = cluster.get_host(0).high_water.marks.reformations
+    assert cluster.get_host(1).high_water.marks.reformations == expected != {}

@@ -319,6 +319,9 @@ class Peers:
         announcement = heartbeat.announcement
         if announcement is None or announcement.version <= peer.received_version:
             return None
+        marks = heartbeat.high_water_marks
+        if marks and not marks.reformations and bound and not peer.has_heard_process:
+            return None  # it omits what only an earlier process of this node has confirmed
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
         peer.declined_groups, peer.load = announcement.declined_groups, announcement.load
         peer.groups_without_model = announcement.groups_without_model
