@@ -6,7 +6,7 @@ import pytest
 from pandapower.control import DiscreteTapControl
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.audit.ratings import scale_reverse_currents
+from cellvpp.audit.ratings import compute_loadings
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
@@ -233,9 +233,9 @@ def test_feeders_share_the_reverse_rating_of_their_substation(tmp_path):
     assert limits_w[IMPORT] > 50_000
     assert "export: rating of the branch to bar (zone)" in study.envelopes[0].binding_constraint
     for export_w, expected_loading in ((15_000, 1.45), (-15_000, 0.06)):
-        flow = PowerFlow(grid).solve_feeders(create_injections(grid, 1, export_w), range(1)).mv
-        current_pu = scale_reverse_currents(flow, grid.substations.reverse_derating)
-        assert max(abs(current_pu) / grid.mv.rating_va) == pytest.approx(expected_loading, abs=0.01)
+        solution = PowerFlow(grid).solve_feeders(create_injections(grid, 1, export_w), range(1))
+        _, mv_loading = compute_loadings(grid, solution, range(1))
+        assert mv_loading.max() == pytest.approx(expected_loading, abs=0.01)
 
 
 @pytest.mark.parametrize(("side", "transformers"), [("hv", 0), ("lv", 0), ("hv", [0])])
