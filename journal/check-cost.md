@@ -66,7 +66,7 @@ calibration kernel, so its rounds have other inputs.
 | `--phases 3 --homes 250000 --seed 23` | 315, 321, 396 | 131, 134, 173 |
 | `--real --start-s 40 --homes 50000 --seed 29` | 452, 537, 533 | 238, 266, 266 |
 
-The longest of those steps on 250,000 direct homes went from 139 to 169 ms to about 33 ms. In one run of 250,000 homes in real
+The longest of those steps on 250,000 direct homes took 139 to 169 ms, and now takes 33 to 39 ms. In one run of 250,000 homes in real
 conditions it was 43 ms, which leaves little margin.
 
 ## What failed
