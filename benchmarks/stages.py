@@ -25,6 +25,7 @@ from benchmarks.timing.traces import USES, Request, Trace, group_requests, measu
 from cellvpp.runtime.clock import read_monotonic_s
 
 INTERVAL_S = 4
+CLUSTER_KEYS = ("nodes", "fleets", "cells_per_group")
 FLOOR_BYTES_PER_HOME = 500  # that a round and its dispatch must move; see journal/time-table.md
 
 
@@ -34,7 +35,7 @@ def create_table(options: argparse.Namespace) -> dict:
         table["field"] = {"model": "realistic"}
     cloud = {"kind": "cloud_edge", "at_s": duration_s // 4, "duration_s": 36, "ramp_s": 30}
     kill_s = INTERVAL_S * (duration_s * 3 // 4 // INTERVAL_S) + 0.003
-    counts = {"nodes": options.nodes, "fleets": options.fleets}
+    counts = {name: getattr(options, name) for name in CLUSTER_KEYS}
     return table | {
         "seed": options.seed,
         "start_time": "12:00",
@@ -145,8 +146,8 @@ def main() -> None:
     parser.add_argument("--real", action="store_true", help="polled homes and standard curves")
     parser.add_argument("--duration-s", type=int, default=160)
     parser.add_argument("--seed", type=int, default=int(time.time()) % 10**6)
-    for name in ("--nodes", "--fleets"):
-        parser.add_argument(name, type=int)
+    for name in CLUSTER_KEYS:
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int)
     options, root = parser.parse_args(), Path(__file__).resolve().parent
     with (
         tempfile.TemporaryDirectory() as directory,
