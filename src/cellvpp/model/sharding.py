@@ -11,8 +11,10 @@ from cellvpp.grid.model import Layout
 from cellvpp.model.index import Shard
 from cellvpp.numerics.arrays import Int32Array
 
-# A three-phase cell takes three times the work, and a node's longest step follows its shard's work.
+# Each shard has a fixed cost, but a node's longest step follows its shard's work. After rounding,
+# a three-phase shard has at most 1,250 cells, whose steps take under 50 ms.
 _BALANCED_CELLS_PER_GROUP: Final = 1250
+_THREE_PHASE_CELLS_PER_GROUP: Final = 833
 MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit
 
 
@@ -20,7 +22,8 @@ def choose_shard_count(
     layout: Layout, phase_count: int, node_count: int, cells_per_group: int | None = None
 ) -> int:
     """Return a multiple of `node_count`, so that heads balance, but at most one per source."""
-    cells_per_group = cells_per_group or _BALANCED_CELLS_PER_GROUP // phase_count
+    default_count = _BALANCED_CELLS_PER_GROUP if phase_count == 1 else _THREE_PHASE_CELLS_PER_GROUP
+    cells_per_group = cells_per_group or default_count
     shards_per_node = max(
         round(len(layout.device_counts) / cells_per_group / node_count),
         math.ceil(layout.home_start[-1] / MAX_MEAN_SHARD_HOMES / node_count),
