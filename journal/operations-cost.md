@@ -100,3 +100,9 @@ The second column also has the cheaper rounds. In an earlier run without them, i
 - `/metrics` waited for a pass over every home. After 0.15 s it now gives the previous totals, with their age. So that gain is not a faster pass.
 
 A read still waits out the pause for a dispatch. The first history read takes 1.1 s, because it starts each node's reader, which takes 40 MB from then on.
+
+## A later run
+
+On 87d2b1d6, at a load of 15, a node had 578 to 605 MB, and `init` took 38 CPU s, both more than above. The cause was not traced. `wait` took 17 s, `model apply` 25 s,
+and `backup` 7.6 s, or 2.9 s with `--base`, where `dd` took 1.1 s. The medians of the reads were 137, 79, 32, 20 and 124 ms, in the table's order. The first scrape took
+700 ms, and the first history read 1,427 ms.
