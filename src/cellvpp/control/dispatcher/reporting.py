@@ -46,8 +46,8 @@ def build_report(
     direct_w = round(float(estimate.delivered_w))
     # A shard that learns sends no baseline while its meters are unusable, as when homes return.
     is_exact = not (market.find_metered_feeders().any() or estimate.error_w.any())
-    if not is_exact and pending_w * target_w < 0:
-        direct_w += pending_w
+    if not is_exact and target_w:  # a correction towards the target may be late
+        direct_w += pending_w * (pending_w * target_w < 0)
     else:  # an exact field's power stays between 0 and its setpoints
         direct_w = sorted([0, direct_w + pending_w, direct_w])[1]
     missing_count = offers.unavailable_cell_count + execution.delivery.failed_cell_count
@@ -67,9 +67,12 @@ def build_report(
         excess_w = estimate.delivered_w + polled_w - expected_w
         ends_w = excess_w + np.r_[present.low_w, present.high_w, fallback_w]
         np.maximum(doubts.change_w, split_by_side(ends_w).max(axis=0), out=doubts.change_w)
-    doubts_w = doubts.target_w, doubts.direct_w, doubts.direct_w + estimate.polled_error_w
-    discounts_w, direct_discounts_w, reachable_discounts_w = compute_discounts_w(
-        expected_w, np.array(doubts_w), market.home_count
+    discounts_w = compute_discounts_w(expected_w, doubts.target_w, market.home_count)
+    # The tolerance of `delivered_mw` is relative to the true power, which is lower by its error.
+    least_w = max(abs(expected_w) - round(doubts.direct_w[DOWN if expected_w > 0 else UP]), 0)
+    doubts_w = np.array([doubts.direct_w, doubts.direct_w + estimate.polled_error_w])
+    direct_discounts_w, reachable_discounts_w = compute_discounts_w(
+        least_w, doubts_w, market.home_count
     )
     polled_w = compute_delivered_w(
         target_w, polled_w, reachable_discounts_w - direct_discounts_w, np.zeros(2), False
