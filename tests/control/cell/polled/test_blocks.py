@@ -255,23 +255,31 @@ def test_reports_hold_the_terms_of_homes_behind_a_silent_gateway(has_failover):
     assert leased.list_field("expected_mw") == pytest.approx(leased.change_mw, abs=0.1)
 
 
-@pytest.mark.parametrize("is_override", [False, True])
-def test_direct_homes_offset_a_removed_block_and_the_rest_is_overshoot(is_override):
-    if is_override:
-        run = start_run([BLOCK], 172, targets=(Target(120, net_export_mw=1.38),))
+@pytest.mark.parametrize("override_mw", [None, 1.37, 1.38])
+def test_direct_homes_offset_a_removed_block_and_the_rest_is_overshoot(override_mw):
+    """1.38 MW is within 2 kW of the baseline, so that `target_mw` may have either sign."""
+    if override_mw:
+        run = start_run([BLOCK], 172, targets=(Target(120, net_export_mw=override_mw),))
     else:
         run = start_run([replace(BLOCK, cancel_at_s=119.75)], 172)
 
     outcomes = finish_run(run)
 
     # From 156 s no home has terms. `test_targets.py` has the known issue of an override then.
-    until_s = 156 if is_override else np.inf
+    until_s = 156 if override_mw else np.inf
     assert outcomes.select_period(0, until_s).list_uncovered_times_s() == []
     first = outcomes.select_period(120)
-    assert first.reports[0].polled_mw < -0.4 < first.change_mw[0] < -0.1
-    assert first.reports[0].overshoot_mw == pytest.approx(-first.change_mw[0], abs=TOLERANCE_MW)
-    assert first.reports[0].committed_until > first.reports[0].issued_at + timedelta(seconds=70)
-    assert_on_target(outcomes, 140, net_export_mw=1.38)
+    report, change_mw = first.reports[0], first.change_mw[0]
+    assert report.polled_mw < -0.4 < change_mw < -0.1
+    error_mw = report.target_mw - change_mw
+    if override_mw == 1.38 and report.target_mw > 0:  # the change then opposes the target
+        assert report.expected_mw == pytest.approx(change_mw, abs=TOLERANCE_MW)
+        assert report.shortfall_mw >= error_mw - TOLERANCE_MW
+        assert report.overshoot_mw == 0
+    else:
+        assert report.overshoot_mw == pytest.approx(error_mw, abs=TOLERANCE_MW)
+    assert report.committed_until > report.issued_at + timedelta(seconds=70)
+    assert_on_target(outcomes, 140, net_export_mw=override_mw or 1.38)
     assert not get_polled_setpoints_w(run).any()
 
 
