@@ -75,6 +75,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [The part of a target that polled homes take](polled-caps.md). *Superseded by [blocks](blocks.md).*
 - [An hour with polled homes](polled-hour.md). *Superseded by [blocks](blocks.md).*
 - [The ranges of a moving baseline](baseline-ranges.md)
+- [Resources: several targets at once](resources.md)
 
 ## Replication and recovery
 
@@ -156,6 +157,14 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 
 ## Cost and scale
 
+- [Where the time goes at full size](time-table.md)
+- [Three sites on separate machines](three-sites-at-scale.md)
+- [The cost of planning](planner-cost.md)
+- [The cost of a sample](estimate-cost.md)
+- [The cost of a round's check](check-cost.md)
+- [The cost of frames, offers and dispatches](frames-cost.md)
+- [Corners in SIMD lanes, and fewer passes over the homes](fleet-cost.md)
+- [The cost of operations: memory, start, backup and reads](operations-cost.md)
 - [Where the time goes after the envelope and dispatch redesigns](cost-profile.md)
 - [The cost of a round under the three rows](round-cost.md)
 - [The CPU cost of a cell head](head-cpu.md)

@@ -1,11 +1,82 @@
 # Where the time goes at full size
 
-`python -m benchmarks.stages --nodes 12 --fleets 6 --seed 4108`, with and without `--real`, on an idle 32-core AMD EPYC: 3,000,000 three-phase homes on an uneven grid
-follow a regulation signal for 160 s, through a cloud and a killed cell head. A *machine* of the tables is a node or fleet process with a core of its own.
+`python -m benchmarks.stages --nodes 12 --fleets 6 --seed 4108`, with and without `--real`, once each on an idle 32-core AMD EPYC. 3,000,000 three-phase homes on an uneven
+grid follow a regulation signal for 160 s, through a cloud and a killed cell head. *Before* is 55867c6a, and *after* is fb831435. The tracing is part of the cost.
 
-## Before the speed work (55867c6a)
+| | direct homes: before | after | polled with curves: before | after | limit |
+| --- | --- | --- | --- | --- | --- |
+| node CPU, ns per home-second | 2,119 | 801 | 3,838 | 1,284 | 4 |
+| fleet and audit CPU | 576 | 428 | 1,619 | 609 |  |
+| target to report, typical; slowest, ms | 544; 767 | 446; 603 | 610; 2,077 | 455; 937 | about 410 |
+| start, s | 41 | 35 | 50 | 35 | 15 |
+| intervals on target, of 40 | 35 | 33 | 22 | 26 |  |
+| missed deadlines; lapses; violations | 0; 0; 0 | 0; 0; 0 | 3; 3,910; 0 | 0; 0; 0 |  |
 
-Nodes take 2,119 ns of CPU per home-second, and 3,838 with polled homes and curves, where they saturate. The limit is 4 ns: a round must move about 500 bytes a home, and a core copies 32 GB/s.
+The limits are counted like this:
+
+- **CPU.** A round and its dispatch must move about 500 bytes a home: tables 117, state 240, the register 16 and frames 100. One core copies 32 GB/s, which gives 4 ns. With today's
+  tables, the parts' own counts add up to about 2,000 bytes, or 15 ns. So nodes are still 50 to 200 times above the limit.
+- **A report** waits 400 ms for the realistic field's slow homes, by design. Its three commits and six hops need a few milliseconds more.
+- **A round** of a node's 250,000 homes needs 4 ms at that bandwidth. It takes 160 ms.
+- **The start** takes 15 s in virtual time, where no code costs time, because every home must confirm a lease.
+
+## How to read the tables
+
+A *machine* is a node or fleet process with a core of its own. Times are in ms from the desk's post, or from the request of a round. They say when half of the machines had finished the
+phase, when 90% had, and when the last had: for the median request, and for the slowest 1%, which of 40 requests is the slowest one. A round's time is that of a node's slowest shard.
+
+The next six columns divide each phase, up to the 90%, in percent. `messages` and `background` are CPU time. `sockets` is encoding, sending and receiving. `descheduled` is time in which a
+busy loop had no core. `disk` is idle time during a write of the machine's own log. The last column gives the mean excess of the last machine over the median one, since the start.
+
+## After
+
+| dispatch | typical: half; 90%; last | slowest 1% | messages | background | sockets | descheduled | disk | waiting | waiting for | the last had, over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| plan logged | 3; 3; 3 | 89; 89; 89 | 28 | 4 | 5 | 1 | 12 | 50 | the desk and the replicas |  |
+| shares received | 8; 9; 10 | 93; 158; 170 | 56 | 5 | 5 | 1 | 0 | 33 | the dispatcher | 4 ms background, 3 ms messages, 1.08 times the homes |
+| shares logged | 19; 26; 30 | 100; 164; 185 | 63 | 0 | 8 | 3 | 14 | 12 | the replicas | 4 ms waiting, 4 ms messages, 1.06 times the homes |
+| setpoints at gateways | 29; 36; 36 | 107; 189; 189 | 25 | 1 | 12 | 1 | 0 | 60 | the heads | 7 ms waiting, 2 ms background |
+| first answers | 29; 34; 37 | 110; 173; 193 | 48 | 13 | 13 | 3 | 5 | 19 | the gateways | 4 ms waiting, 4 ms messages, 1.06 times the homes |
+| outcomes | 426; 434; 436 | 510; 581; 592 | 6 | 6 | 2 | 0 | 1 | 85 | slow homes | 67 ms background, 8 ms messages, 1.07 times the homes |
+| report logged | 444; 444; 444 | 599; 599; 599 | 31 | 0 | 9 | 1 | 4 | 56 | the last shard and the replicas |  |
+
+| round | typical: half; 90%; last | slowest 1% | messages | background | sockets | descheduled | disk | waiting | waiting for | the last had, over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| state and rows | 40; 52; 80 | 88; 124; 135 | 17 | 78 | 2 | 0 | 0 | 2 | a dispatch's pause | 26 ms background, 8 ms messages, 1.08 times the homes |
+| plan, or its timeout | 119; 207; 263 | 397; 545; 605 | 9 | 86 | 2 | 1 | 0 | 2 | a dispatch's pause | 133 ms background, 19 ms messages, 1.12 times the homes |
+| leases sent | 160; 247; 295 | 436; 644; 717 | 13 | 77 | 3 | 1 | 2 | 3 | a pause or the replicas | 136 ms background, 20 ms messages, 1.08 times the homes |
+
+| whole run | messages | background | sockets | descheduled | disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| node processes | 6 | 8 | 2 | 0 | 1 | 82 |
+| fleet processes | 2 | 16 | 1 | 0 | 0 | 80 |
+
+With polled homes and curves:
+
+| dispatch | typical: half; 90%; last | slowest 1% | messages | background | sockets | descheduled | disk | waiting | waiting for | the last had, over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| plan logged | 3; 3; 3 | 77; 77; 77 | 31 | 0 | 5 | 1 | 16 | 47 | the desk and the replicas |  |
+| shares received | 8; 9; 11 | 81; 389; 515 | 46 | 20 | 4 | 1 | 0 | 29 | the dispatcher | 12 ms background, 5 ms messages, 1.05 times the homes |
+| shares logged | 19; 25; 28 | 89; 394; 520 | 63 | 0 | 9 | 2 | 13 | 13 | the replicas | 11 ms background, 6 ms messages, 1.05 times the homes |
+| setpoints at gateways | 27; 33; 33 | 118; 524; 524 | 23 | 9 | 9 | 0 | 0 | 58 | the heads | 8 ms waiting, 8 ms messages |
+| first answers | 27; 32; 36 | 105; 400; 526 | 29 | 27 | 8 | 1 | 5 | 31 | the gateways | 11 ms background, 6 ms messages, 1.05 times the homes |
+| outcomes | 427; 439; 446 | 499; 799; 926 | 7 | 19 | 2 | 0 | 1 | 71 | slow homes | 219 ms background, 14 ms messages, 1.02 times the homes |
+| report logged | 453; 453; 453 | 933; 933; 933 | 21 | 0 | 7 | 0 | 3 | 69 | the last shard and the replicas |  |
+
+| round | typical: half; 90%; last | slowest 1% | messages | background | sockets | descheduled | disk | waiting | waiting for | the last had, over the median |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| state and rows | 216; 341; 382 | 282; 447; 886 | 12 | 77 | 2 | 0 | 0 | 8 | a dispatch's pause | 106 ms waiting, 43 ms background, 1.02 times the homes |
+| plan, or its timeout | 394; 566; 633 | 640; 873; 900 | 9 | 84 | 2 | 0 | 0 | 4 | a dispatch's pause | 221 ms background, 21 ms messages, 1.08 times the homes |
+| leases sent | 460; 631; 721 | 714; 972; 1106 | 12 | 78 | 2 | 1 | 1 | 5 | a pause or the replicas | 228 ms background, 22 ms waiting, 1.11 times the homes |
+
+| whole run | messages | background | sockets | descheduled | disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| node processes | 7 | 20 | 2 | 0 | 1 | 70 |
+| fleet processes | 4 | 24 | 1 | 0 | 0 | 71 |
+
+## Before
+
+The end of the state estimate was not yet traced, so the plan's row includes that phase.
 
 | dispatch | typical: half; 90%; last | slowest 1% | messages | background | sockets | descheduled | disk | waiting | waiting for | the last had, over the median |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -48,3 +119,33 @@ With polled homes and curves:
 | --- | --- | --- | --- | --- | --- | --- |
 | node processes | 8 | 84 | 2 | 1 | 0 | 6 |
 | fleet processes | 3 | 76 | 1 | 0 | 0 | 20 |
+
+## What the tables decided
+
+Before, machines were busy: a round was 75 to 85% background CPU, and with polled homes the nodes were saturated. Disks and sockets took 3%. The last machine had only 5% more homes, and was last
+because more of its feeders needed a plan. The slowest dispatch is the one with the killed head. So each machine got less to do:
+
+| part | share of the nodes before | gain alone | record |
+| --- | --- | --- | --- |
+| plans | 45% | 6 times | [planner](planner-cost.md) |
+| the state estimate | 15%; two thirds with curves | 3 times; 9 with curves | [estimate](estimate-cost.md) |
+| a round's check and ledger | 11% | 2.4 times | [check](check-cost.md) |
+| frames, offers and tracking | a quarter | 1.5 times; 2.2 with polled homes | [frames](frames-cost.md) |
+| the simulated fleet | | 1.3 times; 3.6 with curves | [fleet](fleet-cost.md) |
+| memory, start, backup and reads | | | [operations](operations-cost.md) |
+
+Two changes came from the size of shards:
+
+- **Larger shards.** Once no step of 250,000 homes took 50 ms, shards could grow again. In two simultaneous runs on 6 nodes, shards of 83,000 homes cost 849 ns, and those of 250,000 cost 688.
+  The default is 833 cells, not 1,250, because rounding could otherwise give a node one shard of 375,000 homes, and a failure would double its load.
+- **Fewer clearings.** Each shard's summary made the dispatcher clear the target again, over all shards. A gap of 1 ms for each shard cut the clearings of 126 shards from 353 to 104 in 12 s of virtual time.
+  The dispatcher's handling of messages fell from 10% of a core to 4%, in one pair of runs on a busy machine.
+
+## What stands in the way
+
+- **No large part is left.** Background work is now 8% of a node's time, and messages with sockets another 8%. Much of the latter is a fixed cost of each shard and node: on 6 nodes with large shards, the same homes cost
+  688 ns and not 801. Fewer, fuller nodes and one exchange for all of a node's shards would cut it.
+- **A round makes three passes over a table of 133 bytes a home,** and nearly every cell's growth is constrained. Fewer bytes need another table, and fewer passes need quiet cells to be checked less often, which changes the safety argument.
+- **A polled home with no new reading still costs,** because its curve acts in every corner.
+- **The slowest report** is a takeover. A new head estimates its state, for 200 to 400 ms, before it sends any offers.
+- **Typical reports** are within 10% of their limit. They could only be faster if they did not wait for slow homes.
