@@ -39,6 +39,8 @@ class LimitScaler:
 
         The whole of a direction is kept if it fits.
         """
+        if not len(parents):
+            return
         yield
         if not len(parents := parents[~evaluate_fit(upper, parents)]):
             return
