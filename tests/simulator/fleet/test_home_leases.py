@@ -115,6 +115,29 @@ def test_settling_to_a_lower_limit_is_no_change_from_baseline():
     assert sample.tracking.reachable_maximum_w >= 0
 
 
+@pytest.mark.parametrize("has_reboot", [True, False], ids=["reboot", "expiry"])
+def test_baseline_keeps_the_last_lease_if_it_ends_before_the_devices_settle(has_reboot):
+    head = ScriptedHead()
+    head.renew_leases(extra_w=300)
+    head.renew_leases(extra_w=100, duration_s=12 if has_reboot else 0.4)
+    last_limits_w = head.state.held_w.copy()
+    if has_reboot:
+        assert (head.state.applied_w > last_limits_w).any()
+        head.homes.reboot_homes(np.arange(1200, dtype=np.int32))
+    else:
+        head.poll_homes(wait_s=0.25)
+        head.homes.expire_leases()
+        is_settling = head.state.applied_w > last_limits_w
+        assert is_settling.any() and not head.state.is_leased.any()
+        assert np.array_equal(head.state.remembered_w > last_limits_w, is_settling)
+
+    head.run_for(2)
+    head.homes.reboot_homes(np.arange(600, dtype=np.int32))  # of homes without a lease
+
+    assert np.array_equal(head.state.applied_w, head.state.default_w)
+    assert np.array_equal(head.state.remembered_w, last_limits_w)
+
+
 def test_rebooted_home_drops_everything_and_refuses_a_token_of_its_previous_boot():
     head = ScriptedHead(RebootDevices(at_s=1, devices=100))
     head.renew_leases(extra_w=100)

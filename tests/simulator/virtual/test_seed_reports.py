@@ -86,6 +86,10 @@ def test_reports_are_accurate_after_a_reboot_and_a_cloud_with_failovers():
     assert [each for each in run_seed(26000093).failures if "false_report" in each] == []
 
 
+def test_reports_are_accurate_after_a_reboot_before_a_lower_limit_has_settled():
+    assert run_seed(470133).failures == []
+
+
 def test_plant_meets_a_steady_target_with_additional_ev_charging():
     assert run_seed(17000548).failures == []
 

@@ -95,6 +95,8 @@ class HomeLeases:
             self.absorption = Absorption(self.state)
             self._settled = self.state._replace(applied_w=self.absorption.settled_w)
         self._settling = Settling.from_delays(settle_delay_s)
+        # The limits of each home's last lease, set when that lease ends.
+        self._ended_limits_w = np.full_like(default_w, np.iinfo(np.int32).max)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # By the time of a gateway's token: the homes' tokens that it stands for. Oldest first.
@@ -128,10 +130,12 @@ class HomeLeases:
         for holders in (self._envelopes, self._setpoints):
             holders.lease_id[homes] = 0
             holders.expiry_s[homes] = np.minimum(holders.expiry_s[homes], now_s)
-        state.is_leased[homes] = self._settling.settled_ids[homes] = False
+        self._end_leases(homes[state.is_leased[homes]])
+        self._settling.settled_ids[homes] = 0
         self._settling.settled_at_s[homes] = np.inf
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         self._settled.applied_w[:, homes] = state.default_w[:, homes]
+        self._settle_baselines(homes)
         self._drop_setpoints(homes)
         self._next_forget_s = min(self._next_forget_s, now_s + BASELINE_MEMORY_S)
 
@@ -202,7 +206,7 @@ class HomeLeases:
             homes, self.next_lapse_s = find_due_homes(self._envelopes.expiry_s, -np.inf, now_s)
             homes, has_lapsed = homes[state.is_leased[homes]], np.zeros_like(state.is_leased)
             has_lapsed[homes] = True
-            state.is_leased[homes] = False
+            self._end_leases(homes)
             self._drop_setpoints(homes)
             state.held_w[:, homes] = state.default_w[:, homes]
             self._settle_devices(homes, now_s)
@@ -280,6 +284,21 @@ class HomeLeases:
         self._is_settling |= settle_homes(self._settling, state, leases, homes, now_s)
         if self.absorption:
             self.absorption.apply_limits(homes)
+        if homes is not None:
+            self._settle_baselines(homes[~state.is_leased[homes]])
+
+    def _end_leases(self, homes: Int32Array | Int64Array) -> None:
+        self.state.is_leased[homes] = False
+        self._ended_limits_w[:, homes] = self.state.held_w[:, homes]
+
+    def _settle_baselines(self, homes: Int32Array | Int64Array) -> None:
+        """Lower `remembered_w` of the unleased `homes` with `applied_w`, down to their last lease.
+
+        A lease can end before the devices have followed its limits.
+        """
+        state = self.state
+        limits_w = np.maximum(state.applied_w[:, homes], self._ended_limits_w[:, homes])
+        state.remembered_w[:, homes] = np.minimum(state.remembered_w[:, homes], limits_w)
 
 
 @noalias_kernel
