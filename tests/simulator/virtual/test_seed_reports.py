@@ -96,3 +96,15 @@ def test_plant_meets_a_steady_target_with_additional_ev_charging():
 
 def test_plant_meets_its_target_soon_after_faults_in_the_realistic_field():
     assert run_seed(17002093).failures == []
+
+
+@mark_known_issue("a new cell head applies its first estimate to the time before setpoints expired")
+def test_final_range_holds_setpoints_of_offline_homes_that_expire_after_a_failover():
+    failures = run_seed(91000213, has_blocks=True, has_resources=True).failures
+    assert [each for each in failures if "final_value" in each] == []
+
+
+@mark_known_issue("other homes offset an overestimated lapse")
+def test_overshoot_is_reported_beside_the_lapse_of_an_offline_home():
+    failures = run_seed(91000312, has_blocks=True, has_resources=True).failures
+    assert [each for each in failures if "false_report" in each] == []
