@@ -5,6 +5,7 @@ callee in another file, it would go on running the old machine code.
 """
 
 import re
+import secrets
 from functools import cache
 from pathlib import Path
 from typing import Final
@@ -44,6 +45,15 @@ def _get_mangling_arguments(record: types.Record) -> tuple[str, tuple[int]]:
 # Numba names a record type in a symbol by a counter of the process. Kernels that two processes
 # cached for different layouts could share a symbol, and a third would run one on the other's rows.
 types.Record.mangling_args = property(_get_mangling_arguments)  # type: ignore[method-assign, assignment]
+
+
+def _create_data_name(files: caching.IndexDataCacheFile, _number: int) -> str:
+    return str(files._data_name_pattern.format(number=secrets.randbits(63)))
+
+
+# Numba gives machine code the first number that its index lacks, without a lock. Two processes that
+# compile two signatures of a kernel could take one file, and the index would name the wrong code.
+caching.IndexDataCacheFile._data_name = _create_data_name
 
 
 class _DependencyKey:
