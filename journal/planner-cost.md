@@ -56,6 +56,27 @@ Scorecard rows with `--homes` of 4,500 to 9,000, on the same seeds before and af
 Five of the first six tracking runs were worse, and we suspected the shorter solve. With 60 iterations the worst seed lost the same 2.7 points: four intervals whose errors were within 3 kW of
 their tolerance. The next four seeds gained 0 to 1.3 points. A loss of under a point is not excluded.
 
+### Eight warm iterations curtail more on `real/silent-homes`
+
+Solar curtailed once settled, in percent, from `python -m benchmarks.scorecard real/silent-homes --seed N`. The last row sets `WARM_FALL_COUNT` to 60, as it was before.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 55867c6a, before all speed work | 17.6 | 9.8 | 13.1 | 12.1 | 17.1 | 21.7 | 26.5 | 11.4 | 15.5 | 10.9 | 27.2 | 16.6 |
+| fb831435, after it | 24.0 | 14.5 | 13.5 | 14.0 | 23.1 | 19.5 | 28.8 | 13.5 | 16.3 | 14.7 | 27.0 | 19.0 |
+| fb831435 with 60 iterations | 17.7 | 15.2 | 13.3 | 12.5 | 16.4 | 15.9 | 28.6 | 13.8 | 15.9 | 10.8 | 27.2 | 17.0 |
+
+The loss is 2.4 points, and 60 iterations recover 2.0. Each paired difference has a standard error of 0.8. Seeds 7 to 11 were run after the cause was suspected: they lose 1.8 points, and recover 0.8.
+
+- **The 0.0005 pu threshold has no effect here.** Without it, seed 1 gave the same figure with 8 iterations, and so did seeds 2, 7, 8 and 10 with 60.
+- **Seeds 2, 7 and 8 lose 2 to 6 points in the estimator's rewrite, d21444ec.** With 60 iterations, it gives 15.7, 28.6 and 14.0, and its parent gives 9.7, 26.4 and 11.4. Starting the screens from zero
+  responses changed neither seed 2 nor seed 7. On seed 7, the two commits' voltage rooms were within 5e-5 pu in seven sampled rounds up to round 40, and 0.001 pu apart in round 89.
+  That suggests that the closed loop amplifies small numerical differences, but does not prove it. These seeds were selected for their loss, and the mean loss that remains, 0.4 points, is within the noise.
+- **The product still uses 8 iterations.** With 60, `test_pulse_of_a_small_plant_does_not_pass_its_target[4-0.4-0]` passes its target by 6,253 W against a bound of 6,000, as it did before the speed work.
+  The replays above suggest that the solver would take 1.6 to 2.6 times as long. No count between 8 and 60 was tried on this row.
+
+`real/lv-feeders` went from 56.3% to 57.7% on seed 1, and was run on no other seed.
+
 ## What lost
 
 | option | gain | why not |
