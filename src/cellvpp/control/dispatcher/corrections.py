@@ -61,7 +61,7 @@ class Corrector:
         # The epoch orders this head's corrections after those of a previous head of the plan.
         self._correction = LeaseId(context.epoch, 0).pack()
         self._unscheduled_s = -np.inf  # the time of the last correction between two periods
-        self._clearing_due_s, self._is_clearing_deferred = -np.inf, False
+        self._is_in_gap = self._is_clearing_deferred = False
         # The last period's midpoint, which its shares are for, is the end of the interval.
         remaining_s = (end_s - CORRECTION_PERIOD_S / 2 - context.now_s) % CORRECTION_PERIOD_S
         self._period_start_s = context.now_s + remaining_s - CORRECTION_PERIOD_S
@@ -74,19 +74,24 @@ class Corrector:
         """Correct at once, unless that rate would use up the revisions within an interval."""
         min_gap_s = 2 * self._context.timing.dispatch_interval_s / REVISION_COUNT
         now_s = self._context.now_s
-        if self._is_clearing_deferred or now_s < self._unscheduled_s + min_gap_s:
+        if now_s < self._unscheduled_s + min_gap_s:
             return
-        if now_s < self._clearing_due_s:
+        if self._is_in_gap:
             self._is_clearing_deferred = True
-            self._context.call_later(self._clearing_due_s - now_s, self._clear_deferred_offers)
             return
-        self._clearing_due_s = now_s + _CLEARING_GAP_S_PER_SHARD * (len(self._share_w) - 1)
+        if half_gap_s := _CLEARING_GAP_S_PER_SHARD * (len(self._share_w) - 1) / 2:
+            # Timers fire after a backlog of messages, and the second starts after this clearing
+            # has ended, however long it takes.
+            self._is_in_gap, call_later = True, self._context.call_later
+            call_later(half_gap_s, lambda: call_later(half_gap_s, self._end_gap))
         if self._correct_plan():
             self._unscheduled_s = now_s
 
-    def _clear_deferred_offers(self) -> None:
-        self._clearing_due_s, self._is_clearing_deferred = -np.inf, False
-        self.handle_new_offers()
+    def _end_gap(self) -> None:
+        is_deferred = self._is_clearing_deferred
+        self._is_in_gap = self._is_clearing_deferred = False
+        if is_deferred:
+            self.handle_new_offers()
 
     def handle_receipt(self, receipt: ShareReceipt) -> None:
         """Pass on withheld power, once every available shard has answered."""
