@@ -1,9 +1,12 @@
 """Corrections of a target between dispatches."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.dispatcher import corrections
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.messages import MeteredBaseline, Shares, Summary
@@ -123,3 +126,30 @@ def test_other_shards_take_over_the_power_that_a_shard_has_released(monkeypatch,
     assert min(totals_w) < 0.99 * dispatch.target_w
     assert max(totals_w) <= dispatch.target_w + 10
     assert totals_w[-1] == pytest.approx(dispatch.target_w, rel=0.01)
+
+
+def test_backlog_of_offers_causes_one_clearing_now_and_one_after_it(monkeypatch):
+    monkeypatch.setattr(corrections, "_MAX_UNLIMITED_SHARD_COUNT", 2)
+    cluster = start_cluster()
+    (head,) = cluster.list_heads(DISPATCHER_GROUP)
+    cluster.send_request(cluster.create_target(-0.5), Report)
+    cluster.run_for(0.3)
+    corrector, clearings = head.resources.dispatchers["default"].sequencer.corrector, []
+    cluster.wait_until(lambda: not corrector._is_in_gap)
+    corrector._unscheduled_s = -math.inf
+    scheduler = head.context._scheduler
+
+    def clear_slowly():
+        clearings.append(scheduler.now_s)
+        scheduler.now_s += 0.01  # longer than the gap
+        return False
+
+    monkeypatch.setattr(corrector, "_correct_plan", clear_slowly)
+    for _ in range(10):
+        corrector.handle_new_offers()
+    assert len(clearings) == 1
+    scheduler.fire_timers()
+    assert len(clearings) == 1
+    scheduler.now_s += 0.002
+    scheduler.fire_timers()
+    assert len(clearings) == 2

@@ -27,6 +27,7 @@ from cellvpp.protocol.messages import ShareQuery, ShareReceipt
 # Both a clearing's cost and the rate of new offers grow with the shard count. This gap between
 # clearings, for each shard, bounds their share of the head's time. See journal/time-table.md.
 _CLEARING_GAP_S_PER_SHARD: Final = 0.001
+_MAX_UNLIMITED_SHARD_COUNT: Final = 16  # so few shards send under ten offers a second
 
 
 class Corrector:
@@ -79,7 +80,8 @@ class Corrector:
         if self._is_in_gap:
             self._is_clearing_deferred = True
             return
-        if half_gap_s := _CLEARING_GAP_S_PER_SHARD * (len(self._share_w) - 1) / 2:
+        if (shard_count := len(self._share_w)) > _MAX_UNLIMITED_SHARD_COUNT:
+            half_gap_s = _CLEARING_GAP_S_PER_SHARD * shard_count / 2
             # Timers fire after a backlog of messages, and the second starts after this clearing
             # has ended, however long it takes.
             self._is_in_gap, call_later = True, self._context.call_later
