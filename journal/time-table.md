@@ -138,7 +138,7 @@ Two changes came from the size of shards:
 
 - **Larger shards.** Once no step of 250,000 homes took 50 ms, shards could grow again. In two simultaneous runs on 6 nodes, shards of 83,000 homes cost 849 ns, and those of 250,000 cost 688.
   The default is 833 cells, not 1,250, because rounding could otherwise give a node one shard of 375,000 homes, and a failure would double its load.
-- **Fewer clearings.** Each shard's summary made the dispatcher clear the target again, over all shards. A gap of 1 ms for each shard cut the clearings of 126 shards from 353 to 104 in 12 s of virtual time.
+- **Fewer clearings.** Each shard's summary made the dispatcher clear the target again, over all shards. A gap of 1 ms for each shard, now only above 16 shards, cut the clearings of 126 shards from 353 to 104 in 12 s of virtual time.
   The dispatcher's handling of messages fell from 10% of a core to 4%, in one pair of runs on a busy machine.
 
 ## What stands in the way

@@ -108,3 +108,15 @@ def test_final_range_holds_setpoints_of_offline_homes_that_expire_after_a_failov
 def test_overshoot_is_reported_beside_the_lapse_of_an_offline_home():
     failures = run_seed(91000312, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if "false_report" in each] == []
+
+
+@mark_known_issue("`delivered_mw` is above all that homes were sent; the cause is not traced")
+def test_delivered_power_of_a_small_plant_is_within_what_its_homes_were_sent():
+    failures = run_seed(91000718, has_blocks=True, has_resources=True).failures
+    assert [each for each in failures if "P4" in each] == []
+
+
+@mark_known_issue("a resource's final range misses; the cause is not traced")
+def test_final_range_of_a_small_resource_holds_its_true_change():
+    failures = run_seed(91000735, has_blocks=True, has_resources=True).failures
+    assert [each for each in failures if "final_value" in each] == []
