@@ -9,7 +9,7 @@ and loopback has no bandwidth-delay product for frames of several megabytes.
 ## Method
 
 Twelve virtual machines of 8 cores and 32 GiB, with 60 ms between sites. Each site has three machines of nodes, and one of simulated gateways. They were deployed with `init`, `host`, `desk` and `audit`, with TLS.
-An uneven three-phase grid in the realistic field follows a regulation signal of 100 W a home for 400 s. At about 125 s, one machine loses power for 10 s. At about 245 s, the nodes of the dispatcher's site are cut off for 80 s.
+An uneven three-phase grid in the realistic field follows a regulation signal of 100 W a home for 400 s. At 120 to 140 s, one machine loses power for 10 s. Two minutes later, the nodes of the dispatcher's site are cut off for 80 s.
 The hosts took up to half of some machines' CPU time, and their traffic went through tunnels on the same cores. So the nodes' machines were 50 to 95% busy before any fault. Each column is one run, with seed 4109.
 
 | | 15 million homes, 63 nodes, before most of the speed work | with only the first fix | 30 million, 54 nodes, fb831435 | with the second fix |
@@ -18,17 +18,17 @@ The hosts took up to half of some machines' CPU time, and their traffic went thr
 | lapses | 12,047,496 | 611,587 | 5,458,731 | 2,552,118 |
 | off target from the power loss | 5 | 0 | 0 | 0 |
 | without a report after the site's loss; off target in all | 10; 16 | 6; 9 | 7; 10 | 6; 10 |
-| off target after its return | all 20 | 4 | 3 | 3 |
+| off target after its return | all 20 | 4 | 3 | 0 |
 | median report, s | 1.7 | 1.5 | 1.3 | 1.3 |
 | violations of the promises | 0 | 0 | 0 | 0 |
 | the most that the simulator skipped of its steps or checks | 0.1% | 0.2% | 9.2% | 5.5% |
 
 **The answer is no.** The cluster keeps its promises and tracks through a power loss, but a site's loss costs ten intervals. The runs of 30 million skipped too much physics to show voltage safety.
-Their other misses were mostly in the first two minutes, while the gateways' machines were saturated. In each run, a few cells reached 1.11 pu for up to 14 s, which the audit did not count as a violation.
+Their other misses were mostly in the first two minutes; in the third run the gateways' machines were saturated then. The target falls steeply at 328 s, which cost the last run three intervals, and may explain the others' misses at the site's return. In each run, a few cells reached 1.11 pu for up to 14 s, which the audit did not count as a violation.
 
 ## What it found
 
-**Announcements overloaded every node for good.** Seven minutes after the partition had healed, with no target posted, 204 of 379 groups were still not healthy. Nodes spent up to 80% of their time decoding and merging
+**Announcements overloaded every node for good.** Six minutes after the partition had healed, with no target posted, 204 of 379 groups were still not healthy. Nodes spent up to 80% of their time decoding and merging
 high-water marks. Each announcement carried the terms and re-formations of all groups, and was repeated until confirmed. The stalls moved heads and delayed confirmations, which caused more announcements.
 
 | option | verdict |
