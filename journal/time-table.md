@@ -148,4 +148,5 @@ Two changes came from the size of shards:
 - **A round makes three passes over a table of 133 bytes a home,** and nearly every cell's growth is constrained. Fewer bytes need another table, and fewer passes need quiet cells to be checked less often, which changes the safety argument.
 - **A polled home with no new reading still costs,** because its curve acts in every corner.
 - **The slowest report** is a takeover. A new head estimates its state, for 200 to 400 ms, before it sends any offers.
+- **30 million homes saturate the machine.** Nodes took 660 ns and the fleet 500, which is all 32 cores, although the fleet skipped 70% of its steps. Both together must fall well below 1,000 ns, and memory is 110 GB.
 - **Typical reports** are within 10% of their limit. They could only be faster if they did not wait for slow homes.
