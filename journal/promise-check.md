@@ -535,3 +535,16 @@ once its record was large. Both elections that failed `heads_are_stable` in run 
 `leases_continue` counted 3 homes in run 1 that had been offline. It paired a round with one that a partition had held back for 51 s. It now skips
 a round that a newer one has overtaken, as homes do. It passes some lapses that the fleets count, because it dates a lease from the gateway's token,
 and a slow home's own is older.
+
+## A vacuous check of history
+
+`history_is_durable` judged only answers with `is_complete`. An outage across the end of a period leaves that period's samples unclosed. Its
+partial rows then stay `pending` for 6 minutes after the last restart of a node that holds them, so no later answer of the run was complete.
+
+| option | result on one record of `--preset town --polled` |
+| --- | --- |
+| as before | vacuous: 0 rows with figures judged |
+| repeat the last reads for 60 s, until `is_complete` | still vacuous: none of 525 reads was complete |
+| judge each row by its own `status` (chosen) | 525 rows judged, and the mutation is detected. On a second record, 803 for 756, with all of those |
+
+The last reads also wait for one final row, which a run that ends just after a period could lack.

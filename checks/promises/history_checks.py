@@ -14,13 +14,13 @@ MAX_SUM_DELAY_S = 60  # from the end of a period to its rows
 
 
 def check_history_is_durable(record: Record) -> Results:
-    """A history that claims to be complete has all the time that any earlier reader was shown."""
+    """A row that claims to be final has all the time that any earlier reader was shown."""
     shown = defaultdict(list)  # by path and period: when each new maximum of `observed_s` was read
-    for read, start_s, observed_s in _iterate_rows(record):
+    for read, row, start_s, observed_s in _iterate_rows(record):
         maxima = shown[read.path, start_s]
         if earlier_s := [each_s for read_s, each_s in maxima if read_s < read.started_s]:
             yield (
-                observed_s >= earlier_s[-1] or not read.response["is_complete"],
+                observed_s >= earlier_s[-1] or not is_row_final(row, read.response),
                 f"{read.path} at {read.started_s:.2f} s: {observed_s} s, after {earlier_s[-1]} s",
             )
         if observed_s > (maxima[-1][1] if maxima else 0):
@@ -30,7 +30,7 @@ def check_history_is_durable(record: Record) -> Results:
 def check_history_covers_service(record: Record) -> Results:
     """History covers the time outside outages, through failovers, and invents none inside them."""
     observed = defaultdict(dict)  # by period and feeder
-    for read, start_s, observed_s in _iterate_rows(record):
+    for read, _, start_s, observed_s in _iterate_rows(record):
         is_due = start_s + HISTORY_PERIOD_S + MAX_SUM_DELAY_S < read.started_s
         if read.expected_status and is_due and "/feeders/" in read.path:
             observed[start_s][read.path] = observed_s
@@ -54,16 +54,23 @@ def check_history_covers_service(record: Record) -> Results:
         )
 
 
+def is_row_final(row: dict, view: dict) -> bool:
+    """Every row of a view with `is_complete` is final. One pending row does not excuse others."""
+    if row["status"] == "partial":
+        return not view["unreachable_nodes"]
+    return row["status"] in ("complete", "gap")
+
+
 def list_history_reads(record: Record) -> list[Exchange]:
     return [each for each in record.exchanges if each.status == 200 and "/history?" in each.path]
 
 
-def _iterate_rows(record: Record) -> Iterator[tuple[Exchange, float, float]]:
-    """Yield each read in the order of the answers, with the start and the time of each row."""
+def _iterate_rows(record: Record) -> Iterator[tuple[Exchange, dict, float, float]]:
+    """Yield each read in the order of the answers, with each row, its start and its time."""
     for read in list_history_reads(record):
         for row in read.response["rows"]:
             start_s = datetime.fromisoformat(row["start"]).timestamp() - record.wall_clock_offset_s
-            yield read, start_s, row["observed_s"] or 0
+            yield read, row, start_s, row["observed_s"] or 0
 
 
 def _compute_overlap_s(period_start_s: float, start_s: float, end_s: float) -> float:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from functools import partial
 
 import aiohttp
@@ -14,6 +15,7 @@ from checks.promises.csip_clients import CsipClient
 from checks.promises.deployment import GATEWAYS, NODE_ADDRESS, Deployment
 from checks.promises.desk import RESPONSE_TIMEOUT, Desk, probe_routes
 from checks.promises.faults import FaultPlayer
+from checks.promises.history_checks import is_row_final
 from checks.promises.promise import CSIP_GATEWAY
 from checks.promises.proxy import STREAM_BUFFER_BYTES, Proxy, relay_bytes
 from checks.promises.record import Record
@@ -21,6 +23,7 @@ from checks.promises.record import Record
 START_TIMEOUT_S = 300  # includes the first compilation of the kernels
 SILENCE_S = 13  # longer than a target's validity
 BURST_SIZE = 40  # more than the dispatcher queues
+FINAL_ROW_TIMEOUT_S = 420  # one period, and the time to sum it
 HISTORY_READER_COUNT = 8  # the record grows for as long as the final reads take
 
 
@@ -120,6 +123,8 @@ async def read_final_state(desk: Desk, record: Record, counts: dict[str, int]) -
     await probe_routes(desk, counts)
     for path in {each.path for each in record.exchanges if each.path.endswith("/derate")}:
         await desk.send_request(path.removesuffix("/derate"), expected_status=200)
+    if not record.settings.is_short:
+        await wait_for_final_history_row(desk, record)
     paths = (desk.format_history_path("feeders", feeder) for feeder in range(counts["feeders"]))
 
     async def read_histories() -> None:
@@ -132,3 +137,15 @@ async def read_final_state(desk: Desk, record: Record, counts: dict[str, int]) -
     record.history = await desk.list_items("dispatches")
     since, until = (record.history[index]["issued_at"] for index in (2, 8))
     await desk.list_items("dispatches", f"since={since}&until={until}")
+
+
+async def wait_for_final_history_row(desk: Desk, record: Record) -> None:
+    """Pending rows promise nothing, so the last reads of history need a row that is final."""
+    deadline_s = time.monotonic() + FINAL_ROW_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        read = await desk.send_request(desk.format_history_path("feeders", 0))
+        rows = read.response["rows"] if read.status == 200 else []
+        if any(row["observed_s"] and is_row_final(row, read.response) for row in rows):
+            return
+        await asyncio.sleep(1)
+    record.failed_steps.append(f"for {FINAL_ROW_TIMEOUT_S} s, feeder 0 has no final history row")
