@@ -16,7 +16,7 @@ from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.protocol import requests, views
 from cellvpp.protocol.model_change import ModelView
-from cellvpp.protocol.resources import ResourceList
+from cellvpp.protocol.resources import ResourceList, ResourceView
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.process.operation_copier import OperationCopier
 from cellvpp.runtime.tokens import Tokens
@@ -91,7 +91,11 @@ class FakeNode:
             case requests.ListNewestReports():
                 return archive.list_page(requests.ListReports(1, descending=True))
             case requests.ListResources():
-                return ResourceList(version=0, resources=[])
+                names = "north", "south"
+                resources = [
+                    ResourceView(name=name, version=0, feeders=[], home_count=0) for name in names
+                ]
+                return ResourceList(version=0, resources=resources)
             case requests.GetReport(sequence):
                 return archive.get(sequence)
             case requests.GetCapacity():

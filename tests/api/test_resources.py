@@ -5,6 +5,7 @@ import pytest
 from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.errors import ApiError
 from cellvpp.errors import InputError
+from cellvpp.protocol.requests import GetCapacity, ListReports, ListResources
 from cellvpp.runtime.tokens import add_personal_token
 from checks.harness.api import TOKENS, start_fake_cluster
 from checks.harness.processes import run_async
@@ -26,16 +27,10 @@ async def test_limited_token_is_served_only_for_its_resource():
         assert await get_status_code("POST", "/v1/dispatches", **target, resource="south") == 403
         assert await get_status_code("PUT", "/v1/resources/south/schedule", blocks=[]) == 403
         assert await get_status_code("PUT", "/v1/resources/north", feeders=[1]) == 403
-        for path in ("capacity", "dispatches", "dispatches.csv", "dispatches/stream"):
+        for path in ("capacity", "dispatches", "dispatches.csv", "dispatches/stream", "overview"):
             assert await get_status_code("GET", f"/v1/{path}") == 403
             assert await get_status_code("GET", f"/v1/{path}?resource=south") == 403
-        for path in (
-            "feeders",
-            "homes/1",
-            "operations",
-            "resources/south",
-            "overview?resource=north",
-        ):
+        for path in ("feeders", "homes/1", "operations", "resources/south"):
             assert await get_status_code("GET", f"/v1/{path}") == 403
         assert await get_status_code("GET", "/v1/capacity?resource=*") == 403
         assert cluster.nodes[0].requests == []
@@ -43,6 +38,25 @@ async def test_limited_token_is_served_only_for_its_resource():
         assert await get_status_code("POST", "/v1/dispatches", **target, resource="north") == 200
         for path in ("dispatches/1", "capacity?resource=north", "status"):
             assert await get_status_code("GET", f"/v1/{path}") == 200
+
+
+@run_async
+async def test_overview_of_a_limited_token_has_no_view_of_the_plant_or_of_another_resource():
+    async with start_fake_cluster(tokens_by_node={0: LIMITED_TOKENS}) as cluster:
+        _, overview = await cluster.send_request("GET", "/v1/overview?resource=north", TOKEN)
+        requests = {
+            (type(each), getattr(each, "resource", None)) for each in cluster.nodes[0].requests
+        }
+        _, unlimited = await cluster.send_request("GET", "/v1/overview?resource=north")
+        _, cached = await cluster.send_request("GET", "/v1/overview?resource=north", TOKEN)
+
+    assert requests == {(ListResources, None), (GetCapacity, "north"), (ListReports, "north")}
+    assert None not in unlimited.values()
+    assert (overview["is_token_limited"], unlimited["is_token_limited"]) == (True, False)
+    for each in (overview, cached):
+        assert (each["plant_capacity"], each["feeders"], each["model"]) == (None, None, None)
+        assert [view["name"] for view in each["resources"]["resources"]] == ["north"]
+    assert [view["name"] for view in unlimited["resources"]["resources"]] == ["north", "south"]
 
 
 @run_async

@@ -6,9 +6,12 @@ without a declaration refuses it, so a new one cannot expose another resource by
 
 from typing import Any
 
+import msgspec
+
 from cellvpp.api.endpoint import Call, Endpoint
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import ResourceParameters
+from cellvpp.protocol.resources import ResourceList
 from cellvpp.runtime.tokens import Caller
 
 
@@ -25,12 +28,17 @@ def check_access(endpoint: Endpoint, call: Call[Any, Any]) -> None:
     if resource := find_resource(call):
         check_resource(call.caller, resource)
     elif not endpoint.admits_limited_tokens:
-        check_unlimited(call.caller)
-
-
-def check_unlimited(caller: Caller) -> None:
-    if caller.resources is not None:
         raise ApiError("forbidden", "this route requires a token that is not limited to resources")
+
+
+def filter_resources(caller: Caller, list_json: bytes) -> bytes:
+    """Remove the resources that `caller` may not read from a `ResourceList` or null."""
+    if caller.resources is None:
+        return list_json
+    if (table := msgspec.json.decode(list_json, type=ResourceList | None)) is None:
+        return list_json
+    views = [each for each in table.resources if each.name in caller.resources]
+    return msgspec.json.encode(ResourceList(version=table.version, resources=views))
 
 
 def check_resource(caller: Caller, resource: str) -> None:

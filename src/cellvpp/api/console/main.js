@@ -3,13 +3,18 @@
 import { showRecovery } from "./actions.js";
 import { ClusterApi, sleep } from "./api.js";
 import { convertToWallTimeMs, getMonotonicTimeMs } from "./clock.js";
-import { RESOURCE, createResourceSelector } from "./desk/resource.js";
+import {
+  RESOURCE,
+  createResourceSelector,
+  formatResourceUrl,
+  openUnlessRequested,
+} from "./desk/resource.js";
 import { TargetController } from "./desk/target_controller.js";
-import { updateChildren } from "./elements.js";
+import { createElement, createLinkList, updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
 import { describePendingChange } from "./model.js";
 import { STALE_AGE_MS } from "./query.js";
-import { Router } from "./router.js";
+import { Router, admitsLimitedToken } from "./router.js";
 import { connectSearchForm } from "./search.js";
 import { ClusterStore } from "./store.js";
 
@@ -20,6 +25,7 @@ const banner = document.querySelector("#banner");
 const notice = document.querySelector("#notice");
 const modelChange = document.querySelector("#model-change");
 const signInForm = document.querySelector("#sign-in");
+const permittedResources = document.querySelector("#permitted-resources");
 const signOutButton = document.querySelector("#sign-out");
 
 const api = new ClusterApi(sessionStorage.getItem("token") ?? "");
@@ -51,6 +57,7 @@ function setToken(token) {
     return showNotice("Stop the renewed target before you sign in with another token.");
   }
   cancelCommands("the token has changed");
+  permittedResources.replaceChildren();
   api.token = token.trim();
   sessionStorage.setItem("token", api.token);
 }
@@ -72,8 +79,12 @@ function showRoute() {
   refreshResource(view);
 }
 
+const isForbidden = ({ hash }) => store.isTokenLimited && !admitsLimitedToken(hash.slice(1));
+
 function renderView() {
-  main.hidden = !signInForm.hidden || Boolean(view.path && !view.resource);
+  main.hidden = !signInForm.hidden || isForbidden(location) || Boolean(view.path && !view.resource);
+  for (const link of document.querySelectorAll("nav a")) link.hidden = isForbidden(link);
+  document.forms.search.hidden = store.isTokenLimited;
   signOutButton.hidden = !signInForm.hidden;
   if (store.status && !main.hidden) view.render?.(store, view.resource);
   const pendingChange = store.model && signInForm.hidden ? describePendingChange(store.model) : "";
@@ -96,6 +107,7 @@ function describeStaleness(receivedAtMs, source) {
 }
 
 function describeResourceProblem() {
+  if (isForbidden(location)) return "This page needs a token that is not limited to resources.";
   if (view.error) return `${view.resource ? "Stale data" : "Not available"}: ${view.error.message}`;
   return view.path ? describeStaleness(view.receivedAtMs, "its head") : "";
 }
@@ -124,6 +136,7 @@ function renderFreshness() {
 }
 
 async function refreshResource(targetView) {
+  if (isForbidden(location)) return;
   if (signInForm.hidden && !document.hidden) targetView.queries?.forEach((query) => query.poll());
   if (!targetView.path) return;
   try {
@@ -136,13 +149,26 @@ async function refreshResource(targetView) {
   renderView();
 }
 
-function showSignInForm() {
+function showSignInForm(cause) {
   signInForm.hidden = false;
   cancelCommands("the cluster refused its token");
-  const cause = api.isTokenWellFormed
+  signInForm.querySelector(".bad").textContent = api.token && cause;
+}
+
+function describeInvalidToken() {
+  return api.isTokenWellFormed
     ? "The cluster refused this token."
     : "This token has a stray character. Copy it again.";
-  signInForm.querySelector(".bad").textContent = api.token && cause;
+}
+
+/** The token excludes this tab's resource. A tab never replaces a resource that its URL names. */
+async function offerPermittedResources(error) {
+  showSignInForm(`Refused: ${error.message}.`);
+  const list = await api.get("/v1/resources").catch(() => null);
+  const names = list?.resources.map(({ name }) => name) ?? [];
+  if (names.length === 0 || openUnlessRequested(names[0])) return;
+  const createLink = (name) => createElement("a", { href: formatResourceUrl(name) }, name);
+  updateChildren(permittedResources, "Open ", createLinkList(names, createLink));
 }
 
 async function refreshStore() {
@@ -151,8 +177,9 @@ async function refreshStore() {
     hasAnswer = await store.refresh();
     signInForm.hidden = true;
   } catch (error) {
-    // A token that is limited to some resources gets 403. Any other failure shows as stale data.
-    if (error.status === 401 || error.status === 403) showSignInForm();
+    // Any other failure shows as stale data.
+    if (error.status === 401) showSignInForm(describeInvalidToken());
+    if (error.status === 403) await offerPermittedResources(error);
   }
   if (hasAnswer) controller.resumeRenewal();
   if (hasAnswer && hasRefreshFailed) showRecovery();

@@ -1,24 +1,33 @@
 // Typed or pasted text as numbers. An input of type "number" silently drops what it cannot read.
 
-const POWER_PATTERN = /^([+-]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[+-]?\d+)?)\s*([kmg]?w)?$/i;
+const QUANTITY_PATTERN = /^([+-]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[+-]?\d+)?)\s*(?:([kmg]?)(wh?))?$/i;
 const AMBIGUOUS_COMMA_PATTERN = /^[+-]?[1-9]\d{0,2},\d{3}$/;
-const MAX_POWER_MW = 1e6; // the API's limit
-const UNITS_PER_MW = { w: 1e6, kw: 1e3, mw: 1, gw: 1e-3 };
+const MAX_MAGNITUDE = 1e6; // the API's limit, in MW or MWh
+const DIVISOR_BY_PREFIX = { "": 1e6, k: 1e3, m: 1, g: 1e-3 };
 
-/** Return `text` in MW, which is its default unit. Throw `RangeError` unless it has one meaning. */
-export function parsePowerMw(text) {
+/** Return `text` in millions of `unit`, the default. Throw `RangeError` unless it has one meaning. */
+function parseQuantity(text, unit, description) {
   const normalized = text.trim().replace(/^[−–‐‑]/, "-");
-  const [, digits, unit = "MW"] = normalized.match(POWER_PATTERN) ?? [];
-  const powerMw = Number(digits?.replace(",", ".")) / UNITS_PER_MW[unit.toLowerCase()];
-  if (!Number.isFinite(powerMw)) {
-    throw new RangeError(`"${text}" is not a power. Examples: -8.5, 1500 MW, 500 kW.`);
+  const [, digits, prefix = "M", typedUnit = unit] = normalized.match(QUANTITY_PATTERN) ?? [];
+  const value = Number(digits?.replace(",", ".")) / DIVISOR_BY_PREFIX[prefix.toLowerCase()];
+  if (!Number.isFinite(value) || typedUnit.toLowerCase() !== unit.toLowerCase()) {
+    throw new RangeError(`"${text}" is not ${description}`);
   }
   if (AMBIGUOUS_COMMA_PATTERN.test(digits)) {
     const readings = ["", "."].map((separator) => digits.replace(",", separator));
     throw new RangeError(`the comma in "${text}" is ambiguous. Write ${readings.join(" or ")}.`);
   }
-  if (Math.abs(powerMw) > MAX_POWER_MW) {
-    throw new RangeError(`"${text}" is too large. The maximum is 1,000,000 MW.`);
+  if (Math.abs(value) > MAX_MAGNITUDE) {
+    throw new RangeError(`"${text}" is too large. The maximum is 1,000,000 M${unit}.`);
   }
-  return powerMw;
+  return value;
+}
+
+export const parsePowerMw = (text) =>
+  parseQuantity(text, "W", "a power. Examples: -8.5, 1500 MW, 500 kW.");
+
+export function parseReserveMwh(text) {
+  const energyMwh = parseQuantity(text, "Wh", "an energy. Examples: 0, 2.5 MWh, 500 kWh.");
+  if (energyMwh < 0) throw new RangeError("a reserve must be 0 or more.");
+  return energyMwh;
 }

@@ -4,6 +4,7 @@
 import { getMonotonicTimeMs } from "./clock.js";
 import { createClusterView } from "./cluster.js";
 import { createDispatchesView } from "./desk/dispatches.js";
+import { createResourcesView } from "./desk/resources.js";
 import { createSettlementView } from "./desk/settlement.js";
 import { createDeskView } from "./desk/view.js";
 import { createCard, createHeading, createNote } from "./elements.js";
@@ -20,6 +21,7 @@ const VIEWS = {
   "/": createDeskView,
   "/dispatches": createDispatchesView,
   "/settlement": createSettlementView,
+  "/resources": createResourcesView,
   "/network": createNetworkView,
   "/export-service": createExportServiceView,
   "/limits": createLimitsView,
@@ -27,6 +29,10 @@ const VIEWS = {
   "/cluster": createClusterView,
 };
 const GRID_VIEWS = { feeders: createFeederView, cells: createCellView, homes: createHomeView };
+const RESOURCE_PATHS = ["/", "/dispatches", "/settlement"];
+
+/** Return whether the view of `route` reads only what a token that is limited to resources may. */
+export const admitsLimitedToken = (route) => RESOURCE_PATHS.includes(route.split("?")[0]);
 
 function createView(route, services) {
   const [path, query] = route.split("?");

@@ -11,13 +11,14 @@ export const getExpiryMs = (report) => Date.parse(report.issued_at) + 1000 * rep
 export class ClusterStore {
   status = null;
   capacity = null; // of this tab's resource, as are `reports`
-  plantCapacity = null;
+  plantCapacity = null; // null for a limited token, as are `feeders` and `model`
   resourceNames = [];
   feeders = null;
   model = null;
   reports = []; // in sequence order
   permissions = [];
   operator = "";
+  isTokenLimited = false; // to some resources
   isSimulation = false;
   serverTimeMs = 0;
   statusReceivedAtMs = getMonotonicTimeMs();
@@ -35,12 +36,14 @@ export class ClusterStore {
     this.status = overview.status;
     this.permissions = overview.permissions;
     this.operator = overview.operator;
+    this.isTokenLimited = overview.is_token_limited ?? false;
     this.isSimulation = overview.is_simulation;
     this.serverTimeMs = Date.parse(overview.created_at);
     this.statusReceivedAtMs = getMonotonicTimeMs();
     const { capacity, plant_capacity: plantCapacity, feeders, model, reports } = overview;
     this.resourceNames = overview.resources?.resources.map(({ name }) => name) ?? this.resourceNames;
-    if (!(capacity && plantCapacity && feeders && model && reports)) {
+    const hasPlantViews = plantCapacity && feeders && model;
+    if (!(capacity && reports && (hasPlantViews || this.isTokenLimited))) {
       this.api.rotateNodes();
       return false;
     }

@@ -13,7 +13,7 @@ from cellvpp.api.backend import Backend, fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ServiceCollector, ViewCollector
-from cellvpp.api.resource_access import check_unlimited
+from cellvpp.api.resource_access import filter_resources
 from cellvpp.api.routes.rankings import fetch_ranking
 from cellvpp.api.schemas import Acknowledgement, Input, ResourceFilter
 from cellvpp.protocol.model_change import ModelView
@@ -40,7 +40,10 @@ _PLANT_CAPACITY: Final = GetCapacity(resource=ALL_RESOURCES)
 
 
 class Overview(msgspec.Struct, frozen=True):
-    """The console's first screen. A view is null while the dispatcher does not answer."""
+    """The console's first screen. A view is null while the dispatcher does not answer.
+
+    If `is_token_limited`, `plant_capacity`, `feeders` and `model` are always null.
+    """
 
     created_at: datetime
     status: Status
@@ -52,6 +55,7 @@ class Overview(msgspec.Struct, frozen=True):
     model: ModelView | None
     permissions: list[Permission]
     operator: str  # the name of a personal token; empty for a shared one
+    is_token_limited: bool  # to some resources, which are the only ones in `resources`
     is_simulation: bool
 
 
@@ -65,13 +69,19 @@ async def _fetch_views_or_null(backend: Backend, *requests: Request) -> list[Any
     return list(views.values())
 
 
+async def _fetch_plant_views(call: Call[ResourceFilter, None]) -> list[Any]:
+    requests = _PLANT_CAPACITY, ListFeeders(), GetModel()
+    if call.caller.resources is not None:
+        return [None] * len(requests)
+    return await _fetch_views_or_null(call.services.overview_cache, *requests)
+
+
 async def get_overview(call: Call[ResourceFilter, None]) -> Response:
     """Return status, capacity, feeders and the newest reports, each at most a second old."""
-    check_unlimited(call.caller)
     cache, resource = call.services.overview_cache, call.parameters.resource
     # An unknown resource is refused, which must leave the other views.
     (plant_capacity, feeders, model), (resources, capacity, reports) = await asyncio.gather(
-        _fetch_views_or_null(cache, _PLANT_CAPACITY, ListFeeders(), GetModel()),
+        _fetch_plant_views(call),
         _fetch_views_or_null(
             cache,
             ListResources(),
@@ -79,10 +89,11 @@ async def get_overview(call: Call[ResourceFilter, None]) -> Response:
             ListReports(_REPORT_COUNT, descending=True, resource=resource),
         ),
     )
+    permitted: Any = msgspec.Raw(filter_resources(call.caller, bytes(resources)))
     overview = Overview(
         capacity=capacity,
         plant_capacity=plant_capacity,
-        resources=resources,
+        resources=permitted,
         feeders=feeders,
         reports=reports,
         model=model,
@@ -90,6 +101,7 @@ async def get_overview(call: Call[ResourceFilter, None]) -> Response:
         created_at=datetime.now(UTC),
         permissions=call.caller.permissions,
         operator=call.caller.name or "",
+        is_token_limited=call.caller.resources is not None,
         is_simulation=call.services.inject_event is not None,
     )
     return create_json_response(overview)

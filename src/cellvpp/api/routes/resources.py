@@ -8,6 +8,7 @@ from starlette.responses import Response
 
 from cellvpp.api.backend import fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
+from cellvpp.api.resource_access import filter_resources
 from cellvpp.api.schemas import (
     MAX_RESOURCE_FEEDER_COUNT,
     Input,
@@ -25,11 +26,7 @@ _PATH: Final = "/v1/resources/{name}"
 async def list_resources(call: Call[Input, None]) -> Response:
     """Return the default resource, and then the others by name, as far as the token allows."""
     response = await forward_read(call, ListResources())
-    if (names := call.caller.resources) is None:
-        return response
-    table = msgspec.json.decode(response.body, type=ResourceList)
-    views = [each for each in table.resources if each.name in names]
-    return create_json_response(ResourceList(version=table.version, resources=views))
+    return create_json_response(filter_resources(call.caller, bytes(response.body)))
 
 
 async def get_resource(call: Call[ResourceParameters, None]) -> Response:

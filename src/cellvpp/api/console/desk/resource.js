@@ -3,9 +3,19 @@
 
 import { createSelect } from "../elements.js";
 
-const DEFAULT_RESOURCE = "default";
+export const DEFAULT_RESOURCE = "default";
 
-export const RESOURCE = new URLSearchParams(location.search).get("resource") ?? DEFAULT_RESOURCE;
+const requestedResource = new URLSearchParams(location.search).get("resource");
+
+export const RESOURCE = requestedResource ?? DEFAULT_RESOURCE;
+
+export const formatResourceUrl = (resource) => `?${new URLSearchParams({ resource })}${location.hash}`;
+
+/** Load the page of `resource`, unless the URL names one. Return whether it is loading. */
+export function openUnlessRequested(resource) {
+  if (requestedResource === null) location.replace(formatResourceUrl(resource));
+  return requestedResource === null;
+}
 
 /** Return `path` with the resource in its query. */
 export function addResource(path) {
@@ -23,7 +33,7 @@ export function createResourceSelector(mayLeave) {
   element.hidden = true;
   function setNames(names) {
     const values = names.includes(RESOURCE) ? names : [...names, RESOURCE];
-    element.hidden = values.length < 2;
+    element.hidden = names.length === 0 || values.join() === DEFAULT_RESOURCE;
     if (values.join() === [...element.options].map((option) => option.value).join()) return;
     element.replaceChildren(...values.map((name) => new Option(name, name, false, name === RESOURCE)));
   }

@@ -1,4 +1,5 @@
-// The schedule of blocks. Each change names the version that the user saw, so it cannot undo another.
+// The schedule of blocks, and the reserve. Each change names the version that the user saw, so it
+// cannot undo another.
 
 import { createOutcome } from "../actions.js";
 import {
@@ -11,8 +12,8 @@ import {
   createToolbar,
   updateChildren,
 } from "../elements.js";
-import { formatDateTime, formatMw, formatTime } from "../format.js";
-import { parsePowerMw } from "../parse.js";
+import { formatDateTime, formatMw, formatMwh, formatTime } from "../format.js";
+import { parsePowerMw, parseReserveMwh } from "../parse.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 import { SCHEDULE_PATH, TARGET_KINDS } from "./reports.js";
@@ -39,6 +40,8 @@ function createFields() {
     ramp: createInput("number", { min: 0, step: "any", placeholder: "0" }),
     kind: createSelect("Kind of block", TARGET_KINDS),
     power: createInput("text", { required: true, placeholder: "MW" }),
+    blockReserve: createInput("text", { placeholder: "MWh" }),
+    reserve: createInput("text", { required: true, placeholder: "MWh", ariaLabel: "Reserve in MWh" }),
   };
 }
 
@@ -58,9 +61,9 @@ export function createScheduleCards(store) {
   }
 
   /** Replacing the blocks also confirms them, so the question must say so. */
-  function confirmBlocks(question, label, schedule, listBlocks) {
+  function confirmBlocks(question, label, schedule, listBlocks, terms = {}) {
     const resumes = schedule.is_confirmed ? "" : " The other blocks will then run again.";
-    confirmChange(question + resumes, label, schedule, () => ({ blocks: listBlocks() }));
+    confirmChange(question + resumes, label, schedule, () => ({ ...terms, blocks: listBlocks() }));
   }
 
   function createRemovalButton(block) {
@@ -80,6 +83,8 @@ export function createScheduleCards(store) {
     let terms;
     try {
       terms = { [fields.kind.value]: parsePowerMw(fields.power.value) };
+      const reserve = fields.blockReserve.value;
+      if (reserve.trim()) terms.minimum_stored_mwh = parseReserveMwh(reserve);
     } catch (error) {
       return outcome.showError(`Not added: ${error.message}`);
     }
@@ -88,6 +93,23 @@ export function createScheduleCards(store) {
     const createBlock = () => ({ ...terms, starts_at: new Date(start || store.serverTimeMs).toJSON() });
     const question = `Add: ${summarizeBlock(createBlock())}?`;
     confirmBlocks(question, "Confirm block", schedule, () => [...schedule.blocks, createBlock()]);
+  }
+
+  function submitReserve(event) {
+    event.preventDefault();
+    if (!shown) return outcome.showError("Not set: the schedule has not been read.");
+    let reserveMwh;
+    try {
+      reserveMwh = parseReserveMwh(fields.reserve.value);
+    } catch (error) {
+      return outcome.showError(`Not set: ${error.message}`);
+    }
+    const stored = store.capacity ? ` They hold ${formatMwh(store.capacity.stored_mwh)}.` : "";
+    const question = reserveMwh
+      ? `Keep ${reserveMwh} MWh in the batteries?${stored}`
+      : "Remove the reserve?";
+    const [schedule, terms] = [shown, { minimum_stored_mwh: reserveMwh }];
+    confirmBlocks(question, "Confirm reserve", schedule, () => schedule.blocks, terms);
   }
 
   function describeState(block) {
@@ -146,6 +168,7 @@ export function createScheduleCards(store) {
     "Ramp (seconds)": fields.ramp,
     "Kind of block": fields.kind,
     "Power of the block": fields.power,
+    "Its own reserve (optional)": fields.blockReserve,
   }).map((children) => createElement("label", {}, ...children));
   const form = createElement(
     "form",
@@ -153,7 +176,13 @@ export function createScheduleCards(store) {
     ...labels,
     createElement("button", { className: "primary" }, "Add block"),
   );
-  const toolbar = createToolbar(resumeButton, clearButton);
+  const reserveForm = createElement(
+    "form",
+    { className: "controls", onsubmit: submitReserve, oninput: outcome.cancelConfirmation },
+    fields.reserve,
+    createElement("button", {}, "Set reserve"),
+  );
+  const toolbar = createToolbar(resumeButton, clearButton, reserveForm);
   const formCard = createCard("span-4", createHeading("Add a block"), form);
   toolbar.hidden = formCard.hidden = true;
   const heading = createHeading("Schedule", "runs without a desk");

@@ -88,7 +88,7 @@ export function createTargetForm(store, controller) {
   }
 
   function render() {
-    scope.hidden = store.resourceNames.length < 2;
+    scope.hidden = store.resourceNames.length < 2 && !store.isTokenLimited;
     element.hidden = !store.permissions.includes("dispatch");
     const [text, severity] = controller.stopProgress?.describeProgress() ?? ["", ""];
     stopProgress.className = severity;

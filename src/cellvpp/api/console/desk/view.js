@@ -58,10 +58,8 @@ export function createDeskView({ store, controller }) {
     Tracking: describeTracking,
     "Can be held for": describeEndurance,
   });
-  const plantTiles = createTiles({
-    "Capacity on offer": describeCapacity,
-    "Grid voltage": describeGrid,
-  });
+  const capacityTile = createTile("Capacity on offer");
+  const gridTile = createTile("Grid voltage");
   const clusterTile = createTile("Cluster", "from-status");
   const targetForm = createTargetForm(store, controller);
   const simulation = createSimulationCard(store.api);
@@ -84,7 +82,8 @@ export function createDeskView({ store, controller }) {
         horizons.element,
       ),
       createCard("span-8", ...charts.elements),
-      ...plantTiles.elements,
+      capacityTile.element,
+      gridTile.element,
       clusterTile.element,
       simulation,
       ...schedule.elements,
@@ -95,8 +94,11 @@ export function createDeskView({ store, controller }) {
       targetForm.render();
       schedule.render();
       simulation.hidden = !(store.isSimulation && store.permissions.includes("operate"));
+      gridTile.element.hidden = store.isTokenLimited;
       if (!store.capacity) return;
-      for (const part of [dispatchTiles, plantTiles, charts]) part.render(store);
+      for (const part of [dispatchTiles, charts]) part.render(store);
+      capacityTile.setValue(...describeCapacity(store));
+      if (store.feeders) gridTile.setValue(...describeGrid(store));
       bands.setItems(store.capacity.bands);
     },
   };
