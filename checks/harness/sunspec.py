@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import struct
+import threading
 
 import numpy as np
 from msgspec.structs import replace
@@ -65,6 +66,29 @@ class FaultyHome(SimulatedHome):
         await self.listen()
 
 
+@contextlib.contextmanager
+def serve_homes(homes, measure_home=FaultyHome.measure_powers_w):
+    """Yield a function that calls `measure_home` for each home, in the thread that serves them."""
+
+    async def call_function(function):
+        return function()
+
+    loop = asyncio.new_event_loop()
+    for home in homes:
+        loop.run_until_complete(home.listen())
+    (thread := threading.Thread(target=loop.run_forever)).start()
+    try:
+        yield lambda: asyncio.run_coroutine_threadsafe(
+            call_function(lambda: [measure_home(home) for home in homes]), loop
+        ).result()
+    finally:
+        for home in homes:
+            loop.call_soon_threadsafe(home.close)
+        loop.call_soon_threadsafe(loop.call_later, 0.1, loop.stop)
+        thread.join()
+        loop.close()
+
+
 def create_register(homes, version, settle_s=SETTLE_S, shard=0):
     """Return a register of one cell."""
 
@@ -96,6 +120,7 @@ class Gateway:
         self.homes, self.path, self._timing = homes, directory / "gateway.json", timing
         self.rows = {home.name: {row.kind: row for row in list_device_rows(home)} for home in homes}
         self.sequence = self._boot_id = 0
+        self.acknowledgement = None  # the newest final one
         self.register = create_register(homes, version=1)
 
     def start(self, task_group):
@@ -151,6 +176,7 @@ class Gateway:
         while True:
             for frame in frames:
                 if isinstance(frame, Acknowledgement) and frame.is_final:
+                    self.acknowledgement = frame
                     return frame.confirmed_w.tolist()
             await asyncio.sleep(0.05)
             frames = [frame for _, frame in self.uplink.pop_due_frames(read_monotonic_s())]

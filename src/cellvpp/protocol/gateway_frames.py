@@ -258,6 +258,7 @@ class Acknowledgement(GatewayFrame, frozen=True):
     lease_id: LeaseId
     is_final: bool  # every home has answered, or the gateway has stopped retrying
     confirmed_w: PerHome
+    remaining_s: float | None = None  # until its homes drop the setpoints, if before their expiry
 
 
 class MeterReading(GatewayFrame, frozen=True):

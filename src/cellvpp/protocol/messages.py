@@ -128,6 +128,14 @@ class Metering(HeadMessage, frozen=True):
     resource: str = DEFAULT_RESOURCE  # of the dispatch; the rows of other resources are not valid
 
 
+class EarlyExpiry(HeadMessage, frozen=True):
+    """Some homes of a shard drop the setpoints of a dispatch before its target expires."""
+
+    shard: int
+    sequence: int
+    remaining_s: float  # until they do
+
+
 class ChangeSeries(HeadMessage, frozen=True):
     """The change that a resource's homes in a shard have made in recent consecutive spans."""
 
@@ -354,7 +362,14 @@ ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress | ClockReading
 BlockMessage = BlockRequest | BlockOrder
 DispatchMessage = (
-    Shares | ShareReceipt | ShareQuery | Outcome | Metering | MeteredBaseline | ChangeSeries
+    Shares
+    | ShareReceipt
+    | ShareQuery
+    | Outcome
+    | EarlyExpiry
+    | Metering
+    | MeteredBaseline
+    | ChangeSeries
 )
 RoleMessage = (
     ChangeMessage | LimitMessage | DispatchMessage | BlockMessage | Summary | Grants | SampleReceipt

@@ -16,6 +16,7 @@ from cellvpp.protocol.messages import (
     BlockMessage,
     ChangeMessage,
     ChangeSeries,
+    EarlyExpiry,
     HeadToken,
     LimitMessage,
     MeteredBaseline,
@@ -65,6 +66,7 @@ class FeederLinkFilter:
                 | BlockMessage
                 | MeteredBaseline
                 | ChangeSeries
+                | EarlyExpiry
                 | ShareQuery
                 | ShareReceipt
                 | SampleReceipt,

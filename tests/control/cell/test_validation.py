@@ -179,6 +179,15 @@ def test_unusable_telemetry_costs_only_its_gateway(changes, expected):
     assert missing == "gateway 0 sends no valid telemetry"
 
 
+@pytest.mark.parametrize("remaining_s", [-1.0, float("nan")])
+def test_acknowledgement_with_an_invalid_remaining_time_is_refused(remaining_s):
+    cluster = start_cluster()
+    alter_frames(cluster, Acknowledgement, lambda frame: replace(frame, remaining_s=remaining_s))
+    cluster.send_request(cluster.create_target(-0.01), Report)
+    expected = f"gateway 0 sent an invalid Acknowledgement: remaining_s = {remaining_s}"
+    assert any(alarm.startswith(expected) for alarm in list_alarms(cluster))
+
+
 @pytest.mark.parametrize("is_answering", [False, True])
 def test_gateway_that_keeps_reconnecting_neither_stops_nor_multiplies_rounds(is_answering):
     cluster = start_cluster()

@@ -13,7 +13,7 @@ from cellvpp.protocol.gateway_frames import LAPSED, LEASED
 from cellvpp.protocol.model_frames import ShardList
 from cellvpp.runtime.clock import read_monotonic_s
 from checks.harness.processes import run_async, wait_until
-from checks.harness.sunspec import SETTLE_S, FaultyHome, create_register, run_gateway
+from checks.harness.sunspec import SETTLE_S, TIMING, FaultyHome, create_register, run_gateway
 
 
 async def wait_for_powers(home, **expected_w):
@@ -60,9 +60,11 @@ async def test_battery_follows_setpoints_inside_the_envelope_and_drops_them_at_e
         await wait_for_steady_reading(gateway)
         end_s = read_monotonic_s() + 8
         assert await gateway.send_setpoints(8000, duration_s=8) == [2900]
+        announced_s = read_monotonic_s() + gateway.acknowledgement.remaining_s
         await wait_for_powers(home, solar=4000, battery=-600)
         await wait_until(lambda: home.by_kind["battery"].get_control("") < -3000)
-        assert read_monotonic_s() < end_s
+        assert announced_s - 0.5 < read_monotonic_s() < end_s
+        assert announced_s < end_s - TIMING.max_write_delay_s
 
 
 @pytest.mark.parametrize("write_delay_s", [0.0, 0.8])

@@ -24,10 +24,11 @@ from cellvpp.control.host.context import HeadContext, create_child_context
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import read_deadlines
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
+from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.numerics.arrays import BoolArray
 from cellvpp.protocol.entries import DispatchLog
 from cellvpp.protocol.gateway_frames import Acknowledgement, MeterReading
-from cellvpp.protocol.messages import ShareQuery, Shares
+from cellvpp.protocol.messages import EarlyExpiry, ShareQuery, Shares
 
 SendMetering = Callable[[str, int, dict[int, MeterReading]], None]  # by resource and sequence
 
@@ -87,6 +88,9 @@ class ResourceLoops:
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
         if loop := self.find_loop(frame.lease_id.sequence):
             loop.handle_acknowledgement(gateway, frame)
+        if frame.is_final and frame.remaining_s is not None:
+            header = DISPATCHER_GROUP, self._model.shard.id, frame.lease_id.sequence
+            self._context.send_to_head(EarlyExpiry(*header, frame.remaining_s))
 
     def handle_reading(self, gateway: Gateway, frame: MeterReading) -> None:
         if frame.sequence is None:

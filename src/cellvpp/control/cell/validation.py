@@ -479,5 +479,7 @@ def _check_structure(gateway: Gateway, frame: FieldFrame) -> None:
         max_sequence = _MAX_LEASE_ID.sequence if isinstance(frame, Telemetry) else _MAX_SEQUENCE
         if not (0 <= epoch <= _MAX_LEASE_ID.epoch and 0 <= sequence <= max_sequence):
             raise ProtocolError(f"lease_id = {[epoch, sequence]} is out of range")
+    if isinstance(frame, Acknowledgement) and not 0 <= (frame.remaining_s or 0) < math.inf:
+        raise ProtocolError(f"remaining_s = {frame.remaining_s} is negative or not finite")
     if isinstance(frame, Telemetry) and not math.isfinite(frame.token.time_s):
         raise ProtocolError(f"token has time_s = {frame.token.time_s}, which is not finite")

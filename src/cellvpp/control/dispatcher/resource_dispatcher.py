@@ -22,6 +22,7 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, create_child_context
 from cellvpp.protocol.messages import (
     ChangeSeries,
+    EarlyExpiry,
     MeteredBaseline,
     Metering,
     Outcome,
@@ -29,7 +30,7 @@ from cellvpp.protocol.messages import (
     Summary,
 )
 
-ShardMessage = Outcome | ShareReceipt | MeteredBaseline | Metering | ChangeSeries
+ShardMessage = Outcome | EarlyExpiry | ShareReceipt | MeteredBaseline | Metering | ChangeSeries
 
 
 class ResourceDispatcher:
@@ -85,6 +86,8 @@ class ResourceDispatcher:
                 execution.handle_outcome(
                     replace(message, shard=shard, delivery=delivery, estimate=estimate)
                 )
+            case EarlyExpiry():
+                self.sequencer.handle_early_expiry(message)
             case ShareReceipt() if corrector := self.sequencer.corrector:
                 corrector.handle_receipt(replace(message, shard=shard))
             case MeteredBaseline() if region.has_shard_members(shard, message.members):

@@ -30,7 +30,7 @@ from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import create_deadlines
 from cellvpp.protocol.entries import Plan, PlanOrigin, Reported
-from cellvpp.protocol.messages import Call
+from cellvpp.protocol.messages import Call, EarlyExpiry
 from cellvpp.protocol.requests import PostTarget, Refusal
 from cellvpp.protocol.views import Report
 
@@ -74,6 +74,7 @@ class Sequencer:
         self.is_paused = False  # no new plan starts
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
+        self._planned_sequence = 0  # of the newest plan that it has created
         self._commit_durations_s = deque([0.0], _COMMIT_SAMPLE_COUNT)
         # A new head waits for every shard's offers, then for those of shards that have heads,
         # whose first poll of slow homes takes over a second, and then for a retry.
@@ -127,6 +128,10 @@ class Sequencer:
             )
             self.start_next()
         return due_s
+
+    def handle_early_expiry(self, message: EarlyExpiry) -> None:
+        if message.sequence == self._planned_sequence:
+            self._combiner.end_post(self._context.now_s + message.remaining_s)
 
     def start_next(self) -> None:
         """Start the oldest target that is still current, unless one is running."""
@@ -224,8 +229,9 @@ class Sequencer:
             target.request, target.is_scheduled, expiry_s
         )
         self._market.offers.hold_spare_energy(context.now_s, target.expiry_s)
+        self._planned_sequence = self._starter.allocate_sequence()
         return replace(
-            self._market.create_plan(self._starter.allocate_sequence(), request),
+            self._market.create_plan(self._planned_sequence, request),
             logged_at=context.create_log_time(),
             duration_s=target.expiry_s - context.now_s,
             origin=None if origin == PlanOrigin(request) else origin,

@@ -67,6 +67,7 @@ class _PendingAcknowledgement:
     deadline_s: float
     waiting_homes: dict[int, Home]  # by index
     confirmed_w: Float64Array
+    end_s: float | None  # when the homes drop the setpoints; None if all those are 0
 
     def collect_answers(self) -> bool:
         """Return whether a home has answered, or gone offline, since the previous call."""
@@ -80,7 +81,9 @@ class _PendingAcknowledgement:
     def build_frame(self, now_s: float) -> Acknowledgement:
         is_final = not self.waiting_homes or now_s >= self.deadline_s
         confirmed_w = encode_values(self.confirmed_w)
-        return Acknowledgement(*self.register.header, self.frame.lease_id, is_final, confirmed_w)
+        remaining_s = None if self.end_s is None else max(self.end_s - now_s, 0)
+        header = *self.register.header, self.frame.lease_id
+        return Acknowledgement(*header, is_final, confirmed_w, remaining_s)
 
 
 class Uplink(BaseUplink[ShardRegister]):
@@ -170,8 +173,11 @@ class Uplink(BaseUplink[ShardRegister]):
             if is_addressed[index] or is_held:
                 waiting_homes[index] = home
         deadline_s, confirmed_w = now_s + ACKNOWLEDGEMENT_TIMEOUT_S, np.full(len(homes), np.nan)
+        end_s = None
+        if any(home.setpoints.value for home in waiting_homes.values()):
+            end_s = frame.token.time_s + frame.duration_s - self._homes.timing.lease_margin_s
         pending = _PendingAcknowledgement(
-            node_id, frame, register, deadline_s, waiting_homes, confirmed_w
+            node_id, frame, register, deadline_s, waiting_homes, confirmed_w, end_s
         )
         pending.collect_answers()
         self._acknowledgements.pop((frame.shard, frame.lease_id), None)

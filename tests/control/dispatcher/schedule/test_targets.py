@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Acknowledgement, Setpoints
 from cellvpp.protocol.views import Report
+from cellvpp.simulator.fleet import gateway
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -97,6 +99,49 @@ def test_posted_change_is_added_until_its_own_expiry(cluster):
     assert cluster.send_request(request, Report).sequence == report.sequence
     other = replace(request, export_change_mw=-0.15)
     assert cluster.send_request(other, Report).reason == "conflict"
+
+
+@pytest.mark.parametrize("is_net_export", [False, True])
+def test_block_continues_after_a_post_whose_setpoints_the_homes_drop_early(
+    cluster, monkeypatch, is_net_export
+):
+    receive_frame, margin_s, remaining_s = gateway.ShardGateway.receive_frame, 3.5, []
+
+    def shorten_setpoints(self, node_id, frame):
+        if isinstance(frame, Setpoints):
+            frame = replace(frame, duration_s=frame.duration_s - margin_s)
+            remaining_s.append(frame.token.time_s + frame.duration_s - cluster.loop.now_s)
+        return receive_frame(self, node_id, frame)
+
+    monkeypatch.setattr(gateway.ShardGateway, "receive_frame", shorten_setpoints)
+    monkeypatch.setattr(
+        gateway, "Acknowledgement", lambda *fields: Acknowledgement(*fields, remaining_s[-1])
+    )
+    start_block(cluster, export_change_mw=-0.1)
+    request = cluster.create_target(-0.05)
+    if is_net_export:
+        net_export_mw = measure_power_mw(cluster)[1] - 0.05
+        request = replace(request, export_change_mw=None, net_export_mw=net_export_mw)
+    cluster.send_request(request, Report)
+
+    changes_mw = []
+    for _ in range(160):
+        cluster.run_for(0.1)
+        changes_mw.append(measure_power_mw(cluster)[0])
+
+    assert changes_mw[10:70] == approx_mw([-0.15] * 60)
+    assert changes_mw[90:] == approx_mw([-0.1] * 70)
+    assert max(changes_mw) == approx_mw(-0.1)
+
+
+def test_block_that_starts_just_before_the_expiry_of_a_post_continues_after_it(cluster):
+    set_schedule(cluster, create_block(cluster, 10, export_change_mw=-0.1))
+    cluster.send_request(cluster.create_target(-0.05), Report)
+
+    changes_mw = sample_changes_mw(cluster, 16)
+
+    assert changes_mw[10] == approx_mw(-0.15)
+    assert changes_mw[12:] == approx_mw([-0.1] * 4)
 
 
 def test_posted_change_outlasts_the_block_that_it_was_added_to(cluster):

@@ -2,7 +2,8 @@
 
 Invariant: every plan is the running block plus the newest posted change, or else the newest posted
 net export alone. A post counts only until its own expiry, also in a scheduled target that repeats
-it. While a block runs, or a removed one is committed, a plan is made in every interval.
+it. While a block runs, or a removed one is committed, a plan is made in every interval, and before
+any home drops the setpoints of the previous one.
 """
 
 import math
@@ -60,6 +61,7 @@ class TargetCombiner:
             is_override = self._origin.posted and self._origin.posted.net_export_mw is not None
             start_s = logged.expected_s if is_override else logged.earliest_s
             self._posted_expiry_s = start_s + inherited.duration_s
+        self._posted_end_s = self._posted_expiry_s  # earlier if some homes drop its setpoints
         self._overridden: Commitment | None = None  # as of the first of consecutive overrides
 
     @property
@@ -67,6 +69,10 @@ class TargetCombiner:
         """Whether a posted net export is in force."""
         posted = self._get_live_post()
         return posted is not None and posted.net_export_mw is not None
+
+    def end_post(self, end_s: float) -> None:
+        """Homes drop the newest plan's setpoints at `end_s`, which include the block's part."""
+        self._posted_end_s = min(self._posted_end_s, end_s)
 
     def compute_due_s(self) -> float:
         """Return when the next scheduled target is due, if no post comes first."""
@@ -86,8 +92,10 @@ class TargetCombiner:
         if not origin.is_scheduled and now_s > next_s - timing.retry_s:
             has_changed = False  # the desk's next post is imminent, and must not queue
         next_s += 0 if origin.is_scheduled else 2 * timing.retry_s
+        end_s = self._posted_end_s - timing.retry_s
+        if origin.is_scheduled and origin.posted:
+            next_s = min(next_s, end_s)  # the block's part of that plan ends with the post
         if self._get_live_post():
-            end_s = self._posted_expiry_s - timing.retry_s
             if self.is_overridden:
                 return end_s
             if end_s < next_s + timing.dispatch_interval_s:
@@ -112,7 +120,7 @@ class TargetCombiner:
         was_overridden = self.is_overridden and self._overridden is not None
         posted = self._get_live_post() if is_scheduled else request
         if not is_scheduled:
-            self._posted_expiry_s = expiry_s
+            self._posted_expiry_s = self._posted_end_s = expiry_s
         elif posted:
             expiry_s = min(expiry_s, self._posted_expiry_s)
         block = None
@@ -150,7 +158,7 @@ class TargetCombiner:
 
     def _get_live_post(self) -> PostTarget | None:
         """A posted change of 0 adds nothing, so it does not shorten a scheduled target."""
-        posted, end_s = self._origin.posted, self._posted_expiry_s - self._context.timing.retry_s
+        posted, end_s = self._origin.posted, self._posted_end_s - self._context.timing.retry_s
         is_live = posted and posted.export_change_mw != 0 and self._context.now_s < end_s
         return posted if is_live else None
 
