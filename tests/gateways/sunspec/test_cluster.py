@@ -1,10 +1,7 @@
 """`cellvpp gateway sunspec` as a process, between a live cluster and devices on loopback."""
 
-import asyncio
-import contextlib
 import re
 import subprocess
-import threading
 
 import pytest
 
@@ -14,34 +11,11 @@ from cellvpp.gateways.sunspec.trial import write_device_table
 from cellvpp.runtime.clock import read_monotonic_s
 from checks.harness.live_cluster import LiveCluster
 from checks.harness.processes import START_TIMEOUT_S, block_until
-from checks.harness.sunspec import FaultyHome
+from checks.harness.sunspec import FaultyHome, serve_homes
 from tests.live_cluster import create_command, run_command, write_street
 
 HOME_COUNT = 4
 TARGET_MW = 0.008
-
-
-@contextlib.contextmanager
-def serve_homes(homes):
-    """Yield a function that returns the homes' powers, from the thread that serves them."""
-
-    async def call_function(function):
-        return function()
-
-    loop = asyncio.new_event_loop()
-    for home in homes:
-        loop.run_until_complete(home.listen())
-    (thread := threading.Thread(target=loop.run_forever)).start()
-    try:
-        yield lambda: asyncio.run_coroutine_threadsafe(
-            call_function(lambda: [home.measure_powers_w() for home in homes]), loop
-        ).result()
-    finally:
-        for home in homes:
-            loop.call_soon_threadsafe(home.close)
-        loop.call_soon_threadsafe(loop.call_later, 0.1, loop.stop)
-        thread.join()
-        loop.close()
 
 
 def test_batteries_follow_targets_through_a_failover_a_model_change_and_a_killed_gateway(tmp_path):

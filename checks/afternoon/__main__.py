@@ -3,7 +3,8 @@
 python -m checks.afternoon [--field realistic]
 
 The example uses only the public client. This check compares each stored report with the true change
-of its resource, which the simulated field records. It takes about 5 minutes.
+of its resource: the sum of the simulated field's records and of the power of the SunSpec homes,
+which `cellvpp gateway sunspec` drives over Modbus TCP. It takes about 5 minutes.
 """
 
 import argparse
@@ -23,10 +24,11 @@ from cellvpp.audit.records import FieldRecord, StepSample
 from cellvpp.audit.true_power import compute_tolerance_w, select_step_w
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.records import RecordReader
+from checks.afternoon.batteries import check_batteries, record_batteries
+from checks.afternoon.deployment import start_cluster
 from checks.harness.live_cluster import LiveCluster
-from checks.model_changes.renamed_feeder import start_cluster
 
-EXAMPLE = Path(__file__).parents[1] / "examples" / "afternoon.py"
+EXAMPLE = Path(__file__).parents[2] / "examples" / "afternoon.py"
 FEEDERS = {"north": [0, 2, 4], "south": [1, 3, 5]}  # as the example defines them
 AFTERNOON_S, FAILOVER_S, EVENING_S = 120.0, 42.0, 40.0
 SETTLEMENT_S = 60.0  # until the last energy is in the settlement table
@@ -34,6 +36,7 @@ SAMPLE_LEAD_S = 0.05  # before the next target
 MIN_ON_TARGET_FRACTIONS = {"ideal": 0.9, "realistic": 0.5}
 MAX_INACCURATE_COUNT = 1  # of each resource's reports
 MAX_ENERGY_ERROR = {"ideal": 0.01, "realistic": 0.03}
+MIN_SUNSPEC_ENERGY_FRACTION = 0.04  # so that a settlement without it exceeds `MAX_ENERGY_ERROR`
 
 
 def create_scenario(field):
@@ -47,7 +50,7 @@ def create_scenario(field):
     }
 
 
-def read_true_changes(cluster, resource):
+def read_true_changes(cluster, resource, batteries):
     """Return a function from Unix times to the resource's true change in MW."""
     directory = get_host_directory(cluster.operator, "field").records
     steps = defaultdict(list)
@@ -55,18 +58,23 @@ def read_true_changes(cluster, resource):
         if isinstance(record, StepSample):
             steps[record.shard].append((time_s, select_step_w(record, resource)[0] / 1e6))
     shards = [np.array(rows).T for rows in steps.values()]
-    return lambda times_s: sum(
-        changes_mw[step_times_s.searchsorted(times_s) - 1] for step_times_s, changes_mw in shards
+    return lambda times_s: (
+        batteries.interpolate_change_mw(times_s)
+        + sum(
+            changes_mw[step_times_s.searchsorted(times_s) - 1]
+            for step_times_s, changes_mw in shards
+        )
     )
 
 
 def play_afternoon(cluster):
-    """Return the check of the energy that is left for the evening."""
+    """Return the failover's time, and the check of the energy that is left for the evening."""
     command = [sys.executable, EXAMPLE, cluster.operator.path, "--duration-s", str(AFTERNOON_S)]
     with subprocess.Popen(command) as trader:
         time.sleep(FAILOVER_S)
         head = cluster.get_status().dispatcher_head
         cluster.kill_hosts(f"host-{head}")
+        failover_s = time.time()
         print(f"killed the dispatcher's head, node {head}", flush=True)
     if trader.returncode:
         raise RuntimeError(f"the example exited with {trader.returncode}")
@@ -76,13 +84,13 @@ def play_afternoon(cluster):
     for resource in FEEDERS:
         cluster.call_api(partial(Client.set_schedule, blocks=[], resource=resource))
     time.sleep(SETTLEMENT_S)
-    return (
+    return failover_s, (
         f"{stored_mwh:.3f} MWh stored, for a reserve of {reserve_mwh:.3f}",
         stored_mwh >= reserve_mwh > 0,
     )
 
 
-def check_resource(cluster, resource, field):
+def check_resource(cluster, resource, field, batteries):
     """Yield a description of each check, and whether it has passed."""
 
     async def read_resource(client):
@@ -90,7 +98,7 @@ def check_resource(cluster, resource, field):
         return (await client.get_resource(resource)).home_count, reports
 
     home_count, reports = cluster.call_api(read_resource)
-    measure_mw = read_true_changes(cluster, resource)
+    measure_mw = read_true_changes(cluster, resource, batteries)
     starts_s = np.array([each.issued_at.timestamp() for each in reports])
     yield f"longest gap {np.diff(starts_s).max():.1f} s", np.diff(starts_s).max() < 20
     ends_s = np.minimum(starts_s[:-1] + 4, starts_s[1:])
@@ -130,12 +138,15 @@ def check_resource(cluster, resource, field):
         abs(error) <= MAX_ENERGY_ERROR[field],
     )
     total = cluster.call_api(partial(Client.get_settlement, resource=resource)).total
-    true_mwh = measure_mw(np.arange(starts_s[0], time.time(), 0.02)).sum() * 0.02 / 3600
+    times_s = np.arange(starts_s[0], time.time(), 0.02)
+    true_mwh = measure_mw(times_s).sum() * 0.02 / 3600
     error = total.measured_mwh / true_mwh - 1
     yield (
         f"the settlement differs from the true energy by {error:+.2%}",
         abs(error) <= MAX_ENERGY_ERROR[field],
     )
+    fraction = batteries.interpolate_change_mw(times_s).sum() / measure_mw(times_s).sum()
+    yield f"SunSpec homes deliver {fraction:.1%} of it", fraction >= MIN_SUNSPEC_ENERGY_FRACTION
     if resource == "south":
         yield f"{len(limited)} reports limited by the reserve", len(limited) >= 3
         last, true_mw = [each for each in whole if each[0].block_starts_at][-1]
@@ -150,10 +161,15 @@ def main():
     parser.add_argument("--field", choices=list(MAX_ENERGY_ERROR), default="ideal")
     field = parser.parse_args().field
     with tempfile.TemporaryDirectory() as path, LiveCluster(Path(path)) as cluster:
-        start_cluster(cluster, create_scenario(field))
-        results = [play_afternoon(cluster)]
-        for resource in FEEDERS:
-            checks = check_resource(cluster, resource, field)
+        homes, read_homes = start_cluster(cluster, create_scenario(field), FEEDERS)
+        with record_batteries(cluster, homes, read_homes) as records:
+            failover_s, reserve_result = play_afternoon(cluster)
+        results = [reserve_result]
+        for resource, record in records.items():
+            checks = [
+                *check_resource(cluster, resource, field, record),
+                *check_batteries(record, failover_s),
+            ]
             results += [(f"{resource}: {detail}", has_passed) for detail, has_passed in checks]
     for detail, has_passed in results:
         print("pass" if has_passed else "FAIL", detail)
