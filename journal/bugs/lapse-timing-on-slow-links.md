@@ -17,11 +17,7 @@ Their true expiries were 4.8 s before the last one sent, and the expected ones u
 Counting a delay of 0, which means unmeasured, made the lapses of a new cluster 5 s late, and the audit found an unreported overshoot. The remaining lead is about 1.5 s: simulated solar
 settles in 2 to 15 s, and the estimate assumes 0 to 15.
 
-**Not fixed.** At some phases of a cut, homes miss two rounds and not one, so their lapses come 4 s before the expected time. Adding each reading's age to the delay moved that by 0.2 s,
-and was not kept. With eight of 30 cells cut, the plant passed a target of -1.3 MW by up to 0.45 MW for 32 s, inside the range and mostly with no `overshoot_mw`. That is seed 901 of
-`checks.acceptance --families cuts --homes 6000`, which had 28 s before this fix. A trace of the true leases confirms that cause. The cut falls between a poll's answer and its round, which is
-a quarter of all phases. Late answers then keep three quarters of the homes online for another round, so they are sent two rounds that they never get. The estimate of their lapse, which ends at 2.83 MW,
-trails the truth by 0.1 to 0.4 MW from 20 to 48 s after the cut. Telemetry is the same if the cut comes just after that round, so only the meters' counts could date it.
+That still assumed one missed round for every home. [The meters now date each departure](rounds-after-a-departure.md), and the link delay gives only the age of a token.
 
 **Test:** `test_homes_that_go_offline_do_not_date_their_own_lapses_as_slow_links_would`.
 

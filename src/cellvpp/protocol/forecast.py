@@ -33,6 +33,7 @@ class Estimate(NamedTuple):
     fallback_w: Float64Array  # the part from certain lapses
     squared_spans_w2: Float64Array  # of the homes in `independent_w`
     saturation_w2: Float64Array  # the same of reachable devices, which a step of load may clip
+    closed_loop_count: Float64Array  # of the cells whose `delivered_w` is from a learnt response
     independent_w: Float64Array  # (rows, 2) to the ends of the spans of independent homes
     common_w: Float64Array  # (rows, 2) the same for unreachable homes that may move together
     bias_w: Float64Array  # (rows, 2) the error of the model of the reachable homes
@@ -54,7 +55,7 @@ class Forecast(NamedTuple):
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((6, row_count)), *np.zeros((8, row_count, 2)))
+    return Estimate(*np.zeros((7, row_count)), *np.zeros((8, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

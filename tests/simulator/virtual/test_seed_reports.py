@@ -104,13 +104,11 @@ def test_final_range_holds_setpoints_of_offline_homes_that_expire_after_a_failov
     assert [each for each in failures if "final_value" in each] == []
 
 
-@mark_known_issue("other homes offset an overestimated lapse")
 def test_overshoot_is_reported_beside_the_lapse_of_an_offline_home():
     failures = run_seed(91000312, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if "false_report" in each] == []
 
 
-@mark_known_issue("`delivered_mw` is above all that homes were sent; the cause is not traced")
 def test_delivered_power_of_a_small_plant_is_within_what_its_homes_were_sent():
     failures = run_seed(91000718, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if "P4" in each] == []

@@ -45,7 +45,7 @@ def build_report(
     polled_w, fallback_w = round(float(estimate.polled_w)), round(float(estimate.fallback_w))
     direct_w = round(float(estimate.delivered_w))
     # A shard that learns sends no baseline while its meters are unusable, as when homes return.
-    is_exact = not (market.find_metered_feeders().any() or estimate.error_w.any())
+    is_exact = not (market.find_metered_feeders().any() or estimate.closed_loop_count)
     if not is_exact and target_w:  # a correction towards the target may be late
         direct_w += pending_w * (pending_w * target_w < 0)
     else:  # an exact field's power stays between 0 and its setpoints

@@ -97,7 +97,7 @@ class Fetches(NamedTuple):
 class RoundTimes(NamedTuple):
     now_s: float
     status_delay_s: float  # the most by which slow links delay the news that a home is offline
-    usual_delay_s: float  # by which the lease of such a home ends before the last that it was sent
+    token_age_s: float  # by which a home's token precedes its gateway's, on average
     settle_s: float
     baseline_memory_s: float
 
@@ -174,7 +174,7 @@ def _store_expiries(state: Round, times: RoundTimes, leases: Leases, home: int) 
     latest_s, sent_s = leases.latest_expiry_s[home], state.expiry_s[home]
     if (status == LEASED) & is_offering:
         earliest_s = min(max(latest_s, times.now_s), sent_s) - times.status_delay_s
-        expected_s = sent_s - times.usual_delay_s
+        expected_s = sent_s - times.token_age_s
     elif status == LAPSED:
         if earliest_s > times.now_s:  # a reboot, which needs no settling
             earliest_s = times.now_s - times.settle_s

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.control.cell.evidence import arrays
+from cellvpp.control.cell.evidence.departures import Departures
 from cellvpp.control.cell.evidence.lease_series import LeaseSeries
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
 from cellvpp.control.cell.evidence.restarts import RestartEvents
@@ -64,6 +65,7 @@ class EvidenceRecord:
         self.means = (*self.weather.means, self.default_export_w)
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
         self.series = LeaseSeries(telemetry, model.register.is_polled, context.timing.renewal_s)
+        self.departures = Departures(context.timing.renewal_s)
         self.returns = ReturnDeferral(context, telemetry, model.register.is_polled, self.evidence)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
@@ -107,16 +109,15 @@ class EvidenceRecord:
         state = arrays.Round(limits, leases.charges_w, status, has_limits, expiry_s, *ratings_w)
         if has_polled_homes := self._is_polled.any():
             state = self._apply_fetches(state)
-        self._record_departures(state)
+        self._link_delays_s.append(self.link_delay_s)
+        link_s = min(filter(None, self._link_delays_s), default=0.0)  # 0 until it is measured
+        self._record_departures(state, link_s)
         if has_polled_homes:
             self.restarts.record_statuses(self.evidence, self.has_reading, status, now_s)
         homes = np.flatnonzero((status != OFFLINE) > self.has_reading)
         # A home may lack the device to which `EvidenceMemory` has given its power.
         self.has_reading[homes], self.evidence.readings.preferred_w[:, homes] = True, 0
-        self._link_delays_s.append(self.link_delay_s)
-        link_s = min(filter(None, self._link_delays_s), default=0.0)  # 0 until it is measured
-        usual_s = min(4 * link_s, timing.renewal_s) + link_s  # a missed round, and a token's age
-        durations_s = delay_s, usual_s, timing.margins.settle_s, timing.baseline_memory_s
+        durations_s = delay_s, link_s, timing.margins.settle_s, timing.baseline_memory_s
         times = arrays.RoundTimes(*map(float, (now_s, *durations_s)))
         arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
         arrays.store_leases(state, times, self.evidence)
@@ -248,10 +249,20 @@ class EvidenceRecord:
         """Return the quantile of the homes that leave, or return, independently in one round."""
         return float((self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2)
 
-    def _record_departures(self, state: arrays.Round) -> None:
-        readings = self.evidence.readings
+    def _record_departures(self, state: arrays.Round, link_delay_s: float) -> None:
+        readings, telemetry = self.evidence.readings, self._telemetry
         homes = np.flatnonzero((readings.status != OFFLINE) & (state.status == OFFLINE))
-        readings.weather[:, homes] = self.weather.values[:, self._telemetry.find_cells(homes)]
+        readings.weather[:, homes] = self.weather.values[:, telemetry.find_cells(homes)]
+        # A gateway that falls silent has received the round that followed its telemetry.
+        is_dated = (telemetry.status[homes] == OFFLINE) & (readings.status[homes] == LEASED)
+        homes = homes[is_dated & self.is_offering[homes] & ~self._is_polled[homes]]
+        self.departures.restore_leases(homes, telemetry.find_cells(homes), self.evidence)
+        if link_delay_s:
+            polled_s = telemetry.compute_reading_times_s() - link_delay_s
+            expiry_s = state.expiry_s - link_delay_s
+            self.departures.record_round(state.limits, expiry_s, polled_s, self._context.now_s)
+        else:
+            self.departures.discard_rounds()
         if len(homes := np.flatnonzero(self.is_offering > state.limits.is_offering)):
             max_count = self._compute_max_churn()
             self.evidence.is_common[homes] = len(homes) > max_count

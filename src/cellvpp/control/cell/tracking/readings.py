@@ -83,10 +83,8 @@ def _decode_powers_w(power_w: Int32Array | None) -> Float64Array:
     return np.where(power_w == UNKNOWN, np.nan, np.nan if power_w is None else power_w)
 
 
-def find_usable_cells(
-    reading: ShardReading, previous: ShardReading | None, totals: CellTotals
-) -> BoolArray:
-    """Mark the cells whose reading covers the offering homes, and is neither frozen nor scaled.
+def find_usable_cells(reading: ShardReading, totals: CellTotals) -> BoolArray:
+    """Mark the cells whose reading covers the offering homes, and is not scaled.
 
     The load that a reading implies is compared with telemetry, because no dispatch changes it.
     Lapses of direct homes are left to the plan, which would otherwise offset them twice. Those of
@@ -98,6 +96,4 @@ def find_usable_cells(
     load_error_w = np.abs(sum_kinds(reading.kind_power_w) - reading.net_export_w - load_w)
     is_usable &= ~(load_error_w > _LOAD_TOLERANCE * load_w + _LOAD_TOLERANCE_W)
     is_usable &= np.isfinite(reading.direct_change_w)
-    if previous:
-        is_usable &= reading.net_export_w != previous.net_export_w
     return is_usable

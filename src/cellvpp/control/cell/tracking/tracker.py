@@ -31,6 +31,7 @@ from cellvpp.control.cell.tracking.division import (
 )
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
 from cellvpp.control.cell.tracking.floors import Floors, sum_metered_baselines_w
+from cellvpp.control.cell.tracking.frozen_meters import FrozenMeterDetector
 from cellvpp.control.cell.tracking.late_homes import (
     MAX_LINK_DELAY_S,
     AnswerSample,
@@ -106,6 +107,7 @@ class Tracker:
         self._limit_steps = LimitSteps(scope.mask_homes(self._is_direct), context.timing.renewal_s)
         self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
         self._floors = Floors(len(home_counts))
+        self._frozen_meters = FrozenMeterDetector(len(home_counts), self._sum_measured_w)
         self._memory = TrackerMemory(
             context, log, scope, self.observer, self._law, offering.compliance
         )
@@ -264,6 +266,7 @@ class Tracker:
             return False
         self._pending_frames = {}
         reading = merge_readings(frames.values(), self._has_polled_homes, now_s)
+        self._offering.record.departures.record_counts(reading.home_count, reading.age_s, now_s)
         self._update_estimates(self._mask_reading(reading), reading.home_count)
         return True
 
@@ -296,6 +299,7 @@ class Tracker:
         offers, commands = self._offers, self.observer.commands
         fractions = answers.reachable_count / offers.leased_home_count.clip(1)
         if self.is_learning:
+            estimate.closed_loop_count[:] = self._scope.cells
             self.observer.commands = copy(commands)
             if moving_goal_w is not None:
                 self._assume_corrections(moving_goal_w, end_s)
@@ -450,7 +454,7 @@ class Tracker:
         """`metered_counts` has the homes in the reading of each cell, also outside the scope."""
         self.observer.commands.record_expiry(self._context.now_s)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
-        is_usable = find_usable_cells(reading, self._reading, self._totals)
+        is_usable = find_usable_cells(reading, self._totals) & self._find_live_meters(reading)
         # Without a quorum no offers are computed, so `_totals` would not show the lapses.
         is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
         is_usable &= self._is_addressed
@@ -483,6 +487,17 @@ class Tracker:
         self._trend.record_reading(reading, is_usable, age_s, steps_w)
         self._metered_s = now_s
         self._send_baseline()
+
+    def _find_live_meters(self, reading: ShardReading) -> BoolArray:
+        meters, command_w = self._frozen_meters, self.observer.commands.band_w
+        measured_s = self._totals_s - self._offering.record.compute_status_delay_s()
+        has_changed = meters.record_reading(reading, command_w)
+        return has_changed | meters.find_steady_cells(reading, command_w, measured_s)
+
+    def _sum_measured_w(self) -> Int64Array:
+        table, measured_w = self._telemetry.table, self._telemetry.measured_w
+        is_online = self._telemetry.status != OFFLINE
+        return sum_metered_baselines_w(table, measured_w, measured_w, is_online, self._is_direct)
 
     def _send_baseline(self) -> None:
         now_s, response_s = self._context.now_s, self._compute_response_s()
