@@ -26,6 +26,7 @@ from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.deployment.model_cleanup import clean_model_store
 from cellvpp.model.topology import Topology
+from cellvpp.numerics.cached_bitcode import compress_cached_bitcode
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
 from cellvpp.runtime.process.node_runtime import NodeRuntime
@@ -87,6 +88,7 @@ async def _serve_node(
     ):
         log_directory = directory.claim_node_directory(config, node_id)
         store = LogStore(log_directory, environment.file_system, marker)
+        compress_cached_bitcode()
         compile_kernels(settings.topology.index.phase_count)
         recovered = store.recover()
         recovered.incarnation = store.marker.choose_incarnation(settings.boot_id)

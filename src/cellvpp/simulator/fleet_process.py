@@ -17,6 +17,7 @@ from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.errors import InputError
 from cellvpp.model.store import ModelStore
+from cellvpp.numerics.cached_bitcode import compress_cached_bitcode
 from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
 from cellvpp.protocol.model_frames import ModelOffer, NodeModelFrame
 from cellvpp.runtime.clock import read_monotonic_s
@@ -199,6 +200,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
         if plan is not None:
             write_field_plan(directory, plan)
         configure_logging(local.name)
+        compress_cached_bitcode()
         uvloop.run(serve_fleet(Fleet(settings, read_monotonic_s())))
 
 
