@@ -224,17 +224,21 @@ def _encode_checkpoint(
     """Forget a reading whose age or held energy no longer fits 32 bits."""
     age_ms = 1000 * (time_s - arrivals.read_s)
     is_open = (arrivals.model_version != UNKNOWN) & (abs(age_ms) < COUNTER_MODULUS // 2)
-    columns = np.vstack(
-        [arrivals.counters_ws, arrivals.epoch, age_ms, arrivals.power_w, arrivals.model_version]
-    )
-    columns = np.where(is_open, np.rint(columns), UNKNOWN).astype(np.int32)
-    open_arrivals = compress_values(columns) if is_open.any() else b""
+    open_arrivals = b""
+    if is_open.any():
+        columns = np.vstack(
+            [arrivals.counters_ws, arrivals.epoch, age_ms, arrivals.power_w, arrivals.model_version]
+        )
+        columns = np.where(is_open, np.rint(columns), UNKNOWN)
+        open_arrivals = compress_values(columns.astype(np.int32))
     values = np.vstack([1000 * (time_s - homes.read_s), homes.earlier_ws + homes.held_ws])
     is_kept = (abs(values) < COUNTER_MODULUS // 2).all(axis=0)
     epoch = np.where(is_kept, homes.epoch, UNKNOWN)
     is_kept &= is_open | (epoch != UNKNOWN)
-    columns = np.vstack([homes.counters_ws, epoch, np.rint(values * is_kept)])
-    return Checkpoint(home_ids, time_s, compress_values(columns.astype(np.int32)), open_arrivals)
+    values *= is_kept
+    rows = homes.counters_ws, epoch, np.rint(values, out=values)
+    columns = np.vstack(rows, dtype=np.int32, casting="unsafe")
+    return Checkpoint(home_ids, time_s, compress_values(columns), open_arrivals)
 
 
 def _decode_checkpoint(checkpoint: Checkpoint | None) -> tuple[HomeCounters, Arrivals]:

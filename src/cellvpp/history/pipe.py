@@ -18,6 +18,15 @@ _MAX_QUEUED_BYTES: Final = 128 << 20
 _RESTART_DELAY_S: Final = 1.0
 _EXIT_TIMEOUT_S: Final = 1.0
 _DECODER: Final = create_decoder(HistoryMessage)
+# A worker allocates in rare bursts, so it returns freed memory at once, unlike its node.
+_WORKER_ENVIRONMENT: Final = {
+    "POLARS_MAX_THREADS": "2",
+    "OPENBLAS_NUM_THREADS": "1",
+    "_RJEM_MALLOC_CONF": "dirty_decay_ms:0,muzzy_decay_ms:0",  # the allocator of Polars
+    "MALLOC_MMAP_THRESHOLD_": str(1_000_000),
+    "MALLOC_TRIM_THRESHOLD_": str(4_000_000),
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=0",
+}
 
 _logger = logging.getLogger(__name__)
 
@@ -72,7 +81,7 @@ class HistoryPipe:
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
-            env=os.environ | {"POLARS_MAX_THREADS": "2", "OPENBLAS_NUM_THREADS": "1"},
+            env=os.environ | _WORKER_ENVIRONMENT,
         )
         writer = cast(asyncio.StreamWriter, process.stdin)
         try:

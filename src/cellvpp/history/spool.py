@@ -210,21 +210,28 @@ class SampleSpool:
         return True
 
     def _write_rows(self, directory: str, start_s: int, files: list[HistoryFile]) -> None:
-        contents = {file: content for file in files if (content := self._files.read_file(file))}
-        manifest, checkpoint = _Manifest([file.path for file in contents], []), None
-        for file in _list_checkpoints(list(contents)):
-            checkpoint = _CHECKPOINT_DECODER.decode(contents.pop(file))
-        if not (samples := list(map(_SAMPLE_DECODER.decode, contents.values()))):
+        manifest, checkpoint, samples = _Manifest([], []), None, []
+        for file in files:
+            if content := self._files.read_file(file):
+                manifest.sample_paths.append(file.path)
+                if file.path.endswith(_CHECKPOINT_EXTENSION):
+                    checkpoint = _CHECKPOINT_DECODER.decode(content)
+                else:
+                    samples.append(_SAMPLE_DECODER.decode(content))
+        if not samples:
             return
         counters = ShardCounters(checkpoint)
         close_arrivals(self._files, start_s, counters)
         tables = sum_period(start_s, samples, counters)
-        if any(sample.counter_parts for sample in samples):
+        has_counters = any(sample.counter_parts for sample in samples)
+        del samples  # they are larger than the rows
+        if has_counters:
             store_departures(self._files, start_s, counters, len(files))
             span_s = counters.end_s - counters.booked_s, counters.end_s
             content = ENCODER.encode(counters.create_checkpoint())
             path = self._files.create_file(directory, *span_s, content, _CHECKPOINT_EXTENSION)
             manifest.row_paths.append(path)
+        del counters
         if not all(self._store.covers_rows(axis, start_s, table) for axis, table in tables.items()):
             for axis, table in tables.items():
                 manifest.row_paths += self._store.write_rows(axis, start_s, table)

@@ -1,6 +1,7 @@
 """Sums one shard's samples of a period into the rows of its homes, cells and feeders."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import chain, groupby, pairwise
 from typing import Any, Final, NamedTuple
 
@@ -66,7 +67,15 @@ def sum_period(
     intervals = _list_intervals(start_s, samples, counters.has_checkpoint)
     versions = groupby(zip(samples, intervals, strict=True), lambda pair: pair[0].model_version)
     groups = [list(pairs) for _, pairs in versions]
-    parts = [_sum_samples(pairs, counters) for pairs in groups]
+    label_rows = partial(
+        _label_rows,
+        start_s=start_s,
+        shard_id=samples[0].shard,
+        sample_count=len(samples) + counters.has_checkpoint,
+    )
+    if len(groups) == 1:  # no rows are added, so each batch is rounded at once to half its size
+        return _sum_samples(groups[0], counters, lambda table: _finish_rows(label_rows(table)))
+    parts = [_sum_samples(pairs, counters, lambda table: table) for pairs in groups]
     for index, (old, new) in enumerate(pairwise(groups)):
         old_sample, old_interval = old[-1]
         new_sample, new_interval = new[0]
@@ -74,19 +83,28 @@ def sum_period(
         arrival_s = new_interval.end_s - new_interval.duration_s - start_s
         _mark_moves(parts[index], new_sample, "departure_offset_s", departure_s)
         _mark_moves(parts[index + 1], old_sample, "arrival_offset_s", arrival_s)
-    limits_w, tables = pl.col("^.*_limit_w$").round(), {}
-    for axis in AXES:
-        table = pl.concat(part[axis] for part in parts).filter(pl.col("observed_s") > 0)
-        table = table.with_columns(
-            pl.when(pl.col("voltage_max_mpu") > 0).then(pl.col("^voltage_.*$")),
-            convert_to_start(pl.lit(start_s)),
-            shard=pl.lit(samples[0].shard, pl.Int32),
-            sample_count=pl.lit(len(samples) + counters.has_checkpoint, pl.Int32),
-        )
-        table = add_rows(table) if len(parts) > 1 else table
-        table = round_rows(table.with_columns(limits_w - limits_w % _LIMIT_RESOLUTION_W))
-        tables[axis] = table.filter(pl.col("observed_s") > 0)
-    return tables
+    return {
+        axis: _finish_rows(add_rows(label_rows(pl.concat(part[axis] for part in parts))))
+        for axis in AXES
+    }
+
+
+def _label_rows(
+    table: pl.DataFrame, start_s: int, shard_id: int, sample_count: int
+) -> pl.DataFrame:
+    """Return the observed rows, with the columns that are equal in the whole summation."""
+    return table.filter(pl.col("observed_s") > 0).with_columns(
+        pl.when(pl.col("voltage_max_mpu") > 0).then(pl.col("^voltage_.*$")),
+        convert_to_start(pl.lit(start_s)),
+        shard=pl.lit(shard_id, pl.Int32),
+        sample_count=pl.lit(sample_count, pl.Int32),
+    )
+
+
+def _finish_rows(table: pl.DataFrame) -> pl.DataFrame:
+    limits_w = pl.col("^.*_limit_w$").round()
+    table = round_rows(table.with_columns(limits_w - limits_w % _LIMIT_RESOLUTION_W))
+    return table.filter(pl.col("observed_s") > 0)
 
 
 def _list_intervals(
@@ -132,8 +150,12 @@ def _mark_moves(tables: Tables, other: HistorySample, column: str, offset_s: int
         )
 
 
-def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
-    """Sum samples of one model version."""
+def _sum_samples(
+    pairs: list[_Pair],
+    counters: ShardCounters,
+    convert_rows: Callable[[pl.DataFrame], pl.DataFrame],
+) -> Tables:
+    """Sum samples of one model version, and apply `convert_rows` to each batch of rows."""
     first = pairs[0][0]
     names = sorted({name for sample, _ in pairs for name in sample.limit_names.values()})
     home_ids, home_tables, cell_sums, first_home = np.asarray(first.ids.homes), [], [], 0
@@ -141,14 +163,13 @@ def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
     for part_index in range(len(first.parts)):
         sums = _sum_homes(pairs, part_index, names, counters, first_home)
         end_home = first_home + len(sums.home_count)
-        home_tables.append(_create_table(home_ids[first_home:end_home], sums, names))
+        home_tables.append(convert_rows(_create_table(home_ids[first_home:end_home], sums, names)))
         is_in_part = (first_home <= first.home_start) & (first.home_start <= end_home)
         cell_sums.append(sums.aggregate(first.home_start[is_in_part] - first_home))
         first_home = end_home
     cells = _Sums._make(np.concatenate(arrays, -1) for arrays in zip(*cell_sums, strict=True))
     feeders = cells.aggregate(first.cell_start)
     tables: Tables = {
-        "homes": pl.concat(home_tables),
         "cells": _create_table(np.asarray(first.ids.cells), cells, names),
         "feeders": _create_table(np.asarray(first.ids.feeders), feeders, names),
     }
@@ -162,7 +183,10 @@ def _sum_samples(pairs: list[_Pair], counters: ShardCounters) -> Tables:
         feeder_wh = np.add.reduceat(cell_wh, first.cell_start[:-1])
         tables["cells"] = tables["cells"].with_columns(offline_dispatched_wh=cell_wh)
         tables["feeders"] = tables["feeders"].with_columns(offline_dispatched_wh=feeder_wh)
-    return tables
+    return {
+        axis: pl.concat(home_tables) if axis == "homes" else convert_rows(tables[axis])
+        for axis in AXES
+    }
 
 
 def _sum_homes(
