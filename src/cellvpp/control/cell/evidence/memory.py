@@ -6,7 +6,7 @@ are logged as sums by *group*: the homes of one cell, gateway and lease class. E
 part of those sums and of the logged commands, until its own telemetry replaces that.
 """
 
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +41,22 @@ _RESTART_TIME: Final = 7
 _GROUP_COLUMN_COUNT: Final = 11
 
 
+class _Rows(NamedTuple):
+    """The compared columns of the listed homes. At a start, those are all homes."""
+
+    homes: Int64Array  # ascending
+    times_s: Float64Array  # (homes, `HOME_TIME_COUNT`)
+    values: Int32Array  # (homes, the other columns)
+
+    @classmethod
+    def from_columns(cls, columns: list[NDArray[Any]], homes: Int64Array) -> "_Rows":
+        times_s = np.empty((len(homes), HOME_TIME_COUNT))
+        values = np.empty((len(homes), _COMPARED_COUNT - HOME_TIME_COUNT), np.int32)
+        for target, column in zip([*times_s.T, *values.T], columns, strict=False):
+            target[:] = column.take(homes)
+        return cls(homes, times_s, values)
+
+
 class EvidenceMemory:
     """Nothing waits for these entries: losing one costs only accuracy."""
 
@@ -53,7 +69,7 @@ class EvidenceMemory:
         self._group_columns = np.zeros((_GROUP_COLUMN_COUNT, 0))
         self._sent_id, self._started_s = state.sent_id, context.now_s
         self._has_leases = not is_empty(state.ledger)
-        self._logged: tuple[Int64Array, Float64Array] | None = None  # homes, with their rows
+        self._logged: _Rows | None = None
 
     def restore_evidence(self, sent: SentLeases) -> None:
         """Call this before the first round. `sent` has the ledger's limits."""
@@ -63,7 +79,7 @@ class EvidenceMemory:
         homes = self._home_ids.find_positions(table.ids)
         self._restore_groups(sent, homes[homes != ABSENT])
         columns, homes = (
-            table.columns[:, homes != ABSENT].astype(np.float64),
+            table.unpack_columns()[:, homes != ABSENT].astype(np.float64),
             homes[homes != ABSENT],
         )
         if table.entry:
@@ -96,18 +112,18 @@ class EvidenceMemory:
         record, now_s = self._record, self._context.now_s
         homes = np.flatnonzero(~record.is_offering | record.has_missed_setpoints)
         views, returned_ids = self._list_home_columns(), None
-        old_homes, old_rows = self._logged or (homes[:0], np.zeros((0, _COMPARED_COUNT)))
-        rows = np.empty((len(homes), _COMPARED_COUNT))
-        for index, values in enumerate(views[:_COMPARED_COUNT]):
-            rows[:, index] = values.take(homes)
-        is_new, has_returned = _compare_rows(homes, rows, old_homes, old_rows)
+        rows = _Rows.from_columns(views, homes)
+        old_rows = self._logged or _Rows.from_columns(views, homes[:0])
+        is_new, has_returned = _compare_rows(rows, old_rows)
         if self._logged:
-            returned_ids = self._home_ids.select_ids(old_homes[has_returned])
+            returned_ids = self._home_ids.select_ids(old_rows.homes[has_returned])
             if not (is_forced or is_new.any() or len(returned_ids)):
                 return
-        self._logged, new_homes, groups = (homes, rows), homes[is_new], self._group_columns.copy()
-        columns = np.array([values.take(new_homes) for values in views], np.float64)
-        columns[:HOME_TIME_COUNT] -= now_s
+        self._logged, new_homes, groups = rows, homes[is_new], self._group_columns.copy()
+        columns = np.empty((len(views), len(new_homes)), np.float32)
+        for index, view in enumerate(views):
+            values = view.take(new_homes)
+            columns[index] = values - now_s if index < HOME_TIME_COUNT else values
         groups[[*range(_LAPSE_CHANGE), _RESTART_TIME]] -= now_s
         entry = HomeEvidence(
             self._context.create_log_time(),
@@ -115,7 +131,7 @@ class EvidenceMemory:
             self._keys,
             pack_columns(groups.astype(np.float32)),
             self._home_ids.select_ids(new_homes),
-            pack_columns(columns.astype(np.float32)),
+            pack_columns(columns),
             returned_ids,
         )
         self._context.commit(entry, lambda: None)
@@ -221,13 +237,12 @@ def _find_groups(model: ShardModel) -> tuple[Int64Array, Int64Array, Int32Array]
 
 
 @kernel
-def _compare_rows(
-    homes: Int64Array, rows: Float64Array, old_homes: Int64Array, old_rows: Float64Array
-) -> tuple[BoolArray, BoolArray]:
-    """Mark the new or changed `homes`, and the `old_homes` that they lack. Both are ascending.
+def _compare_rows(rows: _Rows, old_rows: _Rows) -> tuple[BoolArray, BoolArray]:
+    """Mark the new or changed `rows`, and the `old_rows` whose homes they lack.
 
-    An unchanged home gets its old row, so that small changes cannot add up unlogged.
+    An unchanged home gets its old times, so that small changes cannot add up unlogged.
     """
+    (homes, times_s, values), (old_homes, old_times_s, old_values) = rows, old_rows
     is_new, has_returned = np.ones(len(homes), np.bool_), np.ones(len(old_homes), np.bool_)
     old_index = 0
     for index, home in enumerate(homes):
@@ -235,12 +250,14 @@ def _compare_rows(
             old_index += 1
         if old_index < len(old_homes) and old_homes[old_index] == home:
             has_changed = has_returned[old_index] = False
-            for column in range(_COMPARED_COUNT):  # equal infinities have a difference of NaN
-                change = rows[index, column] - old_rows[old_index, column]
-                has_changed |= abs(change) > _TIME_TOLERANCE_S
+            for column in range(HOME_TIME_COUNT):  # equal infinities have a difference of NaN
+                change_s = times_s[index, column] - old_times_s[old_index, column]
+                has_changed |= abs(change_s) > _TIME_TOLERANCE_S
+            for column in range(_COMPARED_COUNT - HOME_TIME_COUNT):
+                has_changed |= values[index, column] != old_values[old_index, column]
             is_new[index] = has_changed
-            for column in range(_COMPARED_COUNT * (not has_changed)):
-                rows[index, column] = old_rows[old_index, column]
+            for column in range(HOME_TIME_COUNT * (not has_changed)):
+                times_s[index, column] = old_times_s[old_index, column]
     return is_new, has_returned
 
 
