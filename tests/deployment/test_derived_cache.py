@@ -66,6 +66,19 @@ def test_second_read_maps_equal_arrays_that_are_private_to_it(store):
     assert [path.stat().st_size < 2000 for path in store.derived_path.iterdir()] == [True]
 
 
+def test_arrays_of_zeros_take_no_space_and_stay_distinct(store):
+    def derive(_):
+        return [np.zeros((2, 50_000)), np.zeros((2, 50_000)), np.full(3, -0.0)]
+
+    first, second, negative_zeros = store.read_derived(store.put(bytes(MIN_SHARED_BYTES)), derive)
+
+    assert describe_value(first) == describe_value(derive(None)[0])
+    first[:] = 1
+    assert not second.any()
+    assert np.signbit(negative_zeros).all()
+    assert [path.stat().st_size < 2000 for path in store.derived_path.iterdir()] == [True]
+
+
 @pytest.mark.parametrize("damage", [lambda _: b"", lambda old: old[:70] + b"x" + old[71:]])
 def test_damaged_file_is_replaced(store, damage):
     digest, derive = store.put(bytes(MIN_SHARED_BYTES)), CountingDeriver()

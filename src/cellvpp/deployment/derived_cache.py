@@ -17,6 +17,7 @@ import struct
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from enum import Enum, auto
 from functools import cache
 from pathlib import Path
 from typing import Any, BinaryIO, Final, NamedTuple, TypeVar
@@ -24,6 +25,8 @@ from typing import Any, BinaryIO, Final, NamedTuple, TypeVar
 import numpy as np
 import xxhash
 from numpy.lib.array_utils import byte_bounds
+
+from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 
 _Derived = TypeVar("_Derived")
 
@@ -34,8 +37,15 @@ _PREAMBLE: Final = struct.Struct(
 _DIGEST_BYTES: Final = 16
 
 
+class _Storage(Enum):
+    SOURCE = auto()  # the model file
+    CACHE = auto()
+    NONE = auto()  # a contiguous array of zeros, whose pages the kernel shares
+
+
 class _ArrayLocation(NamedTuple):
-    is_in_source: bool  # in the model file, or else in the cache file
+    number: int  # in the file, so that equal arrays of zeros stay distinct
+    storage: _Storage
     offset: int
     shape: tuple[int, ...]
     strides: tuple[int, ...]
@@ -122,15 +132,16 @@ class _ArrayPickler(pickle.Pickler):
 
     def _store_array(self, array: np.ndarray[Any, Any]) -> _ArrayLocation:
         (start, stop), (source_start, source_stop) = byte_bounds(array), self._source_bounds
-        if is_in_source := source_start <= start < source_stop:
-            offset = array.ctypes.data - source_start
+        if source_start <= start < source_stop:
+            storage, offset = _Storage.SOURCE, array.ctypes.data - source_start
+        elif array.flags.c_contiguous and not np.frombuffer(array, np.uint8).any():
+            storage, offset = _Storage.NONE, 0
         else:
             self._content.write(bytes(-self._content.tell() % _ALIGNMENT))
-            offset = self._content.tell() + array.ctypes.data - start
+            storage, offset = _Storage.CACHE, self._content.tell() + array.ctypes.data - start
             self._content.write(ctypes.string_at(start, stop - start))
-        return _ArrayLocation(
-            is_in_source, offset, array.shape, array.strides, array.dtype, array.flags.writeable
-        )
+        layout = array.shape, array.strides, array.dtype, array.flags.writeable
+        return _ArrayLocation(len(self._locations), storage, offset, *layout)
 
 
 class _ArrayUnpickler(pickle.Unpickler):
@@ -141,12 +152,17 @@ class _ArrayUnpickler(pickle.Unpickler):
 
     def persistent_load(self, location: _ArrayLocation) -> np.ndarray[Any, Any]:
         if location not in self._arrays:
-            buffer = self._source if location.is_in_source else self._content
-            # `frombuffer` holds the buffer for the array's life, which the constructor does not.
-            owner = np.frombuffer(buffer, np.uint8)
+            owner = self._create_owner(location)
             array = np.ndarray(
                 location.shape, location.dtype, owner, location.offset, location.strides
             )
             array.flags.writeable = location.is_writeable
             self._arrays[location] = array
         return self._arrays[location]
+
+    def _create_owner(self, location: _ArrayLocation) -> np.ndarray[Any, Any]:
+        if location.storage == _Storage.NONE:
+            return create_sparse_zeros(location.shape, location.dtype)
+        buffer = self._source if location.storage == _Storage.SOURCE else self._content
+        # `frombuffer` holds the buffer for the array's life, which the constructor does not.
+        return np.frombuffer(buffer, np.uint8)
