@@ -73,7 +73,7 @@ def compute_offers_w(
                 capacity, home, side, float(HORIZONS_S[row])
             )
         battery_w = sign * _compute_sustained_w(capacity, home, side, horizon_s)
-        held_w = compute_power_w(powers, powers.limits_w, home, battery_w)
+        held_w = compute_baseline_w(powers, powers.limits_w, home) + battery_w
         next_w = compute_power_w(powers, capacity.limits_w, home, battery_w)
         for row in range(len(_LEVELS)):
             limits_w = _compute_limits_w(capacity, home, side, _LEVELS[row])
@@ -134,14 +134,18 @@ def _compute_limits_w(
 
 @inline_kernel
 def _compute_sustained_w(capacity: BlockCapacity, home: int, side: int, horizon_s: float) -> float:
-    """Return the magnitude of the change that the home's battery can hold for `horizon_s`."""
+    """Return the magnitude of the change that the home's battery can hold for `horizon_s`.
+
+    A term arrives with the next envelope, so that one bounds it.
+    """
     powers, stored_wh, sign = capacity.powers, capacity.stored_wh[home], 1 if side == UP else -1
     energy_wh = stored_wh * BATTERY_EFFICIENCY
     if side == DOWN:
         energy_wh = capacity.rated_wh[home] * capacity.usable_fraction - stored_wh
-    if energy_wh <= 0 or stored_wh == UNKNOWN:
+    # The baseline's own power uses the same energy, and stopping an opposite power uses none.
+    power_w = 3600 * max(energy_wh, 0.0) / max(horizon_s, HORIZONS_S[0])
+    power_w -= sign * capacity.battery_w[home]
+    if power_w <= 0 or stored_wh == UNKNOWN:
         return 0.0
-    # The baseline's own power uses the same energy.
-    power_w = 3600 * energy_wh / max(horizon_s, HORIZONS_S[0]) - sign * capacity.battery_w[home]
-    changed_w = compute_power_w(powers, powers.limits_w, home, sign * max(power_w, 0.0))
-    return sign * (changed_w - compute_baseline_w(powers, powers.limits_w, home))
+    changed_w = compute_power_w(powers, capacity.limits_w, home, sign * power_w)
+    return sign * (changed_w - compute_baseline_w(powers, capacity.limits_w, home))

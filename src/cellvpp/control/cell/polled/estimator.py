@@ -132,7 +132,9 @@ class PolledEstimator:
         read_s = self._telemetry.compute_reading_times_s()[homes]
         held = self._held_terms.clip_period(self.fetched_s, np.inf)
         terms = join_terms(self._previous_terms, held)
-        self.responses.record_readings(self._reported, terms, read_s)
+        is_before_fetch = self.responses.compute_last_times_s(read_s) < self.fetched_s
+        limits_w = self._fetched_limits.select_limits_w(is_before_fetch)
+        self.responses.record_readings(self._reported._replace(limits_w=limits_w), terms, read_s)
         self._update_device_changes()
 
     def find_block_holders(self, homes: slice) -> BoolArray:

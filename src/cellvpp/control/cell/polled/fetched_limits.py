@@ -44,6 +44,11 @@ class FetchedLimits:
         self._replaced_w[:, homes] = np.where(held_w == UNKNOWN, limits_w[:, homes], held_w)
         self._held_w = limits_w
 
+    def select_limits_w(self, is_before_fetch: BoolArray) -> Int32Array:
+        """Return the held limits, or for `is_before_fetch` those that the newest fetch replaced."""
+        is_known = self._replaced_w != UNKNOWN
+        return np.where(is_before_fetch & is_known, self._replaced_w, self._held_w)
+
     def add_movement(
         self,
         moved_w: Float32Array,

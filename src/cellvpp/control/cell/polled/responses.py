@@ -34,10 +34,17 @@ class ResponseMonitor:
         """A reading says nothing of a home that may have lapsed or restarted just before it."""
         np.putmask(self._gap_s, may_lack_terms, now_s)
 
+    def compute_last_times_s(self, read_s: Float64Array) -> Float64Array:
+        """Return the last times whose terms and limits apply to readings taken at `read_s`."""
+        return read_s - _ACTIVE_FRACTIONS[-1] * self._interval_s
+
     def record_readings(
         self, reported: PolledPowers, terms: BlockTerms, read_s: Float64Array
     ) -> None:
-        """Compare each reading, taken at `read_s`, with the least change that `terms` asked for."""
+        """Compare each reading, taken at `read_s`, with the least change that `terms` asked for.
+
+        `reported.limits_w` are the envelopes that homes held at `compute_last_times_s`.
+        """
         changes_w, measured_w = reported.compute_changes_w(terms), self._devices.measured_w
         first_w, last_w = (
             (changes_w * terms.find_active(read_s - fraction * self._interval_s)).sum(axis=0)
