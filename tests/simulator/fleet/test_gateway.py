@@ -6,6 +6,7 @@ from cellvpp.audit.records import Confirmation, Violation
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import (
+    COUNTER_FIELDS,
     NO_ANSWER,
     OFFLINE,
     Acknowledgement,
@@ -217,3 +218,20 @@ def test_homes_on_a_link_that_has_become_slow_are_not_reported_offline():
 
     assert (head.poll_homes(wait_s=1.1).status != OFFLINE).all()
     assert len(head.list_frames(Telemetry)) == 2
+
+
+def test_change_series_counts_setpoints_from_their_arrival_after_an_earlier_command():
+    head = ScriptedHead(physics_step_s=4.0)
+    head.renew_leases(extra_w=2000)
+    head.run_for(1)
+    arrival_s = head.now_s
+    head.send_setpoints(head.create_setpoints([-500, 0, 0]))
+    head.run_for(4)
+
+    points = head.poll_homes().change_series
+
+    assert sum(each.change_ws for each in points if each.time_s < arrival_s + 0.01) == 0
+    power_w = head.homes.counters.power_w[COUNTER_FIELDS.index("change_ws")].sum()
+    energy_ws = power_w * (points[-1].time_s - arrival_s)
+    assert sum(each.change_ws for each in points) == pytest.approx(energy_ws, rel=0.02)
+    assert power_w < -10_000

@@ -17,6 +17,7 @@ _NET_EXPORT: Final = 0
 _CHANGE: Final = 1
 _CURTAILED_DISPATCH: Final = 2
 _RECOVERED_FRACTION: Final = 0.97  # of its baseline, at which solar is back from a dispatch
+_COMMAND_RESOLUTION_S: Final = 0.1  # commands within it share one update of the powers
 _BLOCK_LENGTH: Final = 512  # homes whose counters stay in the first-level cache
 
 _Homes = tuple[HomePowers, ControllerState]
@@ -42,6 +43,10 @@ class EnergyCounters:
         if not (self._has_lag or self._has_command):
             self._advance_counters((time_s, time_s), None)
             self._has_command = True
+
+    def has_earlier_command(self, time_s: float) -> bool:
+        """Return whether the next power would count from a command before that of `time_s`."""
+        return self._has_command and time_s > self.updated_s + _COMMAND_RESOLUTION_S
 
     def update_powers(
         self, measured: HomePowers, state: ControllerState, now_s: float, is_step: bool

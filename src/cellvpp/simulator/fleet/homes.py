@@ -74,7 +74,7 @@ class SimulatedHomes:
 
     def actuate_devices(self, is_step: bool = False) -> None:
         self.expire_leases()
-        self._update_powers(is_step, checks_leases=True)
+        self._update_powers(self._scheduler.now_s, is_step, checks_leases=True)
 
     def update_change_range(self) -> None:
         """Compute the range ahead of the setpoints, unless slow links hide that latency."""
@@ -132,7 +132,7 @@ class SimulatedHomes:
 
         def read_and_respond() -> None:
             if not meters.has_delay:
-                self._update_powers(is_step=False)
+                self._update_powers(self._scheduler.now_s, is_step=False)
             respond(meters.read_arrays(self._scheduler.now_s))
 
         def run_task() -> Iterator[None]:
@@ -157,8 +157,8 @@ class SimulatedHomes:
                 self._range_w *= self.polled.is_direct
         return self._range_w
 
-    def _update_powers(self, is_step: bool, checks_leases: bool = False) -> None:
-        powers, now_s = self.equipment.powers, self._scheduler.now_s
+    def _update_powers(self, now_s: float, is_step: bool, checks_leases: bool = False) -> None:
+        powers = self.equipment.powers
         is_static = self.actuators.is_exact and not self.inverters.has_overrides
         has_new_commands = self.leases.has_new_commands or now_s >= self.polled.blocks.next_edge_s
         if is_step or has_new_commands or not is_static:
@@ -180,6 +180,8 @@ class SimulatedHomes:
         self._deferred, self._deferred_frame = [], None
 
     def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
+        if self.counters.has_earlier_command(time_s):
+            self._update_powers(time_s, is_step=False)
         self.counters.record_command(time_s)
         is_accepted = self.leases.accept_setpoints(
             frame, self.equipment.table, is_delivered & self.polled.is_direct, time_s
