@@ -77,6 +77,22 @@ def test_homes_that_leave_beyond_the_usual_churn_are_common_doubt(offline, is_co
     assert set(flags) == {is_common}
 
 
+def test_two_homes_that_leave_a_small_shard_are_an_event_long_after_earlier_departures():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=24, cells=2, feeders=1)))
+    cluster.wait_until_ready()
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    record = head.envelopes.offering.record
+
+    def disconnect_homes(homes):
+        head.telemetry.status[homes] = OFFLINE
+        list(head.envelopes._publish_offers())
+        return record.evidence.is_common[homes].tolist()
+
+    assert disconnect_homes([0]) == [False]
+    cluster.run_for(120)
+    assert disconnect_homes([1, 2]) == [True, True]
+
+
 def test_restarted_home_keeps_offering_until_newer_telemetry_arrives():
     cluster = start_cluster()
     head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]

@@ -247,7 +247,7 @@ class EvidenceRecord:
 
     def _compute_max_churn(self) -> float:
         """Return the quantile of the homes that leave, or return, independently in one round."""
-        return float((self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2)
+        return float((self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2 - 1)
 
     def _record_departures(self, state: arrays.Round, link_delay_s: float) -> None:
         readings, telemetry = self.evidence.readings, self._telemetry
@@ -263,7 +263,10 @@ class EvidenceRecord:
             self.departures.record_round(state.limits, expiry_s, polled_s, self._context.now_s)
         else:
             self.departures.discard_rounds()
-        if len(homes := np.flatnonzero(self.is_offering > state.limits.is_offering)):
-            max_count = self._compute_max_churn()
-            self.evidence.is_common[homes] = len(homes) > max_count
-            self._usual_churn += _CHURN_WEIGHT * (min(len(homes), max_count) - self._usual_churn)
+        homes = np.flatnonzero(self.is_offering > state.limits.is_offering)
+        max_count = self._compute_max_churn()
+        self.evidence.is_common[homes] = len(homes) > max_count
+        # Rounds without a departure count too, or the rate of a small shard could only rise to 1.
+        round_count = min((self._context.now_s - self.round_s) / self._context.timing.renewal_s, 1)
+        count = min(int(np.count_nonzero(readings.status[homes] == LEASED)), max_count)
+        self._usual_churn += _CHURN_WEIGHT * (count - round_count * self._usual_churn)
