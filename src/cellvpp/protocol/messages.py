@@ -148,6 +148,8 @@ class ChangeSeries(HeadMessage, frozen=True):
     stale_home_count: Float64Array  # (spans,) whose estimate is of another time, as in an outage
     members: BoolArray | None = None  # (feeders,) those whose homes it covers; None for all
     has_estimates: bool = False  # some of its homes have lately had no counter, only an estimate
+    restart_steps_w: tuple[int, int] = (0, 0)  # the most, up and down, of one polled home
+    bounded_home_count: Float64Array | None = None  # (spans,) in the range with a fixed bound each
 
 
 class MeteredBaseline(HeadMessage, frozen=True):

@@ -1,15 +1,17 @@
 """Each report's final value, against the true power of the simulated homes."""
 
 import random
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.dispatcher.measured_change import _measure_spans
+from cellvpp.control.dispatcher.measured_change import MeasuredChange, Measurement, _measure_spans
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import ChangePoint, Telemetry
 from cellvpp.protocol.messages import ChangeSeries, ClockReading
 from cellvpp.protocol.requests import GetCell, ListReports
@@ -17,12 +19,13 @@ from cellvpp.protocol.views import CellView, ReportPage
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.model_events import ApplyModelEvent
-from cellvpp.simulator.node_events import KillNode, PauseNode
+from cellvpp.simulator.node_events import KillNode, PauseNode, SlowDisk
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.runner import run_seed
+from tests.control.support import hold_messages
 from tests.control.true_energy import TrueEnergy
 
 
@@ -149,9 +152,65 @@ def test_range_holds_a_misdated_step_in_the_middle_of_an_interval(shift_s):
     """The power steps from 14 kW to -20 kW at 2 s, and the series has that step `shift_s` later."""
     edges_s = np.arange(-2, 6.1, 0.5) + shift_s
     power_w = np.where(edges_s[:-1] < 2 + shift_s - 0.1, 14_000, -20_000)
-    spans = np.array([edges_s[:-1], edges_s[1:], *2 * [0 * power_w], *3 * [power_w]])
+    spans = np.array([edges_s[:-1], edges_s[1:], *3 * [0 * power_w], *3 * [power_w]])
     measured = _measure_spans(spans, 0.0, 4.0, 24)
     assert measured.low_w < -3000 < measured.high_w < measured.low_w + 10_000
+
+
+def test_range_holds_a_part_of_a_merged_span_with_two_steps():
+    """The power is -6 kW from 0 to 4 s, and 10 kW later. The spans are 4 s long."""
+    edges_s, power_w = np.array([-3.0, 1.0, 5.0, 9.0]), np.array([-1500, -2000, 10_000])
+    spans = np.array([edges_s[:-1], edges_s[1:], *3 * [0 * power_w], *3 * [power_w]])
+    assert _measure_spans(spans, 1.0, 2.0, 24).low_w < -6000
+
+
+def test_wrong_prediction_does_not_shift_the_range_of_unknown_homes():
+    measured = Measurement(2000, 2000, 2000, 2000, 5, 0, 0)
+    assert measured.compute_full_range_w(15_000) == measured.compute_full_range_w(0)
+    assert measured.compute_full_range_w(90_000)[1] == 92_000
+
+
+@pytest.mark.parametrize(("home_count", "bound_w"), [(1, 11_000), (2, 22_000), (100, 512_000)])
+def test_range_of_a_few_unknown_homes_holds_their_chargers(home_count, bound_w):
+    unknown = Measurement(0, 0, 0, 0, home_count, 0, 0)
+    bounded = Measurement(0, -5000 * home_count, 5000 * home_count, 0, 0, 0, home_count)
+    assert unknown.compute_full_range_w(0) == bounded.compute_full_range_w(0) == (-bound_w, bound_w)
+
+
+def test_range_holds_the_restart_of_a_polled_home_beside_the_error_of_a_block():
+    now, token = datetime(2030, 1, 1, tzinfo=UTC), Token(1, 10.0)
+    settings = SimpleNamespace(read_wall_clock=lambda: now)
+    context = SimpleNamespace(now_s=10.0, settings=settings, is_own_token=token.__eq__)
+    change, power_w = MeasuredChange(context, [20]), np.c_[[0.0, -6000.0, 6000.0]]
+    spans = np.array([10.0, 0.0]), power_w, np.zeros(1), np.zeros(1)
+    change.store_series(ChangeSeries(0, 0, now, token, *spans, None, True, (11_000, 0)))
+    measured = change.measure_period(2.0, 6.0)
+    assert (measured.low_w, measured.high_w) == pytest.approx((-7400, np.hypot(6000, 11_000)))
+
+
+def test_fast_frame_dates_a_series_although_it_precedes_the_first_lease_of_the_head():
+    cluster = FinalRun(duration_s=4).cluster
+    frames = hold_messages(cluster, Telemetry)
+    cluster.run_for(5)
+    frame = next(each.message for each in frames if each.message.shard == 0)
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    gateway, reporter = head.telemetry.gateways[frame.gateway], head._changes
+    fast_token, slow_token = Token(99, 50.0), Token(99, 48.0)
+
+    reporter.record_telemetry(gateway, replace(frame, token=fast_token, lease_id=LeaseId(0, 0)))
+    assert gateway.id not in reporter._series
+    reporter.record_telemetry(gateway, replace(frame, token=slow_token))
+
+    offset_s = reporter._series[gateway.id][None].times_s[0] - frame.change_series[0].time_s
+    assert offset_s == pytest.approx(head.context.now_s - fast_token.time_s, abs=0.1)
+
+
+def test_predictions_bound_a_final_value_only_with_the_setpoints_that_were_in_force(monkeypatch):
+    """A slow disk delays the setpoints of each target until the next interval has started."""
+    monkeypatch.setattr("cellvpp.simulator.fleet.meters.Meters.list_change_points", lambda *_: [])
+    run = FinalRun(SlowDisk(at_s=7, duration_s=20, node="all", fsync_ms=2000), duration_s=40)
+    true_mw, _, low_mw, high_mw = run.finish_run()
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
 
 
 @pytest.mark.parametrize("delay_s", [12, 51])

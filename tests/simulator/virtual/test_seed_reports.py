@@ -98,7 +98,6 @@ def test_plant_meets_its_target_soon_after_faults_in_the_realistic_field():
     assert run_seed(17002093).failures == []
 
 
-@mark_known_issue("a new cell head applies its first estimate to the time before setpoints expired")
 def test_final_range_holds_setpoints_of_offline_homes_that_expire_after_a_failover():
     failures = run_seed(91000213, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if "final_value" in each] == []
@@ -114,7 +113,6 @@ def test_delivered_power_of_a_small_plant_is_within_what_its_homes_were_sent():
     assert [each for each in failures if "P4" in each] == []
 
 
-@mark_known_issue("a resource's final range misses; the cause is not traced")
 def test_final_range_of_a_small_resource_holds_its_true_change():
     failures = run_seed(91000735, has_blocks=True, has_resources=True).failures
     assert [each for each in failures if "final_value" in each] == []

@@ -4,8 +4,8 @@ Each gateway repeats its direct homes' recent energy in every `Telemetry`, so a 
 time before its start. Offline and polled homes are estimated. Any other home counts as unknown.
 
 A gateway's first frame may have waited through a pause, so its series counts only from a frame
-that echoes a lease of this head. A gateway with homes of several resources must send a series for
-each feeder.
+that echoes a lease of this head. The fastest of all frames dates it. A gateway with homes of
+several resources must send a series for each feeder.
 """
 
 from collections import deque
@@ -47,11 +47,10 @@ class _Series(NamedTuple):
     sums: Float64Array  # (2, points) the energy and the homes' time since the first point
 
 
-class _GatewaySeries(NamedTuple):
+class _GatewayClock(NamedTuple):
     boot_id: int
     token_s: float
     offset_s: float  # from the gateway's clock to the head's, by the fastest recent frame
-    parts: dict[int | None, _Series]  # by feeder id, or None for all of its homes
 
 
 class _Source(NamedTuple):
@@ -78,6 +77,7 @@ class _Unmetered(NamedTuple):
 class _Resource(NamedTuple):
     sources: list[_Source]
     estimates: deque[_Unmetered]
+    first_round_s: float  # earlier estimates are extrapolated from its evidence
     series_due_s: float  # by then, a gateway has answered a poll that asks for its feeders' series
 
 
@@ -91,29 +91,38 @@ class ChangeReporter:
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._offering = offering
-        self._series: dict[int, _GatewaySeries] = {}  # by gateway id
+        self._polled_homes = np.flatnonzero(model.register.is_polled)
+        self._clocks: dict[int, _GatewayClock] = {}  # by gateway id
+        # By gateway id, and then by feeder id, or None for all of its homes.
+        self._series: dict[int, dict[int | None, _Series]] = {}
         self._undated_ids: set[int] = set()  # of the gateways whose series does not count yet
         self._resources: dict[ResourceScope, _Resource] = {}
+        self._started_s = context.now_s
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
         # Each recent round's time, and the lowest and highest setpoints of the online homes.
         self._sent_ranges: deque[tuple[float, Int32Array]] = deque()
 
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
-        (boot_id, token_s), previous = frame.token, self._series.pop(gateway.id, None)
+        (boot_id, token_s), previous = frame.token, self._clocks.get(gateway.id)
         offset_s = self._context.now_s - token_s
+        is_dated = self._series.pop(gateway.id, None) is not None
         if previous and previous.boot_id == boot_id:
             drift_s = abs(token_s - previous.token_s) * (
                 self._context.timing.margins.rate_ratio - 1
             )
             offset_s = min(offset_s, previous.offset_s + drift_s)
-        elif frame.change_series and frame.lease_id.epoch != self._context.epoch:
+        else:
+            is_dated = False
+        self._clocks[gateway.id] = _GatewayClock(boot_id, token_s, offset_s)
+        if frame.change_series and not (is_dated or frame.lease_id.epoch == self._context.epoch):
             self._undated_ids.add(gateway.id)
             return
         self._undated_ids.discard(gateway.id)
         if frame.change_series:
             pairs = [(None, frame.change_series), *frame.feeder_series]
-            parts = {key: _integrate_points(points, offset_s) for key, points in pairs if points}
-            self._series[gateway.id] = _GatewaySeries(boot_id, token_s, offset_s, parts)
+            self._series[gateway.id] = {
+                key: _integrate_points(points, offset_s) for key, points in pairs if points
+            }
 
     def send_series(self, scopes: Sequence[ResourceScope]) -> None:
         """Call this after each round, with the resources that the shard has."""
@@ -129,6 +138,8 @@ class ChangeReporter:
         estimate, is_unmetered = self._estimate_unmetered(now_s)
         offline_homes = np.flatnonzero(self._telemetry.status == OFFLINE)
         sent_w = self._record_sent_ranges(offline_homes, now_s)
+        if new_scopes := [each for each in scopes if each not in known]:
+            self._add_past_estimates(new_scopes, estimate, is_unmetered)
         for scope, resource in self._resources.items():
             home_count = int(np.count_nonzero(scope.mask_homes(is_unmetered)))
             powers_w = _sum_estimate(scope.mask_record(estimate))
@@ -155,11 +166,41 @@ class ChangeReporter:
                 _Source(gateway_id, feeder_id, count) for feeder_id, count in pairs if count
             ]
         due_s = self._context.now_s + self._context.timing.offer_validity_s
-        return _Resource(sources, deque(maxlen=64), due_s)
+        return _Resource(sources, deque(maxlen=64), self._context.now_s, due_s)
+
+    def _add_past_estimates(
+        self, scopes: list[ResourceScope], present: Estimate, is_unmetered: BoolArray
+    ) -> None:
+        """Estimate the time before the first round of `scopes` from the present evidence.
+
+        That evidence dates some events by their detection, so each range includes the `present`
+        one. It lacks expired setpoints, so a home that may have held any has the bound of an
+        unknown home.
+        """
+        now_s, timing = self._context.now_s, self._context.timing
+        commands, leases, _, _ = self._offering.record.evidence
+        homes = np.flatnonzero(is_unmetered > self._model.register.is_polled)
+        homes = homes[commands.low_w[homes] == commands.high_w[homes]]
+        # A head does not restore a command that has expired before its start.
+        expiry_s = np.where(
+            commands.sent_expiry_s[homes] > -np.inf, commands.sent_expiry_s[homes], self._started_s
+        )
+        settled_s = np.minimum(expiry_s, leases.latest_expiry_s[homes]) + timing.margins.settle_s
+        for time_s in now_s - timing.offer_validity_s * np.array([1, 0.5]):
+            estimate, _ = self._estimate_unmetered(time_s)
+            forgotten_homes = homes[(time_s < settled_s) & (expiry_s <= now_s)]
+            for scope in scopes:
+                home_count = int(np.count_nonzero(scope.mask_homes(is_unmetered)))
+                change_w, low_w, high_w = _sum_estimate(scope.mask_record(estimate))
+                doubt_w = HOME_BOUND_W * int(np.count_nonzero(scope.homes[forgotten_homes]))
+                _, present_low_w, present_high_w = _sum_estimate(scope.mask_record(present))
+                range_w = min(low_w - doubt_w, present_low_w), max(high_w + doubt_w, present_high_w)
+                self._resources[scope].estimates.append(
+                    _Unmetered(time_s, home_count, change_w, *range_w, 0.0, 0.0)
+                )
 
     def _get_series(self, source: _Source) -> _Series | None:
-        series = self._series.get(source.gateway_id)
-        return series.parts.get(source.feeder_id) if series else None
+        return self._series.get(source.gateway_id, {}).get(source.feeder_id)
 
     def _send_resource_series(self, scope: ResourceScope, resource: _Resource) -> None:
         """A series ends where that of any gateway in contact does."""
@@ -180,12 +221,12 @@ class ChangeReporter:
         metered_w, metered_count, blind_count = self._sum_sources(resource.sources, times_s)
         home_count = scope.home_count
         power_w, excess_count, stale_count = self._interpolate_estimates(
-            resource.estimates, times_s, home_count - metered_count
+            resource, times_s, home_count - metered_count
         )
         # Between two rounds, a home can lose or regain its link with neither round's estimate.
         unknown_count = excess_count.clip(0, blind_count)
-        moving_count = abs(excess_count - unknown_count)
-        power_w += metered_w + np.outer([0, -HOME_BOUND_W, HOME_BOUND_W], moving_count)
+        bounded_count = abs(excess_count - unknown_count) + stale_count
+        power_w += metered_w + np.outer([0, -HOME_BOUND_W, HOME_BOUND_W], bounded_count)
         is_early = abs(excess_count) > _MAX_UNKNOWN_FRACTION * home_count
         count = np.append(is_early & (times_s[1:] > now_s - _DETECTION_S), True).argmax()
         counts = unknown_count[:count], stale_count[:count]
@@ -193,8 +234,16 @@ class ChangeReporter:
         times = context.settings.read_wall_clock(), context.convert_to_dispatcher_time(now_s)
         recent = (each for each in resource.estimates if each.time_s > start_s)
         ends = scope.feeder_members, any(each.home_count for each in recent)
+        doubts = self._find_restart_steps_w(scope), bounded_count[:count]
         header = DISPATCHER_GROUP, self._model.shard.id
-        context.send_to_head(ChangeSeries(*header, *times, *arrays, *ends))
+        context.send_to_head(ChangeSeries(*header, *times, *arrays, *ends, *doubts))
+
+    def _find_restart_steps_w(self, scope: ResourceScope) -> tuple[int, int]:
+        """Return the most that one polled home adds and removes if it restarts and stops."""
+        preferred_w = self._offering.record.evidence.readings.preferred_w
+        homes = self._polled_homes[scope.homes[self._polled_homes]]
+        power_w = preferred_w.take(homes, axis=1).sum(axis=0)
+        return -int(power_w.min(initial=0)), int(power_w.max(initial=0))
 
     def _sum_sources(self, sources: list[_Source], times_s: Float64Array) -> Float64Array:
         """Return each span's metered power, its homes, and the homes that no series covers."""
@@ -232,14 +281,14 @@ class ChangeReporter:
         return np.stack([sent_w[:, 0].min(axis=0), sent_w[:, 1].max(axis=0)])
 
     def _interpolate_estimates(
-        self, history: deque[_Unmetered], times_s: Float64Array, home_count: Float64Array
+        self, resource: _Resource, times_s: Float64Array, home_count: Float64Array
     ) -> tuple[Float64Array, Float64Array, Float64Array]:
         """Return each span's `power_w`, its homes beyond the estimates, and its stale homes.
 
         `home_count` homes have no reading in each span. If many go offline or return between two
         rounds, that number says which round's estimate applies.
         """
-        estimates, middle_s = np.array(history).T, (times_s[1:] + times_s[:-1]) / 2
+        estimates, middle_s = np.array(resource.estimates).T, (times_s[1:] + times_s[:-1]) / 2
         indices = estimates[0].searchsorted(middle_s)
         # Of the next rounds, take the first that has detected the homes without a reading.
         next_counts = estimates[1].take(indices + np.arange(3)[:, None], mode="clip")
@@ -256,15 +305,14 @@ class ChangeReporter:
         counts = np.sort([earlier.home_count, later.home_count], axis=0)
         estimated_count = home_count.clip(*counts)
         # An estimate says nothing of a time long before or after its round, as in an outage.
-        age_s = abs(middle_s[:, None] - estimates[0]).min(axis=1)
+        age_s = abs(middle_s[:, None] - estimates[0].clip(resource.first_round_s)).min(axis=1)
         stale_count = estimated_count * (age_s > self._context.timing.offer_validity_s)
-        doubt_w = HOME_BOUND_W * stale_count
         # Homes that only `later` has detected may still follow setpoints that it counts as ended.
         is_undetected = estimated_count > earlier.home_count + 0.5
         power_w = [
             earlier.change_w + weight * (later.change_w - earlier.change_w),
-            np.minimum(earlier.low_w + is_undetected * later.sent_low_w, later.low_w) - doubt_w,
-            np.maximum(earlier.high_w + is_undetected * later.sent_high_w, later.high_w) + doubt_w,
+            np.minimum(earlier.low_w + is_undetected * later.sent_low_w, later.low_w),
+            np.maximum(earlier.high_w + is_undetected * later.sent_high_w, later.high_w),
         ]
         return np.array(power_w), home_count - estimated_count, stale_count
 

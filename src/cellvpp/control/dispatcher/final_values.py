@@ -7,7 +7,6 @@ An interval starts at its report's `issued_at`, by the clocks of a majority of t
 lasts `dispatch_interval_s`, or until the next one starts.
 """
 
-import math
 from collections import deque
 from collections.abc import Callable
 from datetime import datetime
@@ -36,8 +35,7 @@ _FIRST_FINAL_AGE_S: Final = 120.0  # older reports without any final value are a
 
 class _Interval(NamedTuple):
     report: Report
-    previous: Report | None
-    opened_s: float  # no later than which it has started
+    opened_s: float  # no later than which it has started, and its setpoints were sent
 
 
 class FinalValues:
@@ -53,7 +51,7 @@ class FinalValues:
         # For the intervals in which the resource had other feeders, which may have been all.
         self._unknown_change = MeasuredChange(context, [len(context.topology.index.ids.homes)])
         self._open: deque[_Interval] = deque()
-        self._newest: Report | None = None
+        self._closed: deque[_Interval] = deque(maxlen=_MAX_INHERITED_COUNT)
         self._inherit_reports()
         if self._open and (plan := state.reported_plan):
             sequence, moved_count = state.moved_homes
@@ -85,7 +83,8 @@ class FinalValues:
             is_recent = (self.read_time() - report.issued_at).total_seconds() < _FIRST_FINAL_AGE_S
             if report.sequence > final_sequence and (final_sequence or is_recent):
                 self._open_interval(report)
-            self._newest = report
+            else:
+                self._closed.append(_Interval(report, self._context.now_s))
 
     def _compute_start_s(self, interval: _Interval) -> float:
         """The majority's time lags by its messages' delay, so it only overrules a wrong clock."""
@@ -97,8 +96,7 @@ class FinalValues:
 
     def _open_interval(self, report: Report) -> None:
         context = self._context
-        self._open.append(interval := _Interval(report, self._newest, context.now_s))
-        self._newest = report
+        self._open.append(interval := _Interval(report, context.now_s))
         end_s = self._compute_start_s(interval) + context.timing.dispatch_interval_s
         self._start_timeout(report.sequence, end_s + _TIMEOUT_S - context.now_s)
 
@@ -130,22 +128,30 @@ class FinalValues:
             change = self.change if is_current else self._unknown_change
             measured = change.measure_period(start_s, end_s)
             is_confirmable = measured.unknown_count >= 1 and interval.opened_s <= end_s
-            bounds_w = self._list_confirmed_bounds_w(interval) if is_confirmable else []
+            bounds_w = self._list_confirmed_bounds_w(interval, start_s) if is_confirmable else []
+            self._closed.append(interval)
             entry = _create_entry(interval.report, measured, bounds_w, change)
             self._context.commit(entry, lambda: None)
 
-    def _list_confirmed_bounds_w(self, interval: _Interval) -> list[float]:
-        """Return the predicted ranges and the meter readings at both ends of `interval`.
+    def _list_confirmed_bounds_w(self, interval: _Interval, start_s: float) -> list[float]:
+        """Return the predicted ranges and the meter readings of all dispatches in `interval`.
 
-        A prediction cannot foresee a fault, so without those readings there are none.
+        Those begin with the newest that was reported before `start_s`, because later ones may have
+        been delayed. A prediction cannot foresee a fault, so without all readings there are none.
         """
-        report, previous, bounds_mw = interval.report, interval.previous, []
-        gap_s = (report.issued_at - previous.issued_at).total_seconds() if previous else math.inf
-        if not previous or previous.sequence < self._state.first_sequence <= report.sequence:
+        reports, bounds_mw = [interval.report], []
+        for earlier in reversed(self._closed):
+            reports.append(earlier.report)
+            if earlier.opened_s <= start_s:
+                break
+        else:
             return []
+        if reports[-1].sequence < self._state.first_sequence <= reports[0].sequence:
+            return []
+        gap_s = (reports[-2].issued_at - reports[-1].issued_at).total_seconds()
         if gap_s > 2 * self._context.timing.dispatch_interval_s:
             return []
-        for end in (self._state.archive.get(each.sequence) or each for each in (previous, report)):
+        for end in (self._state.archive.get(each.sequence) or each for each in reports):
             if (end.metered_home_fraction or 0) < 1 - MAX_UNMETERED_FRACTION:
                 return []
             bounds_mw += [end.metered_mw or 0, *(end.expected_range_mw or ())]
@@ -161,12 +167,11 @@ def _create_entry(
     """
     expected_w, doubt_w = 1e6 * (report.expected_mw or 0), change.baseline_error_w
     share_w = expected_w * min(measured.unknown_count / max(change.home_count, 1), 1)
-    mean_w, final_w = measured.mean_w + share_w, np.add([measured.low_w, measured.high_w], share_w)
+    mean_w, final_w = measured.mean_w + share_w, measured.compute_full_range_w(share_w)
     if bounds_w and np.ptp(bounds_w) < 2 * measured.unknown_count * HOME_BOUND_W:
         mean_w = expected_w + measured.mean_w - measured.last_w
-        final_w = np.array([min(*bounds_w, *final_w), max(*bounds_w, *final_w)])
-    else:
-        doubt_w += measured.unknown_count * HOME_BOUND_W
+        ends_w = *bounds_w, measured.low_w + share_w, measured.high_w + share_w
+        final_w = min(ends_w), max(ends_w)
     low_w, high_w = min(final_w[0], mean_w) - doubt_w, max(final_w[1], mean_w) + doubt_w
     mean_mw, low_mw, high_mw = (convert_to_mega(round(each)) for each in (mean_w, low_w, high_w))
     is_measured = measured.is_supported(change.home_count)

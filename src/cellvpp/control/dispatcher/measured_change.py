@@ -10,20 +10,23 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.estimation.meters import MAX_UNMETERED_FRACTION
+from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.numerics.arrays import Float64Array
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S
+from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, COARSE_SPAN_S
 from cellvpp.protocol.messages import ChangeSeries
 
 TIME_ERROR_S: Final = 0.15  # of a series and an interval against each other
 _SAMPLING_ERROR_S: Final = 0.5  # of any step, if a counter integrates one sample a second
+_MAX_FINE_SPAN_S: Final = COARSE_SPAN_S / 2
 _FEW_HOME_COUNT: Final = 50  # whose samples may all have one phase
 _BASELINE_ERROR_W: Final = 200  # three standard deviations of one home's error in its baseline
-_HOME_STEP_W: Final = 7400  # the largest that one device makes: a charger of 32 A
+_HOME_STEP_W: Final = 7400  # of a device that no reading shows yet: a charger of 32 A
+_LARGE_HOME_EXCESS_W: Final = 6000  # over `HOME_BOUND_W`, of a home with a charger of 11 kW
+_LARGE_HOME_COUNT: Final = 2  # among more homes, the smaller changes offset that excess
 # Rows of a shard's spans.
-_START, _END, _UNKNOWN_COUNT, _STALE_COUNT, _MEAN, _LOW, _HIGH = range(7)
+_START, _END, _UNKNOWN_COUNT, _STALE_COUNT, _BOUNDED_COUNT, _MEAN, _LOW, _HIGH = range(8)
 
 
 class Measurement(NamedTuple):
@@ -35,10 +38,24 @@ class Measurement(NamedTuple):
     last_w: float  # at its end
     unknown_count: float  # the mean number of homes that are in none of these
     stale_count: float  # and of those that are in them with an estimate of another time
+    bounded_count: float  # and of those that are in the range with `HOME_BOUND_W`
 
     def is_supported(self, home_count: int) -> bool:
         """Return whether counters or timely estimates cover nearly all of `home_count` homes."""
         return self.unknown_count + self.stale_count <= MAX_UNMETERED_FRACTION * home_count
+
+    def compute_full_range_w(self, share_w: float) -> tuple[float, float]:
+        """Add the unknown homes. Their predicted `share_w` may be wrong, so it shifts nothing.
+
+        `HOME_BOUND_W` bounds the mean of many homes. A few can exceed it, independently of the
+        other errors.
+        """
+        count = self.unknown_count + self.bounded_count
+        excess_w = _LARGE_HOME_EXCESS_W * min(count, _LARGE_HOME_COUNT)
+        doubt_w = np.array([self.mean_w - self.low_w, self.high_w - self.mean_w])
+        other_w = (doubt_w - HOME_BOUND_W * self.bounded_count).clip(0)
+        down_w, up_w = (HOME_BOUND_W * count + np.hypot(other_w, excess_w)).tolist()
+        return self.mean_w + min(-down_w, share_w), self.mean_w + max(up_w, share_w)
 
 
 class MeasuredChange:
@@ -48,6 +65,7 @@ class MeasuredChange:
         self._home_counts = dict(enumerate(home_counts))
         self._spans = {shard_id: np.zeros((_HIGH + 1, 0)) for shard_id in self._home_counts}
         self._has_estimates: dict[int, bool] = {}  # by shard
+        self._restart_steps_w: dict[int, tuple[int, int]] = {}  # likewise
         self._moved_count, self._started_s = 0, context.now_s
         self.home_count = sum(self._home_counts.values())
         self.baseline_error_w = _BASELINE_ERROR_W * math.sqrt(self.home_count)
@@ -65,8 +83,11 @@ class MeasuredChange:
             return
         spans = self._spans[message.shard]
         self._has_estimates[message.shard] = message.has_estimates
+        self._restart_steps_w[message.shard] = message.restart_steps_w
         times_s = (sent_s - message.ages_s).clip(spans[_END, -1] if spans.size else -math.inf)
-        counts = message.unknown_home_count, message.stale_home_count
+        stale_count, bounded_count = message.stale_home_count, message.bounded_home_count
+        bounded_count = stale_count if bounded_count is None else bounded_count
+        counts = message.unknown_home_count, stale_count, bounded_count
         new = np.vstack([times_s[:-1], times_s[1:], *counts, message.power_w])
         spans = np.hstack([spans, new[:, new[_END] > new[_START]]])
         self._spans[message.shard] = spans[:, spans[_END] > sent_s - 2 * CHANGE_SERIES_S]
@@ -84,11 +105,14 @@ class MeasuredChange:
         total = Measurement(*np.reshape(parts, (-1, len(Measurement._fields))).sum(0).tolist())
         # An estimate's span holds a sum of many homes, but not the unseen step of a single one.
         step_w = _HOME_STEP_W * any(self._has_estimates.values())
-        low_w, high_w = total.mean_w - step_w, total.mean_w + step_w
+        # One polled home's restart is in no span, and is independent of the other errors.
+        restart_w = np.max([(0, 0), *self._restart_steps_w.values()], axis=0)
+        doubt_w = total.high_w - total.mean_w, total.mean_w - total.low_w
+        up_w, down_w = np.hypot(doubt_w, restart_w).clip(step_w).tolist()
         earlier_fraction = min(max((self._started_s - start_s) / (end_s - start_s), 0), 1)
         return total._replace(
-            low_w=min(total.low_w, low_w),
-            high_w=max(total.high_w, high_w),
+            low_w=total.mean_w - down_w,
+            high_w=total.mean_w + up_w,
             unknown_count=total.unknown_count + earlier_fraction * self._moved_count,
         )
 
@@ -118,12 +142,16 @@ def _measure_spans(
     """
     weights = np.diff(spans[[_START, _END]].clip(start_s, end_s), axis=0)[0] / (end_s - start_s)
     if not weights.any():
-        return Measurement(0.0, 0.0, 0.0, 0.0, home_count, 0.0)
+        return Measurement(0.0, 0.0, 0.0, 0.0, home_count, 0.0, 0.0)
     mean_w, low_w, high_w = spans[_MEAN:] @ weights
     shift_w = 0.0
     for time_s in (start_s, end_s):
         error_s = TIME_ERROR_S + abs(spans[[_START, _END]] - time_s).min()
         is_near = (spans[_START] <= time_s + 2 * error_s) & (spans[_END] >= time_s - 2 * error_s)
+        # A merged span can have several steps, so both of its neighbours bound a part of it.
+        index = spans[_END].searchsorted(time_s).clip(max=spans.shape[1] - 1)
+        if spans[_END, index] - spans[_START, index] > _MAX_FINE_SPAN_S:
+            is_near[max(index - 1, 0) : index + 2] = True
         shift_w += np.ptp(spans[_MEAN, is_near]) * min(error_s / (end_s - start_s), 1)
     margin_s = 2 * TIME_ERROR_S
     is_inner = (spans[_END] > start_s + margin_s) & (spans[_START] < end_s - margin_s)
@@ -133,5 +161,5 @@ def _measure_spans(
     doubt_w += CONFIRMING_GAIN_ERROR * np.abs(spans[_MEAN]) @ weights
     last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()
     unknown_count = max(home_count - (home_count - spans[_UNKNOWN_COUNT]) @ weights, 0)
-    counts = unknown_count, spans[_STALE_COUNT] @ weights
+    counts = unknown_count, *spans[[_STALE_COUNT, _BOUNDED_COUNT]] @ weights
     return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, *counts)

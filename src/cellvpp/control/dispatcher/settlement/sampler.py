@@ -161,8 +161,9 @@ class SettlementSampler:
         if not measured.is_supported(change.home_count):
             return None
         share_w = measured.mean_w * measured.unknown_count / max(change.home_count, 1)
-        doubt_w = change.baseline_error_w + measured.unknown_count * HOME_BOUND_W
-        return np.add(measured[:3], [share_w, share_w - doubt_w, share_w + doubt_w]) / 1e6
+        low_w, high_w = measured.compute_full_range_w(share_w)
+        mean_w, error_w = measured.mean_w + share_w, change.baseline_error_w
+        return np.asarray(np.divide([mean_w, low_w - error_w, high_w + error_w], 1e6))
 
     def _has_measured_final(self, report: Report) -> bool:
         """A final value that no counter or meter supports has the widest range of many homes."""
