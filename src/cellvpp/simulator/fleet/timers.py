@@ -6,12 +6,13 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numba.extending import intrinsic
 
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 from cellvpp.numerics.compiler import inline_kernel, kernel
 
-_BLOCK_LENGTH: Final = 128  # homes that are searched one by one if any of them is due
+_BLOCK_LENGTH: Final = 64  # homes that share one bit mask
 _EXCLUDED_S: Final = 1e300  # with infinity, LLVM rewrites the minimum and does not vectorise it
 
 
@@ -45,13 +46,13 @@ def find_due_homes(times_s: Float64Array, start_s: float, now_s: float) -> tuple
     """Return the indices of the times from `start_s` to `now_s`, and the earliest later time."""
     homes, count, next_s = np.empty(len(times_s), np.int64), np.uint64(0), np.inf
     for start in range(0, len(times_s), _BLOCK_LENGTH):
-        block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(times_s))))
-        due_count = 0
-        for home in block:
-            due_count += (start_s <= times_s[home]) & (times_s[home] <= now_s)
-            next_s = reduce_earliest_s(next_s, times_s[home], times_s[home] > now_s)
-        if due_count:
-            for home in block:
-                homes[count] = home
-                count += np.uint64((start_s <= times_s[home]) & (times_s[home] <= now_s))
+        first_home, due_mask = np.uint64(start), np.uint64(0)
+        for bit in range(np.uint64(min(_BLOCK_LENGTH, len(times_s) - start))):
+            time_s = times_s[first_home + bit]
+            due_mask |= np.uint64((start_s <= time_s) & (time_s <= now_s)) << np.uint64(bit)
+            next_s = reduce_earliest_s(next_s, time_s, time_s > now_s)
+        while due_mask:
+            homes[count] = first_home + trailing_zeros(due_mask)
+            count += np.uint64(1)
+            due_mask &= due_mask - np.uint64(1)
     return homes[:count], finish_earliest_s(next_s)
