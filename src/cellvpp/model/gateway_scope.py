@@ -1,6 +1,7 @@
 """Which of a shard's homes, devices and cells each gateway's frames cover."""
 
 from dataclasses import dataclass
+from functools import cache
 from typing import TypeVar
 
 import numpy as np
@@ -58,7 +59,7 @@ def locate_gateways(
             (gateway_id, shard_id, model_version),
             **{axis: create_selection(values) for axis, values in indices.items()},
             lengths={axis: len(values) for axis, values in indices.items()},
-            home_indices=homes,
+            home_indices=_share_indices(homes),
             home_start=np.unique(starts).astype(np.int32),
         )
     return scopes
@@ -69,6 +70,19 @@ def find_shard_indices(selection: Selection, positions: Int64Array) -> Int64Arra
     return (
         positions + int(selection.start) if isinstance(selection, slice) else selection[positions]
     )
+
+
+def _share_indices(indices: Int64Array) -> Int64Array:
+    """Return the ascending `indices`. Without a gap, they are a view that all shards share."""
+    selection = create_selection(indices)
+    if isinstance(selection, slice):
+        return _get_all_indices(int(indices[-1]).bit_length())[selection]
+    return indices
+
+
+@cache
+def _get_all_indices(bit_count: int) -> Int64Array:
+    return np.arange(1 << bit_count)
 
 
 def _group_indices(keys: Int32Array) -> dict[int, Int64Array]:

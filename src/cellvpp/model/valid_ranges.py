@@ -155,7 +155,8 @@ def create_exact_range(
 ) -> ValidRange:
     """Return a range in which any value above `maximum` is a fault. Scalars are broadcast."""
     lowest, highest = np.asarray(minimum, np.int32), np.asarray(maximum, np.int32)
-    return ValidRange(*np.broadcast_arrays(lowest, highest, lowest - low_tolerance, highest))
+    low_threshold = lowest - low_tolerance if low_tolerance else lowest
+    return ValidRange(*np.broadcast_arrays(lowest, highest, low_threshold, highest))
 
 
 def find_outside(

@@ -100,6 +100,7 @@ class HomeLeases:
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # By the time of a gateway's token: the homes' tokens that it stands for. Oldest first.
+        # The newest is the present array, until that changes.
         self._past_tokens_s: dict[float, Float64Array] = {}
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
         self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
@@ -115,13 +116,15 @@ class HomeLeases:
         self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
     ) -> None:
         """Each home that has answered took its token at `polled_s` plus its `delay_s`."""
+        self._copy_published_tokens()
         _record_tokens(self._clocks.token_s, has_answered, polled_s, delay_s)
 
     def publish_tokens(self, time_s: float) -> None:
         """Call this after a series of `record_tokens`, with the time of the gateway's token."""
+        self._copy_published_tokens()
         first_s = time_s - self._timing.target_validity_s - self._timing.renewal_s
         past = {key: tokens_s for key, tokens_s in self._past_tokens_s.items() if key >= first_s}
-        self._past_tokens_s = past | {time_s: self._clocks.token_s.copy()}
+        self._past_tokens_s = past | {time_s: self._clocks.token_s}
         self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
@@ -253,6 +256,11 @@ class HomeLeases:
         lease = (packed_id, float(frame.token.time_s))
         clocks = self._clocks._replace(token_s=self._get_tokens_s(frame))
         return _offer_lease(clocks, holders, lease, duration_s.copy(), is_offered, now_s)
+
+    def _copy_published_tokens(self) -> None:
+        for time_s, tokens_s in self._past_tokens_s.items():
+            if tokens_s is self._clocks.token_s:
+                self._past_tokens_s[time_s] = tokens_s.copy()
 
     def _get_tokens_s(self, frame: Envelopes | Setpoints) -> Float64Array:
         """Return each home's newest token that the gateway had at the token of `frame`."""
