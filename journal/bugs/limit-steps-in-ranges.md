@@ -17,3 +17,10 @@ in the report just after their return.
 **Not foreseeable.** An operator's command that sets or lifts a limit follows the report of its interval. In four runs with both commands, no other report missed.
 
 **Tests.** `tests/acceptance/test_moving_baseline.py`.
+
+## Limits fall after a mass departure
+
+A trace confirmed those four misses. An offline home's load no longer makes room for export, so the round after the one that finds 30% of the homes offline lowers their neighbours' limits by 0.46 MW.
+For three rounds, the baseline's range now has a fall by the last load of homes that went offline together. In seeds 7100 to 7111 it holds in 99.7% of reports, against 98.9% before. No other figure changes.
+
+The estimate itself is up to 0.5 MW too high meanwhile. Meters show how far the devices are above their new limits, and the drift scales that to the offline homes too.

@@ -92,6 +92,14 @@ def test_range_allows_for_the_baseline_of_homes_that_return():
     assert compute_series(VirtualRun(cluster).play_to_end())["baseline_covered"].all()
 
 
+def test_range_allows_for_limits_that_fall_after_many_homes_go_offline():
+    scenario = msgspec.convert(draw_scenario("cuts", 7101, 3000), Scenario)
+    cluster = VirtualCluster(replace(scenario, duration_s=76))  # the cut starts at 54 s
+    series = compute_series(VirtualRun(cluster).play_to_end(), from_s=52)
+    assert np.ptp(series["true_baseline_mw"]) > 0.2
+    assert series["baseline_covered"].all()
+
+
 @pytest.mark.parametrize("target", [{"export_change_mw": -0.2}, {"net_export_mw": 0.1}])
 def test_ranges_allow_for_the_expiry_of_an_operator_limit(target):
     table = {"duration_s": 48, "grid": GRID, "field": FIELD}

@@ -66,6 +66,7 @@ class EvidenceRecord:
         self.restarts = RestartEvents(telemetry, model.register.is_polled, context.timing)
         self.series = LeaseSeries(telemetry, model.register.is_polled, context.timing.renewal_s)
         self.departures = Departures(context.timing.renewal_s)
+        self.departed_homes = np.zeros(0, np.int64)  # that the newest round has found offline
         self.returns = ReturnDeferral(context, telemetry, model.register.is_polled, self.evidence)
         self.is_offering, self.has_reading, self.has_missed_setpoints = np.zeros(
             (3, len(telemetry.status)), np.bool_
@@ -252,6 +253,7 @@ class EvidenceRecord:
     def _record_departures(self, state: arrays.Round, link_delay_s: float) -> None:
         readings, telemetry = self.evidence.readings, self._telemetry
         homes = np.flatnonzero((readings.status != OFFLINE) & (state.status == OFFLINE))
+        self.departed_homes = homes
         readings.weather[:, homes] = self.weather.values[:, telemetry.find_cells(homes)]
         # A gateway that falls silent has received the round that followed its telemetry.
         is_dated = (telemetry.status[homes] == OFFLINE) & (readings.status[homes] == LEASED)

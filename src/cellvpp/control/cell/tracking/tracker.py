@@ -48,6 +48,7 @@ from cellvpp.control.cell.tracking.readings import (
     find_usable_cells,
     merge_readings,
 )
+from cellvpp.control.cell.tracking.remainders import Remainders
 from cellvpp.control.cell.tracking.sums import sum_kinds
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
@@ -107,6 +108,7 @@ class Tracker:
         self._limit_steps = LimitSteps(scope.mask_homes(self._is_direct), context.timing.renewal_s)
         self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
         self._floors = Floors(len(home_counts))
+        self._remainders = Remainders(context.timing.margins.settle_s)
         self._frozen_meters = FrozenMeterDetector(len(home_counts), self._sum_measured_w)
         self._memory = TrackerMemory(
             context, log, scope, self.observer, self._law, offering.compliance
@@ -308,6 +310,7 @@ class Tracker:
             self._predict_response(estimate, answers, fractions, end_s, moving_goal_w is not None)
             self.observer.commands = commands
             self._add_late_homes(estimate, answers, end_s)
+            self._add_remainders(estimate, answers, end_s)
         else:
             estimate.delivered_w[:] = answers.reachable_w
             missed = self._detector.compute_missed_fraction(int(answers.reachable_w.sum()))
@@ -391,6 +394,14 @@ class Tracker:
         error_w = fraction * (range_w - np.outer(estimate.delivered_w, (1, -1))).clip(0)
         estimate.error_w[:] += error_w
         estimate.bias_w[:] += error_w
+
+    def _add_remainders(self, estimate: Estimate, answers: Answers, end_s: float) -> None:
+        """No meter shows a remainder, so it may be anything up to twice its prediction."""
+        counts = self._offers.leased_home_count, answers.reachable_count
+        self._remainders.record_outcome(self.observer.commands, *counts, self._context.now_s)
+        remainder_w = self._remainders.predict_power_w(self.observer.model, end_s)
+        estimate.expected_w[:] += remainder_w
+        estimate.common_w[:] += np.abs(remainder_w).reshape(-1, 1)
 
     def _find_offering_homes(self) -> BoolArray:
         return self._scope.mask_homes(self._offering.is_offering)
