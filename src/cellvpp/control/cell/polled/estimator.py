@@ -68,7 +68,7 @@ class PolledEstimator:
     ) -> None:
         self._context, self._record, self._telemetry = context, record, telemetry
         self._class, self.devices = lease_class, PolledDevices(telemetry, register)
-        self.responses = ResponseMonitor(self.devices, lease_class)
+        self.responses = ResponseMonitor(self.devices, lease_class, context.timing.margins.settle_s)
         count = len(self.devices.homes)
         self.no_terms = BlockTerms(*np.broadcast_to(np.nan, (*np.shape(BLOCK_FIELDS)[::-1], count)))
         self._previous_terms = self._held_terms = self.no_terms

@@ -18,10 +18,11 @@ _PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as the direct
 class ResponseMonitor:
     """A home that ignores its terms keeps getting them, so a later reading can verify it again."""
 
-    def __init__(self, devices: PolledDevices, lease_class: LeaseClass) -> None:
-        self._devices, self._interval_s = devices, lease_class.renewal_s
+    def __init__(self, devices: PolledDevices, lease_class: LeaseClass, settle_s: float) -> None:
+        self._devices, self._interval_s, self._settle_s = devices, lease_class.renewal_s, settle_s
         self._responses = np.full(len(devices.homes), np.nan)  # 1 or 0 once verified
         self._gap_s = np.full(len(devices.homes), -np.inf)  # when it last may have lacked its terms
+        self._asked_s = np.full(len(devices.homes), np.inf)  # since when all readings were usable
         self._main_kinds = np.where(devices.indices[BATTERY] >= 0, BATTERY, SOLAR)
         self.direct_gains = np.ones(KIND_COUNT)  # of the closed loop, without listed devices
         self.gains = np.ones(len(devices.homes))  # the expected fraction of a change that it makes
@@ -43,7 +44,8 @@ class ResponseMonitor:
     ) -> None:
         """Compare each reading, taken at `read_s`, with the least change that `terms` asked for.
 
-        `reported.limits_w` are the envelopes that homes held at `compute_last_times_s`.
+        `reported.limits_w` are the envelopes that homes held at `compute_last_times_s`. A device
+        may need `settle_s` to follow a change, so an earlier reading cannot show that it does not.
         """
         changes_w, measured_w = reported.compute_changes_w(terms), self._devices.measured_w
         first_w, last_w = (
@@ -54,7 +56,10 @@ class ResponseMonitor:
         is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
         is_usable &= self._gap_s < read_s - self._interval_s / 2
         made_w = (measured_w.sum(axis=0) - compute_baselines_w(reported)) * np.sign(first_w)
-        np.copyto(self._responses, made_w > asked_w / 2, where=is_usable)
+        first_s = np.fmin(self._asked_s, read_s - _ACTIVE_FRACTIONS[0] * self._interval_s)
+        self._asked_s, has_followed = np.where(is_usable, first_s, np.inf), made_w > asked_w / 2
+        is_usable &= has_followed | (read_s >= self._asked_s + self._settle_s)
+        np.copyto(self._responses, has_followed, where=is_usable)
 
     def update_gains(self, unlisted_fraction: float) -> None:
         """`unlisted_fraction` of the direct devices are not listed as unresponsive."""
