@@ -20,7 +20,6 @@ In seed 65000142, 25 of 30 homes restarted while the cells had no head. The rang
 
 A wrong guess was that two departures fell within the usual churn.
 
-**Not fixed.** In seed 65000029, two homes restart while chargers start, and the change is 12 kW above the estimate. No direct home goes offline, and nothing reports a polled
-home's restart before its next poll. The range allows for one charger. The seed passes without either event.
+Seed 65000029 had [another cause](unseen-restarts-in-final-values.md).
 
 **Tests.** `test_final_range_holds_for_homes_that_leave_undetected`.

@@ -1,0 +1,12 @@
+# Slow polled homes counted as ignoring their block
+
+**Found by** seed 92300060 with resources: a final range of -10 to 7 kW for a true -13.
+
+**Cause.** The sun returned, and a block's limit began to bind. Polls were 8 s apart and devices may need 15 s, so the next readings were still above the limit.
+Those homes got a gain of 0, which also removes their range.
+
+**Fix.** A reading shows that a home ignores its terms only once consecutive readings have asked for a change for `settle_s`. With polls of 17 s or more, the first still does.
+
+**Not changed.** The range follows a falling envelope exponentially, although a home's baseline keeps the old limit until its devices settle. The seed passes without that.
+
+**Test.** `test_home_ignores_its_terms_only_once_its_devices_could_have_settled`.
