@@ -6,6 +6,7 @@ import pytest
 from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group, place_groups
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.errors import InputError
+from cellvpp.model.topology import DISPATCHER_GROUP
 from checks.harness.consensus import create_node_info, create_shards
 
 RANDOM = Random(0)
@@ -37,6 +38,18 @@ def test_placement_is_balanced_and_survives_a_site(node_count, replica_count):
     assert count_most_in_one_site(placement) == replica_count // 2
     assert compute_imbalance(placement, node_count, 1) < 1.05
     assert compute_imbalance(placement, node_count, replica_count) < 1.1
+
+
+@pytest.mark.parametrize("node_count", [6, 54])
+def test_lost_sites_heads_spread_evenly_and_avoid_the_dispatchers_successor(node_count):
+    random = Random(1)
+    shards = create_shards([random.randint(170_000, 200_000) for _ in range(3 * node_count)])
+    placement = place_groups(shards, create_nodes(node_count), 3)
+    members = [placement[shard.cell_group] for shard in shards]
+    takeovers = [Counter(each[1] for each in members if each[0] % 3 == site) for site in range(3)]
+    assert [max(counts.values()) for counts in takeovers] == [2] * 3
+    head, successor, _ = placement[DISPATCHER_GROUP]
+    assert takeovers[head % 3][successor] == 0
 
 
 def test_replicas_in_one_site_use_different_hosts():

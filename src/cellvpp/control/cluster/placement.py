@@ -4,7 +4,8 @@ A shard's two groups share their nodes, so each node builds only the grid of its
 functions are deterministic: nodes that agree on their arguments need no coordinator.
 """
 
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, Protocol
 
@@ -108,23 +109,7 @@ def place_groups(
         for group, weight in weights.items()
     }
     balancer.replica_loads.update(balancer.head_loads)
-    successions: Counter[tuple[int, int]] = Counter()
-    members = {}
-    for group, head in heads.items():  # a dead head's groups go to different successors
-        *_, successor = min(
-            (
-                balancer.sites[node] == balancer.sites[head],
-                balancer.hosts[node] == balancer.hosts[head],
-                successions[head, node],
-                balancer.replica_loads[node],
-                node,
-            )
-            for node in balancer.sites
-            if node != head
-        )
-        successions[head, successor] += 1
-        balancer.replica_loads[successor] += weights[group]
-        members[group] = [head, successor]
+    members = _choose_successors(balancer, heads, weights)
     for group, weight in weights.items():
         members[group] = balancer.choose_nodes(members[group], replica_count, weight)
     return _add_feeder_groups(members, shards, separate_heads)
@@ -182,6 +167,46 @@ def extend_dispatcher_group(
             kept = [node for node in members if node in live_nodes.sites]
             return tuple(all_nodes.choose_nodes(live_nodes.choose_nodes(kept, count, 0), count, 0))
     return tuple(members)
+
+
+def _choose_successors(
+    balancer: _Balancer, heads: dict[int, int], weights: dict[int, int]
+) -> dict[int, list[int]]:
+    """Return each group's head and successor. A lost node's or site's heads spread evenly.
+
+    A stall of the dispatcher delays every shard. So the node that succeeds it takes shards of its
+    site only once all others have their quota, which is the least possible maximum.
+    """
+    sites, hosts, dispatcher_head = balancer.sites, balancer.hosts, heads[DISPATCHER_GROUP]
+    node_takeovers: Counter[tuple[int, int]] = Counter()  # by lost node and successor
+    site_takeovers: defaultdict[tuple[str, int], float] = defaultdict(float)  # by lost site
+    members, dispatcher_site = {}, sites[dispatcher_head]
+    if remote_nodes := [node for node in sites if sites[node] != dispatcher_site]:
+        successor = min(remote_nodes, key=balancer.head_loads.__getitem__)
+        shard_count = sum(sites[head] == dispatcher_site for head in heads.values()) - 1
+        quota = math.ceil(shard_count / len(remote_nodes))
+        site_takeovers[dispatcher_site, successor] = quota - 0.5
+        members[DISPATCHER_GROUP] = [dispatcher_head, successor]
+    for group, head in heads.items():
+        if group in members:
+            continue
+        *_, successor = min(
+            (
+                sites[node] == sites[head],
+                hosts[node] == hosts[head],
+                node_takeovers[head, node],
+                site_takeovers[sites[head], node],
+                balancer.replica_loads[node],
+                node,
+            )
+            for node in sites
+            if node != head
+        )
+        node_takeovers[head, successor] += 1
+        site_takeovers[sites[head], successor] += sites[successor] != sites[head]
+        balancer.replica_loads[successor] += weights[group]
+        members[group] = [head, successor]
+    return members
 
 
 def _check_sites(nodes: Sequence[Location], replica_count: int) -> None:
