@@ -9,6 +9,7 @@ are missed without a fault, and the nodes' load: choose `--nodes` or `--homes` t
 import argparse
 import itertools
 import json
+import shutil
 import tempfile
 import time
 import urllib.request
@@ -146,6 +147,8 @@ def run_seed(options, seed, directory):
     path = write_scenario(directory / f"faults-{seed}.toml", table)
     output_directory = directory / f"run-{seed}"
     with start_simulation(path, output_directory):
+        # Nodes on separate hosts share no derived tables, so a new replica must build its own.
+        shutil.rmtree(output_directory / "cluster" / "derived-model", ignore_errors=True)
         loads = sample_loads(output_directory, times_s[:-1])
     summary = json.loads((output_directory / "summary.json").read_text())
     rows = list(map(json.loads, (output_directory / "dispatches.jsonl").read_text().splitlines()))
@@ -160,7 +163,8 @@ def run_seed(options, seed, directory):
         marks = "".join(map(mark_interval, selected))
         miss_counts[name, "off target"] = sum(not row["on_target"] for row in selected)
         miss_counts[name, "incomplete"] = sum(map(marks.count, "RuU"))
-        print(f"  {name:21} {marks:30} {load}", flush=True)
+        slowest_s = max(row["desk_latency_ms"] for row in selected) / 1000
+        print(f"  {name:21} {marks:30} slowest report {slowest_s:.1f} s, {load}", flush=True)
     return miss_counts
 
 
