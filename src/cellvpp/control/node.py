@@ -22,6 +22,7 @@ from cellvpp.control.cluster.directory import Cluster
 from cellvpp.control.cluster.model_activation import ModelActivator
 from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
+from cellvpp.control.cluster.replica_admission import ReplicaAdmission
 from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
@@ -168,6 +169,7 @@ class ControlNode:
         self._reads = FrameQueue(self._scheduler)
         self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
         self.catalog = ModelCatalog(settings, self._scheduler, self._transfers, run_job)
+        self._admission = ReplicaAdmission(self.catalog, self._scheduler, self.replicas.peers)
         self.activator = ModelActivator(
             self.catalog,
             self.replicas,
@@ -375,7 +377,7 @@ class ControlNode:
             isinstance(message, CreatingMessage)
             and message.group not in self.role_replicas
             and 0 <= message.group < self.settings.topology.group_count
-            and not self.activator.poll_group(self.activator.newest, message.group)
+            and not self._admission.admit_message(message, self.activator.newest)
         )
 
     def _prepare_for_dispatch(self, now_s: float) -> None:

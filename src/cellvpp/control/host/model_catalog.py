@@ -59,6 +59,13 @@ class ModelCatalog:
             lambda: load_shard_model(index, shard_id, self._store),
         )
 
+    def has_started_load(self, model: ModelId, shard_id: int) -> bool:
+        return (model, shard_id) in self._parts
+
+    @property
+    def is_loading(self) -> bool:
+        return not all(part.done() for part in self._parts.values())
+
     def get_shard(self, model: ModelId, shard_id: int) -> ShardModel:
         """Return a shard that `poll_shard` has just returned."""
         shard: ShardModel = self._parts[model, shard_id].result()
