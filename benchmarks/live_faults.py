@@ -163,7 +163,7 @@ def run_seed(options, seed, directory):
         marks = "".join(map(mark_interval, selected))
         miss_counts[name, "off target"] = sum(not row["on_target"] for row in selected)
         miss_counts[name, "incomplete"] = sum(map(marks.count, "RuU"))
-        slowest_s = max(row["desk_latency_ms"] for row in selected) / 1000
+        slowest_s = max(row["desk_latency_ms"] or 0 for row in selected) / 1000
         print(f"  {name:21} {marks:30} slowest report {slowest_s:.1f} s, {load}", flush=True)
     return miss_counts
 
