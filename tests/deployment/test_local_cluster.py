@@ -37,6 +37,11 @@ def test_resumed_cluster_keeps_its_urls_and_tokens(directory):
         assert (resumed, directory.load_tokens()) == (created, tokens)
 
 
+def test_nodes_of_every_site_head_shards(directory):
+    with prepare_local_cluster(directory, SPEC, 6, 1, site_count=3) as config:
+        assert {nodes[0] for nodes in config.placement[1:]} == set(range(6))
+
+
 @pytest.mark.parametrize(
     ("spec", "node_count", "setting"),
     [

@@ -108,9 +108,16 @@ def list_nodes(hosts: Sequence[Host], first_id: int = 0) -> tuple[NodeConfig, ..
 
 
 def create_cluster_config(
-    spec: ClusterSpec, hosts: Sequence[Host], tls: bool, store: DirectoryStore
+    spec: ClusterSpec,
+    hosts: Sequence[Host],
+    tls: bool,
+    store: DirectoryStore,
+    has_distant_sites: bool = True,
 ) -> ClusterConfig:
-    """Compile the prepared grid of `spec` into `store`, and place its groups on `hosts`."""
+    """Compile the prepared grid of `spec` into `store`, and place its groups on `hosts`.
+
+    Without `has_distant_sites`, no site is nearer to a gateway, so heads are placed by load alone.
+    """
     nodes = list_nodes(hosts)
     if len(nodes) < spec.replicas:
         raise InputError(f"replicas = {spec.replicas} exceeds the node count of {len(nodes)}")
@@ -120,7 +127,7 @@ def create_cluster_config(
     )
     shards = split_into_shards(source.layout, shard_count)
     gateways = _list_gateways(hosts, shards)
-    head_sites = _list_head_sites(hosts, shards, gateways)
+    head_sites = _list_head_sites(hosts, shards, gateways) if has_distant_sites else ()
     placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads, head_sites)
     if spec.external_home_count:
         source = ExternalHomesGrid(

@@ -57,7 +57,9 @@ def prepare_local_cluster(
             else:
                 hosts = [create_host(index) for index in range(node_count)]
                 resources.enter_context(directory.lock())
-                config = create_cluster_config(spec, hosts, tls=False, store=directory.store)
+                config = create_cluster_config(
+                    spec, hosts, tls=False, store=directory.store, has_distant_sites=False
+                )
                 config = replace(config, consensus_timing=consensus_timing or ConsensusTiming())
                 directory.save_tokens(generate_tokens())
                 directory.save_config(config)
