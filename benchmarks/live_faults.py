@@ -27,7 +27,7 @@ from benchmarks.scorecard.runner import write_scenario
 
 SITE_COUNT = 3
 FAULT_DURATION_S = 24
-SAMPLE_SPAN_S = 6, 22  # from the start of a fault's period, so inside the fault
+SAMPLE_SPAN_S = 6, 17  # from the start of a fault's period; with the timeout, inside the fault
 TIMEOUT_S = 6  # of a node's metrics, which wait for a pass over its homes
 # The time from each fault's start to the next fault. It includes the recovery.
 FAULT_PERIODS_S = {
