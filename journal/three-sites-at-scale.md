@@ -48,4 +48,4 @@ Clearings fell from 27% of that node's samples to 7%, and its longest stall to 1
 ## What stands in the way
 
 In the 16 s after the loss, 34% of the survivors' samples are in the thread that loads shards, which shares the interpreter's lock with the event loop. They are probably building replicas to replace the lost ones, just when they have half as many heads again.
-The dispatcher's new head does that too, and heads its own shards, so it stalls for over a second and is deposed. Two changes are untried: replace replicas only after the takeovers, and keep shards off the dispatcher's head in a large cluster.
+The dispatcher's new head does that too, and heads its own shards, so it stalls for over a second and is deposed. [Later changes](replacement-after-takeovers.md) address both, and were not run at this size.
