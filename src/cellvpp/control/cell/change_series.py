@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.resource_scope import ResourceScope
@@ -100,7 +100,7 @@ class ChangeReporter:
         self._started_s = context.now_s
         self._first_polls_due_s = context.now_s + context.timing.offer_validity_s
         # Each recent round's time, and the lowest and highest setpoints of the online homes.
-        self._sent_ranges: deque[tuple[float, Int32Array]] = deque()
+        self._sent_ranges: deque[tuple[float, NDArray[np.int16 | np.int32]]] = deque()
 
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         (boot_id, token_s), previous = frame.token, self._clocks.get(gateway.id)
@@ -274,10 +274,11 @@ class ChangeReporter:
         ranges, commands = self._sent_ranges, self._offering.record.evidence.commands
         present_w = np.stack([commands.low_w, commands.high_w])
         present_w[:, offline_homes] = 0
-        ranges.append((now_s, present_w))
+        is_narrow = max(-present_w.min(), present_w.max()) <= np.iinfo(np.int16).max
+        ranges.append((now_s, present_w.astype(np.int16) if is_narrow else present_w))
         while ranges[0][0] < now_s - _DETECTION_S - self._context.timing.renewal_s:
             ranges.popleft()
-        sent_w = np.array([range_w[:, offline_homes] for _, range_w in ranges])
+        sent_w = np.array([range_w[:, offline_homes] for _, range_w in ranges], np.int32)
         return np.stack([sent_w[:, 0].min(axis=0), sent_w[:, 1].max(axis=0)])
 
     def _interpolate_estimates(
