@@ -91,3 +91,16 @@ the simulator and the audit would save about a tenth, by estimate. A third needs
 delay, and no rows for absent devices.
 
 Memory is as flat. The largest items are the received answers (53 B a home), the ring of commands (33) and past tokens (32).
+
+## A later profile
+
+On a Xeon where one core reads 7 GB/s from memory, 250,000 balanced homes replay in 326 to 387 ns under the profiler. No kernel has over 4.4%, and by their bytes the
+largest run near that bandwidth. A live fleet has the same shape: deliveries take 26%, actuation with its checks and counters 25%, and the power flow 3.5%. In a node, no function
+outside the planner has over 3% in the balanced field. With polled homes and curves, the curves take about a fifth.
+
+| change, alone | before | after |
+| --- | --- | --- |
+| due homes from a bit mask: ns a home for one search with 0%; 2%; 20% due | 1.15; 2.72; 2.89 | 1.29; 1.58; 1.83 |
+| the same in the replay, ns per home and second, in two pairs | 11.3; 11.0 | 9.3; 9.7 |
+
+That is below the noise of the total. The goal of 270 ns needs a step that takes each block of homes through all kernels while it is in the second-level cache. That was not built.

@@ -106,3 +106,59 @@ A read still waits out the pause for a dispatch. The first history read takes 1.
 On 87d2b1d6, at a load of 15, a node had 578 to 605 MB, and `init` took 38 CPU s, both more than above. The cause was not traced. `wait` took 17 s, `model apply` 25 s,
 and `backup` 7.6 s, or 2.9 s with `--base`, where `dd` took 1.1 s. The medians of the reads were 137, 79, 32, 20 and 124 ms, in the table's order. The first scrape took
 700 ms, and the first history read 1,427 ms.
+
+## Peak memory of 3,000,000 homes
+
+`make run` must fit 8 GiB, which is 8,590 MB. These runs were pinned to 4 cores of a 32-core Xeon at a load of 20 to 45, one run each. A thread in each process
+sampled `mallinfo2`, and `tracemalloc` compared a node's start with its steady state.
+
+| `make run` before, in MB | steady | peak |
+| --- | --- | --- |
+| each of 3 nodes: heap in use; heap size; private | 1,170; 1,400 to 1,540; 1,520 to 1,660 | 1,720 in use at the start |
+| each of 2 fleets, likewise | 1,130; 1,270; 1,400 | 1,480 private |
+| each of 3 history writers, private | 45 to 70 | 340, all at once, every five minutes |
+| the launcher, private | 116 | |
+| mapped models and libraries, once | about 650 | |
+
+Two peaks were larger than any array. A heap does not shrink below its highest live block, so a node kept the size of its start. At a start no home offers yet, so
+the logged evidence listed them all, on every replica. The writers' peak depends on the wall clock, which is why runs of two minutes differ by up to 0.7 GB.
+
+| change, alone | before | after |
+| --- | --- | --- |
+| cached kernels keep their bitcode compressed: a node before its first shard, MB | 190 | 131 |
+| the logged evidence stays packed, and a head compares 32-bit columns: a node's heap in use at the start, MB, with the row above | 1,720 | 1,310 |
+| a writer holds samples once, rounds rows by batch and skips closed arrivals: its peak for 250,000 homes and 10 samples, MB | 348 | 249 |
+| its allocators return freed memory at once, with the row above: MB; CPU s for three shards | 249; 6.5 | 197; 7.7 |
+| the derived cache stores no array of zeros: bytes a three-phase home, by count | 32 | 0 |
+| a head frees its inherited limits and logged charges, likewise | 16 | 0 |
+| recent setpoint ranges have 16 bits, likewise | 32 | 16 |
+| equal home indices, tokens and thresholds are shared, likewise, for 12 shards | 28 | 4 |
+
+Every output of the nodes and the fleet was identical in 24 seeds for the evidence and the freed arrays, in 8 for the ranges, and in 16 for the shared arrays. The history files of
+three shards were identical too.
+
+| whole run, peak MB | before | after |
+| --- | --- | --- |
+| `make run` with a summation | 9,215 | 8,574, but the run ended as its summation began |
+| `make run` without one | | 8,476, before the last two rows |
+| three phases and standard curves, with a summation | 12,027 | 11,580 |
+| 600,000 three-phase homes on 9 nodes and 6 fleets, for 40 s without a fault or a summation | 5,729 | 4,792 |
+
+The second column also has unrelated changes, of which the dating of departures adds about 40 bytes a home. So `make run` fits without a margin, and a summation just after
+the return of a killed node can exceed 8 GiB by an estimated 0.3 GB. About 0.6 GB of that peak are clean pages of files. The goals for three phases are missed by far.
+
+| what is left | size | why it stays |
+| --- | --- | --- |
+| a head's arrays, with the ledger's replicas | 1,100 bytes a home; 1,350 with three phases and curves | about 150 arrays, of which only the live leases and the curves' fractions exceed 50 bytes |
+| a fleet's arrays | 700 bytes a home | as flat |
+| free heap | 250 MB a node, 140 a fleet | half is a round's temporary arrays, and half is fragmentation |
+| free heap after a node has handed shards back | 200 MB more | `malloc_trim` returns it, but later rounds touch other free blocks within 6 s |
+| queued frames and unfinished rounds under overload | up to 500 MB a node | rounds of several shards then wait at once |
+
+| tried | result |
+| --- | --- |
+| `malloc_trim` between a summation and its checkpoint | 9 MB; dropped |
+| only jemalloc's decay times, or only glibc's thresholds, in the writer | 230 and 224 MB, against 197 with both |
+| 3,000,000 three-phase homes on 9 nodes and 6 fleets, on 4 cores | overloaded, so it measures nothing |
+
+A replica now unpacks its table of evidence at a takeover, at a snapshot, and after 32 entries. While a whole shard is listed, each of those is one longer step, which was not timed.
