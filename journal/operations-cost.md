@@ -161,4 +161,12 @@ the return of a killed node can exceed 8 GiB by an estimated 0.3 GB. About 0.6 G
 | only jemalloc's decay times, or only glibc's thresholds, in the writer | 230 and 224 MB, against 197 with both |
 | 3,000,000 three-phase homes on 9 nodes and 6 fleets, on 4 cores | overloaded, so it measures nothing |
 
-A replica now unpacks its table of evidence at a takeover, at a snapshot, and after 32 entries. While a whole shard is listed, each of those is one longer step, which was not timed.
+A replica now unpacks its table of evidence at a takeover, at a snapshot, and after 32 entries. While all of a shard's 250,000 homes are listed, those steps are longer:
+
+| ms, in two runs | before | after |
+| --- | --- | --- |
+| an entry of 50 homes: median; mean of 71 entries; slowest | 8.4 to 9.9; 9.2 to 10.4; 57 | 0.7; 4.1; 123 |
+| a new head's read | 10 | 79 |
+| a snapshot | 78 | 128 |
+
+Interleaving the byte planes with `np.stack` saved 10 ms of the read, and was dropped.
