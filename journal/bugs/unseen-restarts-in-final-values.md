@@ -10,6 +10,8 @@ Nothing reports a polled home's restart before its next poll. A final range allo
 | 91000822 | The usual churn was learnt only from rounds with a departure, so on a small shard it rose towards 1. Homes that had never held a lease counted too | It decays with time, and counts only leased homes |
 
 **Tried.** Adding the 7.4 kW of offline homes in quadrature too took the median width of 600 homes from 81 to 83 kW. Their spans already include a restart, so that stays a minimum.
+A polled home's lapse change, instead of its whole device power, kept the median width of polled seeds at 17 kW instead of 20. But seed 92000057, in which two polled
+homes and two of three direct ones restart, then missed by 1 kW.
 
 **What remains.** Several polled homes can restart while at most one direct home does. Messages then equal those of a calm plant, and the range allows for only one.
 

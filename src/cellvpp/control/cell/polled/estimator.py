@@ -94,7 +94,8 @@ class PolledEstimator:
         self.sun_gains = np.zeros(len(telemetry.home_counts))
         self.sun_read_s = context.now_s  # when direct homes measured the sun of `powers`
         self._is_leased, self._sent_limits_w = np.zeros(count, np.bool_), zeros_w
-        self._lagged_limits_w, self._lagged_s = np.zeros((2, count)), -np.inf
+        due_s, self._lagged_s = np.full((2, count), np.inf), -np.inf
+        self._lagged = kernels.LaggedLimits(np.zeros((2, count)), zeros_w.copy(), due_s)
         self.device_changes_w = np.zeros(len(telemetry.table.home), np.int32)  # of the held terms
         self._direct_device_count = int((~register.is_polled[telemetry.table.home]).sum())
         self._direct_home_count = len(register.is_polled) - count
@@ -108,7 +109,6 @@ class PolledEstimator:
         devices, homes, now_s = self.devices, self.devices.homes, self._context.now_s
         self._reported = devices.record_readings(limits, flexibility)
         self.powers = devices.apply_weather(self._reported, self._record.weather.values[IRRADIANCE])
-        self._update_lagged_limits(now_s)
         self._is_leased = limits.is_offering.take(homes)
         rating_w = kernels.add_baselines(
             (devices.start, homes, devices.solar_rating_w, self._is_leased),
@@ -125,6 +125,7 @@ class PolledEstimator:
             probabilities, self._is_leased, expected, highest, *reboots
         )
         is_overdue = self._record_fetches()
+        self._update_lagged_limits(now_s)
         self.responses.record_gaps(is_overdue | (self._reboot_probabilities > 0), now_s)
         self.responses.update_gains(1 - unresponsive_count / max(self._direct_device_count, 1))
         if self._telemetry.fetched_blocks is None:
@@ -243,7 +244,7 @@ class PolledEstimator:
             *(self.devices.start, self._terms, self._changes_w, change_w),
             *(self.responses.gains, self.responses.is_verified, reachable),
         )
-        lagged = self.powers._replace(limits_w=self._lagged_limits_w.astype(np.int32))
+        lagged = self.powers._replace(limits_w=self._lagged.limits_w.astype(np.int32))
         variants = self._reported, *self.devices.list_hidden_extremes(self._reported), lagged
         times_s = float(time_s), float(self._context.timing.dispatch_interval_s)
         sums = sum_outcomes(self._ramps, homes, variants, times_s)
@@ -298,8 +299,9 @@ class PolledEstimator:
         """Under a block's limit, a new envelope moves the change as slowly as devices settle."""
         settle_s = max(self._context.timing.margins.settle_s, 1e-3)
         fraction = -np.expm1((self._lagged_s - now_s) / settle_s)
-        kernels.approach_values(
-            self._lagged_limits_w.ravel(), self.powers.limits_w.ravel(), fraction
+        times_s = float(now_s), float(settle_s)
+        kernels.advance_lagged_limits(
+            self._lagged, self.powers.limits_w, self.fetched_s, times_s, fraction
         )
         self._lagged_s = now_s
 

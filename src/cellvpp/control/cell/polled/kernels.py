@@ -35,6 +35,14 @@ class Fetches(NamedTuple):
     is_overdue: BoolArray
 
 
+class LaggedLimits(NamedTuple):
+    """The envelopes that slow devices may still follow. Shapes are (2, homes)."""
+
+    limits_w: Float64Array
+    pending_w: Int32Array  # a lower limit
+    due_s: Float64Array  # by when they follow it; infinite without one
+
+
 class Reboots(NamedTuple):
     """The inputs of `add_reboots`."""
 
@@ -95,9 +103,35 @@ def store_reboot_probabilities(
 
 
 @noalias_kernel
-def approach_values(values: Float64Array, targets: Int32Array, fraction: float) -> None:
-    for index, target in enumerate(targets):
-        values[index] += fraction * (target - values[index])
+def advance_lagged_limits(
+    lagged: LaggedLimits,
+    limits_w: Int32Array,
+    fetched_s: Float64Array,
+    times_s: tuple[float, float],
+    fraction: float,
+) -> None:
+    """Approach a higher limit by `fraction`, and take a lower one `settle_s` after its fetch.
+
+    `times_s` has the present and `settle_s`. A further fall waits for the pending one.
+    """
+    now_s, settle_s = times_s
+    for side in range(2):
+        values_w, pending_w, due_s = (
+            lagged.limits_w[side],
+            lagged.pending_w[side],
+            lagged.due_s[side],
+        )
+        for home, limit_w in enumerate(limits_w[side]):
+            if due_s[home] <= now_s:
+                values_w[home], due_s[home] = max(pending_w[home], limit_w), np.inf
+            if limit_w >= values_w[home]:
+                values_w[home] += fraction * (limit_w - values_w[home])
+                due_s[home] = np.inf
+            elif due_s[home] == np.inf:
+                if fetched_s[home] + settle_s > now_s:
+                    pending_w[home], due_s[home] = limit_w, fetched_s[home] + settle_s
+                else:
+                    values_w[home] = limit_w
 
 
 @noalias_kernel
