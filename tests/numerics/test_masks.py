@@ -32,3 +32,10 @@ def test_unknown_and_unmarked_values_become_zero():
     values, is_marked = np.int32([UNKNOWN, -5, 7]), np.array([True, True, False])
 
     assert masks.select_known(values, is_marked).tolist() == [0, -5, 0]
+
+
+@pytest.mark.parametrize(
+    ("marks", "expected"), [([0, 1, 0, 1, 0], slice(1, 4)), ([1], slice(0, 1)), ([0], slice(0, 0))]
+)
+def test_marked_range_spans_the_first_and_the_last_mark(marks, expected):
+    assert masks.find_marked_range(np.array(marks, np.bool_)) == expected

@@ -7,6 +7,12 @@ from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
 
+def find_marked_range(is_marked: BoolArray) -> slice:
+    """Return the shortest slice that contains every marked element."""
+    indices = np.flatnonzero(is_marked)
+    return slice(int(indices[0]), int(indices[-1]) + 1) if len(indices) else slice(0, 0)
+
+
 @kernel
 def count_marked(is_marked: BoolArray, start: Int32Array) -> Int32Array:
     """Count the marked elements from each element of `start` to the next."""

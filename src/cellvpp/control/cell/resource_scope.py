@@ -9,6 +9,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.devices import expand_to_devices
 from cellvpp.market.offers import map_fields
 from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.masks import find_marked_range
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
 _Array = TypeVar("_Array", bound=NDArray[Any])
@@ -30,6 +31,10 @@ class ResourceScope:
         self.feeder_members = None if members is None else members[cell_start[:-1]]
         self.homes = telemetry.expand_to_homes(self.cells)
         self.devices = expand_to_devices(telemetry.table, self.cells)
+        # The shortest slices that contain the members.
+        self._cell_range, self.home_range, self._device_range = map(
+            find_marked_range, (self.cells, self.homes, self.devices)
+        )
         self.home_count = int(np.count_nonzero(self.homes))
         self.gateway_ids = {
             each.id for each in telemetry.gateways.values() if self.cells[each.cells].any()
@@ -39,21 +44,21 @@ class ResourceScope:
         return bool(self.cells.all() if members is None else np.array_equal(self.cells, members))
 
     def mask_cells(self, values: _Array) -> _Array:
-        return self._mask_rows(values, self.cells)
+        return self._mask_rows(values, self.cells, self._cell_range)
 
     def mask_homes(self, values: _Array) -> _Array:
-        return self._mask_rows(values, self.homes)
+        return self._mask_rows(values, self.homes, self.home_range)
 
     def mask_devices(self, values: _Array) -> _Array:
-        return self._mask_rows(values, self.devices)
+        return self._mask_rows(values, self.devices, self._device_range)
 
     def mask_record(self, record: _Record) -> _Record:
         """Apply `mask_cells` to each field of `record`."""
         return record if self.members is None else map_fields(self.mask_cells, record)
 
-    def _mask_rows(self, values: _Array, is_kept: BoolArray) -> _Array:
+    def _mask_rows(self, values: _Array, is_kept: BoolArray, rows: slice) -> _Array:
         if self.members is None:
             return values
         masked: _Array = np.zeros_like(values)
-        np.copyto(masked.T, values.T, where=is_kept)
+        np.copyto(masked[rows].T, values[rows].T, where=is_kept[rows])
         return masked

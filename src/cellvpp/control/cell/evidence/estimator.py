@@ -263,6 +263,8 @@ class HomeEstimator:
 def _sum_answers(home_start: Int32Array, commands: Commands, answers: Answers) -> None:
     """Fill the sums of `answers`, and clear `is_reachable` where the state contradicts it."""
     for cell, is_addressed in enumerate(answers.is_addressed):
+        if not is_addressed:  # none of its homes is reachable
+            continue
         count = unacknowledged_count = reachable_w = confirmed_w = total_w = 0
         for home in get_span(home_start, cell):
             state, held_w, sent_w = (
@@ -278,8 +280,7 @@ def _sum_answers(home_start: Int32Array, commands: Commands, answers: Answers) -
             reachable_w += change_w * is_reachable
             confirmed_w += change_w * (state == ACKNOWLEDGED)
             total_w += change_w
-        if is_addressed:
-            answers.reachable_count[cell], answers.reachable_w[cell] = count, reachable_w
-            answers.unacknowledged_count[cell] = unacknowledged_count
-            answers.confirmed_w[cell] = confirmed_w
-            answers.unacknowledged_w[cell] = total_w - confirmed_w
+        answers.reachable_count[cell], answers.reachable_w[cell] = count, reachable_w
+        answers.unacknowledged_count[cell] = unacknowledged_count
+        answers.confirmed_w[cell] = confirmed_w
+        answers.unacknowledged_w[cell] = total_w - confirmed_w

@@ -154,7 +154,9 @@ class EvidenceRecord:
         may_answer = self._telemetry.expand_to_homes(may_answer) & self.is_offering
         homes = gateway.home_indices
         if scope.members is not None:
-            homes, confirmed_w = homes[scope.homes[homes]], confirmed_w[scope.homes[homes]]
+            first, stop = homes.searchsorted([scope.home_range.start, scope.home_range.stop])
+            indices = first + np.flatnonzero(scope.homes[homes[first:stop]])
+            homes, confirmed_w = homes[indices], confirmed_w[indices]
         arrays.store_answers(
             homes, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
         )

@@ -6,9 +6,9 @@ import numpy as np
 
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.market.clearing import compute_tolerance_w
-from cellvpp.market.offers import sum_spans
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.masks import count_marked, sum_marked
 from cellvpp.protocol.gateway_frames import NO_ANSWER
 
 
@@ -44,10 +44,10 @@ class FieldDetector:
     ) -> bool:
         """Return whether the direct homes have kept missing their confirmed change."""
         has_answer, change_w = answers_w != NO_ANSWER, reading.direct_change_w[gateway.cells]
-        answer_counts = sum_spans(has_answer.astype(np.int32), gateway.home_start)
+        answer_counts = count_marked(has_answer, gateway.home_start)
         cells = (reading.home_count[gateway.cells] == answer_counts) & np.isfinite(change_w)
-        direct_w = answers_w * (has_answer & self._is_direct[gateway.homes])
-        confirmed_w = sum_spans(direct_w, gateway.home_start)[cells].sum()
+        is_counted = has_answer & self._is_direct[gateway.homes]
+        confirmed_w = sum_marked(answers_w, is_counted, gateway.home_start)[cells].sum()
         error_w = abs(change_w[cells].sum() - confirmed_w)
         home_count = int(np.count_nonzero(self._members[gateway.homes]))
         key = gateway.id, bool(confirmed_w > 0)

@@ -7,11 +7,14 @@ makes a ramp like the weather's.
 from collections import deque
 from typing import Final
 
+import numpy as np
+
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.market.home import clip_to_envelope
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.numerics.compiler import noalias_kernel
-from cellvpp.numerics.vectorisation import narrow_int32
+from cellvpp.numerics.masks import find_marked_range
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
 _STEP_COUNT: Final = 3  # rounds, which outlast the longest round trip
 
@@ -21,6 +24,8 @@ class LimitSteps:
 
     def __init__(self, is_direct: BoolArray, renewal_s: float) -> None:
         self._is_direct, self._renewal_s = is_direct, renewal_s
+        homes = find_marked_range(is_direct)
+        self._bounds = np.array([homes.start, homes.stop], np.int32)
         self._applied_w: Int32Array | None = None  # (2, homes) the limits that devices follow
         self._steps = deque([(-float("inf"), 0)], _STEP_COUNT)  # (sent_s, step_w)
         self._total_w = 0
@@ -28,7 +33,7 @@ class LimitSteps:
     def record_limits(self, limits: HomeLimits, baseline_w: Int32Array, now_s: float) -> None:
         if self._applied_w is None:
             self._applied_w = limits.limits_w.copy()
-        step_w = _apply_limits(limits, self._is_direct, baseline_w, self._applied_w)
+        step_w = _apply_limits(limits, self._is_direct, self._bounds, baseline_w, self._applied_w)
         self._steps.append((now_s, step_w))
         self._total_w += step_w
 
@@ -49,11 +54,18 @@ class LimitSteps:
 
 @noalias_kernel
 def _apply_limits(
-    homes: HomeLimits, is_direct: BoolArray, baseline_w: Int32Array, applied_w: Int32Array
+    homes: HomeLimits,
+    is_direct: BoolArray,
+    bounds: Int32Array,
+    baseline_w: Int32Array,
+    applied_w: Int32Array,
 ) -> int:
-    """Sum the baseline beyond `applied_w`. Then raise that to the limits, or lower it half way."""
+    """Sum the baseline beyond `applied_w`. Then raise that to the limits, or lower it half way.
+
+    `bounds` has the start and the stop of a range that contains all the direct homes.
+    """
     step_w = 0
-    for home in range(len(is_direct)):
+    for home in get_span(bounds, 0):
         load_w, is_counted = homes.load_w[home], homes.is_offering[home] & is_direct[home]
         power_w, old_w = (
             baseline_w[home] + load_w,
