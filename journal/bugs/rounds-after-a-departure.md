@@ -15,6 +15,18 @@ cell's count fell. Its last answered poll bounds that time, and stands in for it
 | half go offline, in 9 phases; in the 3 between a poll and its round | 1.3 s; 3.9 s | 0.6 s; 0.6 s |
 | six go offline, mean of all phases | 1.6 s | 0.9 s |
 
+Reports, with the fixes of [steady meters](steady-meters-count-as-frozen.md) and [unsettled devices](unreachable-homes-settle-at-once.md). The families have seeds 92200000 to 92200009, on 3,000 homes:
+
+| | before | after |
+| --- | --- | --- |
+| seed 901: longest run of unreported overshoots | 32 s | 8 s |
+| `cuts`: reports that miss an overshoot; overstate the shortfall; width a home | 1.5%; 41.5%; 138 W | 1.2%; 41.5%; 138 W |
+| `failovers`: the same | 3.7%; 3.8%; 22 W | 3.7%; 3.7%; 22 W |
+| `failovers`: mean of the longest runs of unreported overshoots | 4.4 s | 6.0 s |
+| `after-infeasible`, seeds 3 to 6, to 64 s: mean error of `expected_mw` | 1.59 MW | 1.62 MW |
+
+The longer run is 36 s in seed 92200002, with an error of about 8 kW for a tolerance of 6.
+
 **Failed.** Adding each reading's age to the delay moved the expiry by 0.2 s. Telemetry is the same whether the cut comes just before a round or just after it.
 
 **Limits.** A cell has one date for all departures within 12 s, and a few homes' own delays do not average out: in 2 of the 12 phases, most of the six were dated a round early. A new head has no earlier rounds, so it expects
