@@ -13,11 +13,12 @@ in two intervals. Adding the two terms in full gave 0.082, and the same term for
 
 **Not explained.** One live report missed by 0.7 MW as leases returned after a long outage, with polled leases of 30 s. One virtual run of such an outage had no miss.
 
-## Two more causes
+## Three more causes
 
 | seed, with resources | cause | fix |
 | --- | --- | --- |
 | 91001294 | After an outage, an interval of 1 s lay inside a merged span of 4 s. Only the nearer neighbour bounded it, and that had a step too | Both neighbours do. `test_range_holds_a_part_of_a_merged_span_with_two_steps` |
+| 92400018, without resources | Four targets lay inside one merged span, so no neighbour bounded them | Such a range includes its report's predicted one. `test_range_holds_short_intervals_that_only_merged_spans_cover_after_an_outage` |
 | 91001350 | The simulator's counters applied new setpoints from an earlier lapse, 0.54 s before their arrival | It first measures the power of the earlier command. `test_change_series_counts_setpoints_from_their_arrival_after_an_earlier_command` |
 
 Measuring that power at the present time failed: the simulator stores setpoints lazily, so they then counted up to a physics step late.

@@ -32,7 +32,7 @@ from tests.control.true_energy import TrueEnergy
 class FinalRun:
     """Posts a new target in every interval, and samples the true change 20 times a second."""
 
-    def __init__(self, *events, duration_s=120, home_count=600, seed=1, **field):
+    def __init__(self, *events, duration_s=120, home_count=600, seed=1, desk=None, **field):
         rng, scale = random.Random(seed), home_count / 600
         targets = [Target(s, scale * rng.uniform(-0.5, 0.1)) for s in range(0, duration_s, 4)]
         scenario = Scenario(
@@ -41,7 +41,7 @@ class FinalRun:
             cluster=ClusterTable(cells_per_group=home_count // 200),
             start_time="11:59:40",
             duration_s=duration_s,
-            desk=DeskTable(targets=tuple(targets)),
+            desk=desk or DeskTable(targets=tuple(targets)),
             events=list(events),
             field=FieldSettings(**field),
         )
@@ -162,6 +162,16 @@ def test_range_holds_a_part_of_a_merged_span_with_two_steps():
     edges_s, power_w = np.array([-3.0, 1.0, 5.0, 9.0]), np.array([-1500, -2000, 10_000])
     spans = np.array([edges_s[:-1], edges_s[1:], *3 * [0 * power_w], *3 * [power_w]])
     assert _measure_spans(spans, 1.0, 2.0, 24).low_w < -6000
+
+
+def test_range_holds_short_intervals_that_only_merged_spans_cover_after_an_outage():
+    kills = (KillNode(at_s=10.5, node=node, duration_s=35) for node in range(3))
+    targets = tuple(Target(time_s, -0.3 * (time_s % 4 == 1)) for time_s in range(48))
+    run = FinalRun(*kills, duration_s=48, desk=DeskTable(targets=targets, interval_s=1))
+    hold_messages(run.cluster, ChangeSeries)
+    run.cluster.loop.call_later(11, run.cluster.network.drop_rules.clear)
+    true_mw, _, low_mw, high_mw = run.finish_run()
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
 
 
 def test_wrong_prediction_does_not_shift_the_range_of_unknown_homes():

@@ -7,6 +7,7 @@ An interval starts at its report's `issued_at`, by the clocks of a majority of t
 lasts `dispatch_interval_s`, or until the next one starts.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from datetime import datetime
@@ -14,7 +15,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.dispatcher.measured_change import MeasuredChange, Measurement
+from cellvpp.control.dispatcher.measured_change import TIME_ERROR_S, MeasuredChange, Measurement
 from cellvpp.control.dispatcher.regions import Region
 from cellvpp.control.dispatcher.resource_state import ResourceState
 from cellvpp.control.estimation.meters import HOME_BOUND_W, MAX_UNMETERED_FRACTION
@@ -22,6 +23,7 @@ from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.majority_clock import TOLERANCE_S
 from cellvpp.protocol.entries import Finalised
+from cellvpp.protocol.gateway_frames import COARSE_SPAN_S
 from cellvpp.protocol.messages import ChangeSeries
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report
@@ -129,9 +131,16 @@ class FinalValues:
             measured = change.measure_period(start_s, end_s)
             is_confirmable = measured.unknown_count >= 1 and interval.opened_s <= end_s
             bounds_w = self._list_confirmed_bounds_w(interval, start_s) if is_confirmable else []
+            if measured.merged_shard_count and self._has_close_dispatch(start_s, end_s):
+                measured = _include_prediction(measured, interval.report)
             self._closed.append(interval)
             entry = _create_entry(interval.report, measured, bounds_w, change)
             self._context.commit(entry, lambda: None)
+
+    def _has_close_dispatch(self, start_s: float, end_s: float) -> bool:
+        """Return whether a merged span can hold the starts of this interval and of another."""
+        previous_s = self._compute_start_s(self._closed[-1]) if self._closed else -math.inf
+        return min(end_s - start_s, start_s - previous_s) < COARSE_SPAN_S - 2 * TIME_ERROR_S
 
     def _list_confirmed_bounds_w(self, interval: _Interval, start_s: float) -> list[float]:
         """Return the predicted ranges and the meter readings of all dispatches in `interval`.
@@ -156,6 +165,12 @@ class FinalValues:
                 return []
             bounds_mw += [end.metered_mw or 0, *(end.expected_range_mw or ())]
         return [1e6 * each for each in bounds_mw]
+
+
+def _include_prediction(measured: Measurement, report: Report) -> Measurement:
+    """Only `report` bounds its own part of a merged span that holds several dispatches."""
+    ends_w = measured.low_w, measured.high_w, *(1e6 * mw for mw in report.expected_range_mw or ())
+    return measured._replace(low_w=min(ends_w), high_w=max(ends_w))
 
 
 def _create_entry(

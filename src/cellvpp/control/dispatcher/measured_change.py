@@ -39,6 +39,7 @@ class Measurement(NamedTuple):
     unknown_count: float  # the mean number of homes that are in none of these
     stale_count: float  # and of those that are in them with an estimate of another time
     bounded_count: float  # and of those that are in the range with `HOME_BOUND_W`
+    merged_shard_count: float = 0.0  # of the shards whose spans in it are merged ones
 
     def is_supported(self, home_count: int) -> bool:
         """Return whether counters or timely estimates cover nearly all of `home_count` homes."""
@@ -162,4 +163,7 @@ def _measure_spans(
     last_w = spans[_MEAN, weights > min(weights.max() / 2, 0.1)][-1] * weights.sum()
     unknown_count = max(home_count - (home_count - spans[_UNKNOWN_COUNT]) @ weights, 0)
     counts = unknown_count, *spans[[_STALE_COUNT, _BOUNDED_COUNT]] @ weights
-    return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, *counts)
+    is_merged = (spans[_END] - spans[_START])[weights > 0].max() > _MAX_FINE_SPAN_S
+    return Measurement(mean_w, low_w - doubt_w, high_w + doubt_w, last_w, *counts)._replace(
+        merged_shard_count=float(is_merged)
+    )
