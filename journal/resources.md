@@ -51,3 +51,31 @@ The three were measured together. The goal of 1.2 times is missed. A target cost
 resource's size: three log entries at the dispatcher and one at the cells, a report of about 2 ms, and passes over the whole shard for the frame, the
 acknowledgement and the meter reading. Reaching the goal for simultaneous targets needs one frame and one outcome for all of a shard's resources, with an expiry and a pulse
 for each cell, and reports computed as arrays over resources. That is a change of the wire.
+
+## On Ruvela
+
+`python -m benchmarks.resources --intervals 4`, with 3,000,000 homes in 12 shards. The cluster and the client had 4 cores, which other work also used. Times are the client's p50 in ms.
+
+| | one resource | 200, spread | 200 at once |
+| --- | --- | --- | --- |
+| before | 81, 76, 84, 89 | 406, 188, 78, 385 | 1,613, not run, 1,386, 1,674 |
+| after the changes below | 110, 229, 101, 309 | 86, 254, 176, 796 of 800 failed | 1,500, 1,793, 2,939 with 221 failed, all failed |
+
+The machine's load decides these figures, and they show no gain. It was 20 to 30 on 32 cores before, and 24 to 42 after. The dispatcher's node is 70 to 85% busy, so any
+lost CPU time becomes a queue. In the run that failed, the processes used 1.7 to 1.9 cores where the others used 2.5 to 3.2. Its logs were not kept, so the cause is not proven. It and the run of 110 ms also had the kernel that was not kept.
+
+The profile is flat. Of the nodes' additional 1.6 cores, the cell heads' passes over a shard of 250,000 homes take about 0.6, and none of them over 0.1. These passes now cover only the range
+of the resource's homes, or use existing kernels. Times are in ms for each target, under the profiler in virtual time, scaled by unchanged code in the same run:
+
+| change | before | after |
+| --- | --- | --- |
+| `FieldDetector` counts and sums with kernels | 1.8 | 0.5 |
+| `record_answers` selects from the range | 1.25 | 0.4 |
+| `LimitSteps` passes over the range | 0.9 | 0.1 |
+| `ResourceScope` copies only the range | 1.8 | 1.2 |
+| `sum_spans` is a kernel, in `locate_charging` | 1.4 | 0.8 |
+| `sum_answers` skips other cells | 0.5 | 0.1 |
+| a kernel for `list_answers_w`; not kept | 1.45 | 1.2 |
+
+Together, the cell head's steps for a target went from 1.01 to 1.03 times that unchanged code to 0.69 to 0.70, in three runs each. That is under a tenth of all the nodes' work.
+Every report is the same, with 1, 20 and 200 resources. The goal still needs frames and arrays that cover only a resource's cells, and one plan for many targets.
