@@ -66,3 +66,9 @@ and ran the test.
 
 I changed one expectation myself, and no second reader has checked it: in `test_children.py`, a lease that ends 2 s
 into the interval now counts as a fallback. Two new cases keep the old state of doubt.
+
+## Partial settlement rows in `checks.recovery.resources`
+
+The check required a range in the row of the period with the faults. Since c73789dd, a row omits the time in which polled homes have no estimate, and a
+`partial` row has no range, so the check failed in two of two runs. A final row is judged as before. A partial one may now omit at most 60 s, and
+its `measured_mwh` must be within 2% of what that many true samples can sum to. Three runs omitted 10 to 30 s a resource.

@@ -33,6 +33,32 @@ POSTS_MW = {"north": 0.05, "south": -0.02}
 INTERVAL_S = 4.0
 PERIOD_S = 300
 MAX_STEP_S = 2.0  # a longer gap between two samples is a restart of the fleet
+SAMPLE_S = 10  # of settlement
+MAX_UNMEASURED_S = 60  # polled homes have no estimate while the gateway or all nodes restart
+MAX_ENERGY_ERROR = 0.02  # of a partial row, which has no range
+
+
+def compare_energy(rows, samples_mwh):
+    """Compare the sum of `rows` with the bounds of the true energy of each sample, (samples, 2).
+
+    A partial row does not say which samples it omits, so it may omit the highest or the lowest.
+    """
+    lows_mwh, highs_mwh = np.sort(samples_mwh, axis=0).T
+    if all(row.status == "final" for row in rows):
+        low_mwh, high_mwh = np.sum([(row.final_low_mwh, row.final_high_mwh) for row in rows], 0)
+        true_low_mwh, true_high_mwh = lows_mwh.sum(), highs_mwh.sum()
+    else:
+        counts = [round(row.measured_s / SAMPLE_S) for row in rows]
+        if min(counts) * SAMPLE_S < PERIOD_S - MAX_UNMEASURED_S:
+            return f"only {min(counts) * SAMPLE_S} s are measured", False
+        measured_mwh = sum(row.measured_mwh for row in rows)
+        low_mwh, high_mwh = measured_mwh + MAX_ENERGY_ERROR * abs(measured_mwh) * np.array([-1, 1])
+        true_low_mwh = min(lows_mwh[:count].sum() for count in counts)
+        true_high_mwh = max(highs_mwh[-count:].sum() for count in counts)
+    return (
+        f"{low_mwh:.5f} to {high_mwh:.5f} MWh, for {true_low_mwh:.5f} to {true_high_mwh:.5f}",
+        low_mwh <= true_high_mwh and true_low_mwh <= high_mwh,
+    )
 
 
 class ResourceCheck(ScheduleCheck):
@@ -106,13 +132,12 @@ class ResourceCheck(ScheduleCheck):
         """The rows of `north`, and the sums of all rows, must hold the true energy."""
         start_s, series = self._period_start.timestamp(), self._read_shards()
         for names, shards in (["north"], series[:1]), (list(rows), series):
-            true_mwh = bound_mean_change_w(shards, start_s, start_s + PERIOD_S) * PERIOD_S / 3.6e9
-            ranges_mwh = [(rows[name].final_low_mwh, rows[name].final_high_mwh) for name in names]
-            low_mwh, high_mwh = np.array(ranges_mwh, float).sum(axis=0)
-            self._record_result(
-                f"settlement of {names}: {low_mwh:.5f} to {high_mwh:.5f} MWh, for {true_mwh}",
-                low_mwh <= true_mwh[1] and true_mwh[0] <= high_mwh,
-            )
+            samples_mwh = [
+                bound_mean_change_w(shards, time_s, time_s + SAMPLE_S) * SAMPLE_S / 3.6e9
+                for time_s in np.arange(start_s, start_s + PERIOD_S, SAMPLE_S)
+            ]
+            detail, has_passed = compare_energy([rows[name] for name in names], samples_mwh)
+            self._record_result(f"settlement of {names}: {detail}", has_passed)
         for name, row in rows.items():
             posted_mw = BLOCKS_MW[name], BLOCKS_MW[name] + POSTS_MW.get(name, 0)
             mean_mw = row.requested_mwh * 3600 / row.target_s
