@@ -9,6 +9,9 @@ that round came 12 s later. Its estimate was for its own time, when the setpoint
 
 **Gain.** The three ranges hold, such as -50 to 3 kW. `final_mw` is unchanged, and is 17 kW off there. Spans without undetected homes are as wide as before.
 
+**After a pause.** In seed 92200091 that round came 27 s later, when those ranges were gone too: -32 to 91 kW for a true -43. Homes that are detected so late now count 5 kW each
+(`test_homes_that_a_head_detects_only_after_a_pause_are_stale_just_before_it`).
+
 ## A restart during a failover
 
 In seed 65000142, 25 of 30 homes restarted while the cells had no head. The range was -11 to 8 kW for a true 13. The new head's first round preceded all telemetry.

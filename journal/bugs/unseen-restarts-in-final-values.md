@@ -13,6 +13,7 @@ Nothing reports a polled home's restart before its next poll. A final range allo
 A polled home's lapse change, instead of its whole device power, kept the median width of polled seeds at 17 kW instead of 20. But seed 92000057, in which two polled
 homes and two of three direct ones restart, then missed by 1 kW.
 
-**What remains.** Several polled homes can restart while at most one direct home does. Messages then equal those of a calm plant, and the range allows for only one.
+**What remains.** Several polled homes can restart while at most one direct home does. Messages then equal those of a calm plant, and the range allows for only one. Seed 92100327 misses by 1 kW so.
+In seed 92100411, three polled homes start their chargers under a block's limit, which no reading shows before their next poll either.
 
 **Tests.** `test_range_holds_the_restart_of_a_polled_home_beside_the_error_of_a_block`, `test_two_homes_that_leave_a_small_shard_are_an_event_long_after_earlier_departures`.

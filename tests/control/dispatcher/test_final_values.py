@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.control.cell.change_series import ChangeReporter
 from cellvpp.control.dispatcher.measured_change import MeasuredChange, Measurement, _measure_spans
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
@@ -15,6 +16,7 @@ from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import ChangePoint, Telemetry
 from cellvpp.protocol.messages import ChangeSeries, ClockReading
 from cellvpp.protocol.requests import GetCell, ListReports
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import CellView, ReportPage
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from cellvpp.simulator.field_settings import FieldSettings
@@ -213,6 +215,17 @@ def test_fast_frame_dates_a_series_although_it_precedes_the_first_lease_of_the_h
 
     offset_s = reporter._series[gateway.id][None].times_s[0] - frame.change_series[0].time_s
     assert offset_s == pytest.approx(head.context.now_s - fast_token.time_s, abs=0.1)
+
+
+def test_homes_that_a_head_detects_only_after_a_pause_are_stale_just_before_it():
+    reporter = SimpleNamespace(_context=SimpleNamespace(timing=Timing()))
+    rounds = [(0.0, 0, 0, 0, 0, 0, 0), (30.0, 20, 80_000, 0, 110_000, 0, 0)]
+    resource = SimpleNamespace(estimates=rounds, first_round_s=0.0)
+    times_s, home_counts = np.array([0.0, 4.0, 26.0, 30.0]), np.full(3, 20.0)
+    *_, stale_counts = ChangeReporter._interpolate_estimates(
+        reporter, resource, times_s, home_counts
+    )
+    assert stale_counts.tolist() == [20, 20, 0]
 
 
 def test_predictions_bound_a_final_value_only_with_the_setpoints_that_were_in_force(monkeypatch):

@@ -308,6 +308,9 @@ class ChangeReporter:
         # An estimate says nothing of a time long before or after its round, as in an outage.
         age_s = abs(middle_s[:, None] - estimates[0].clip(resource.first_round_s)).min(axis=1)
         stale_count = estimated_count * (age_s > self._context.timing.offer_validity_s)
+        # After a pause, `later` no longer has the setpoints of the homes that only it has detected.
+        is_late = later.time_s - middle_s > _DETECTION_S + self._context.timing.renewal_s
+        stale_count = np.maximum(stale_count, (estimated_count - earlier.home_count) * is_late)
         # Homes that only `later` has detected may still follow setpoints that it counts as ended.
         is_undetected = estimated_count > earlier.home_count + 0.5
         power_w = [
