@@ -11,6 +11,9 @@ now expects -0.455 MW. In 12 runs of the acceptance family `cuts`, the mean widt
 
 **Not built.** Keeping each home's earlier setpoints in its span for 15 s would also move the plans, which offset that span, and would leave `expected_mw` wrong.
 
+**After a failover** in that silence, the next report still missed: -0.04 MW for a true -0.23. The new head's first limits were far lower, so it clipped the past curtailment to offers of 6 kW,
+although devices had yet to follow those limits. In cells without a usable reading, the clipped power is now in the range. Giving the new head remainders of its own changed nothing, and was not kept.
+
 **What remains.** Homes that return start a new history of commands. So the next two reports of that run err by up to 0.27 MW, inside their ranges.
 
 **Test.** `tests/acceptance/test_silent_gateway.py`.

@@ -39,6 +39,7 @@ class Floors:
     def __init__(self, cell_count: int) -> None:
         self._offered_w, self._baseline_w = np.zeros((2, cell_count, KIND_COUNT))
         self._metered_w = np.full_like(self._offered_w, np.nan)
+        self.is_metered: BoolArray = np.zeros(cell_count, np.bool_)  # in the newest reading
         self._update_floors()
 
     def record_offers(self, offered_w: Float64Array, baseline_w: Int64Array) -> None:
@@ -48,6 +49,7 @@ class Floors:
     def record_reading(self, reading: ShardReading, is_usable: BoolArray) -> None:
         baseline_w = reading.kind_power_w - reading.kind_change_w
         self._metered_w = np.where(is_usable[:, None], baseline_w, np.nan)
+        self.is_metered = is_usable
         self._update_floors()
 
     def predict_losses_w(

@@ -343,6 +343,7 @@ class Tracker:
         weights = answers.reachable_count / max(home_count, 1)
         sun_w, onset_w = self._trend.predict_solar_step_w(end_s), self._trend.compute_onset_w(end_s)
         trend_w = self._trend.compute_errors_w(end_s)
+        unclipped_w = observer.predict_bands_w(end_s)
         observer.commands.clip_commands(self._floors.floors_w)
         band_w = observer.predict_bands_w(end_s)
         # `sun_w` omits the ramp's acceleration.
@@ -363,6 +364,9 @@ class Tracker:
         )
         bias_w = np.outer(weights, bias_w + weather_w)
         bias_w += split_by_side(self._unexplained_w * fractions)
+        # Offers assume the newest limits, which devices may not follow yet. Only meters show that.
+        clipped_w = sum_kinds(unclipped_w - band_w) * ~self._floors.is_metered
+        bias_w += split_by_side(clipped_w * fractions)
         is_measured = any(sample.answer_count for sample in self._answer_samples.values())
         if not is_measured and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
