@@ -37,7 +37,24 @@ The first placement is stored, so only new clusters get the second change.
 
 The changes were not measured apart, and the third probably explains most of the difference. Nothing was run on 54 nodes again.
 
+## The other faults
+
+The same grid and seeds, with all three changes. Killed and paused heads followed the site's loss in its runs. The other faults had `--warm-up-s 32`, with the cut and the slow disks in one run.
+Nodes were 50 to 68% busy during the cut, which moves no head, so this is below the goal of 80%. The survivors of a site's loss used 82 to 120% of a core, with their threads. No run had a lapse or a violation.
+
+| fault | intervals | off target | without a timely report of every cell |
+| --- | --- | --- | --- |
+| killed head | 15 | 0, 0, 0 | 0, 0, 0 |
+| paused head | 15 | 0, 0, 0 | 2, 0, 0 |
+| cut between two sites | 12 | 0, 0, 0 | 0, 0, 0 |
+| fsyncs of 0.5 s | 10 | 1, 4, 1 | 1, 1, 0 |
+| a node's loss in a model change | 30 | 2, 3, 1 | 1, 0, 1 |
+
+No run had the same targets without faults, so some misses may be the tracker's own.
+
 ## What remains
 
-With fsyncs of 0.5 s, a ramping target was missed in 6 of 6 intervals, by about 3%, in one run of 1,300,000 homes on three nodes. The plan and the shares commit in series, each in up to two fsyncs,
-so setpoints leave up to 2 s late. No lease lapsed.
+- **Slow disks.** The plan and the shares commit in series, each in up to two fsyncs, so setpoints can leave 2 s late. In one run of 1,300,000 homes on three nodes, six intervals of a ramp were missed, by 2 to 6%.
+- **Model changes.** Two runs missed their intervals 84 to 108 s after the kill, and the third one before it. That is probably the activation; it was not traced.
+- **A second incomplete report** after a takeover lacked about one or two shards. A new head estimates its state before its first offers, which took 0.4 to 1.8 s with 1,600,000 homes on three busy nodes.
+  Running that work strictly first was tried and dropped: the last offers came after 1.77, 1.34 and 1.32 s, against 2.17, 1.11 and 1.48 s.
