@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from cellvpp.audit.records import Violation
 from cellvpp.control.cell.resource_loops import ResourceLoops
 from cellvpp.control.dispatcher.state import DispatcherState
-from cellvpp.control.estimation.meters import HOME_BOUND_W
 from cellvpp.control.model_change.feeder_moves import count_feeder_moves
 from cellvpp.model.compiler import load_whole_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
@@ -190,4 +189,5 @@ def test_final_range_covers_homes_that_two_resources_swap():
         for each in list_reports(cluster, "north")
         if each.final_range_mw
     }
-    assert widths_w[sequence] - widths_w[max(widths_w)] == pytest.approx(4 * HOME_BOUND_W, rel=0.05)
+    # Each of the two homes is unknown, so it may have a charger's 11 kW either way.
+    assert widths_w[sequence] - widths_w[max(widths_w)] == pytest.approx(4 * 11_000, rel=0.02)
