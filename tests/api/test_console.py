@@ -43,6 +43,14 @@ def freeze_process(pid):
         os.kill(pid, signal.SIGCONT)
 
 
+def refuse_typed_target(route):
+    """Refuse -1 MW only, because a renewal can precede it."""
+    if (route.request.post_data_json or {}).get("export_change_mw") == -1:
+        route.fulfill(status=409, json={"message": "mock refusal", "outcome_unknown": False})
+    else:
+        route.continue_()
+
+
 def check_renewal_survives(page):
     """It starts when ticked late, and continues through a refused target and a reload."""
     page.get_by_label("Renew every 4 s").uncheck()
@@ -50,12 +58,12 @@ def check_renewal_survives(page):
     expect(page.get_by_text("Posted")).to_be_visible()
     with expect_post(page, -2):
         page.get_by_label("Renew every 4 s").check()
-    refusal = {"message": "mock refusal", "outcome_unknown": False}
     with expect_post(page, -2):
-        pass  # the next renewal is 4 s away, so the mock answers the typed target
-    page.route("**/v1/dispatches", lambda route: route.fulfill(status=409, json=refusal), times=1)
+        pass
+    page.route("**/v1/dispatches", refuse_typed_target)
     post_target(page, -1)
     expect(page.get_by_text("Refused: mock refusal")).to_be_visible()
+    page.unroute("**/v1/dispatches")
     with expect_post(page, -2):
         pass
     expect(get_card(page, "Can be held for").locator("strong")).to_contain_text(re.compile(r"\d"))
