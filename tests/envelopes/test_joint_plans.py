@@ -7,7 +7,6 @@ from cellvpp.envelopes.plans.joint_rows import JointRows
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.plans.planner import CellPlanner
 from cellvpp.envelopes.plans.requests import Requests
-from cellvpp.envelopes.plans.solver import COLD_FALL_COUNT
 from cellvpp.envelopes.safety import box, sweeps
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.rows import CellRows, Gains
@@ -69,59 +68,6 @@ def create_uneven_inputs(phase_count):
     state = estimate_load_state(tiers, random.integers(0, 1500, 600))
     rows = CellRows(tiers, state, 9000 * weights, Gains(tiers), unabsorbed_w)
     return rows, Requests(zero_w, zero_w + 500, need_w, need_w + 3000, zero_w, weights)
-
-
-def plan_served_export_w(voltage_rises_pu):
-    """Plan one round for each rise of all voltages, and return each polled home's served export."""
-    rows, requests = create_uneven_inputs(3)
-    requests = requests._replace(need_w=requests.need_w * np.int32([[1], [0]]))
-    planner, state = CellPlanner(rows.tiers, requests.lowest_w, is_polled=True), rows.state
-    for rise_pu in voltage_rises_pu:
-        room_pu = state.cells.voltage_room_pu - np.float32([rise_pu, 0])
-        risen = state._replace(cells=state.cells._replace(voltage_room_pu=room_pu))
-        risen_rows = CellRows(rows.tiers, risen, rows.reach.capacity_w, Gains(rows.tiers))
-        list(planner.plan_cells(risen_rows, requests, requests.lowest_w))
-    return np.minimum(rows.reach.compute_power_w(planner.limits_w), requests.need_w)[EXPORT]
-
-
-def compute_lost_fraction(served_w, expected_w):
-    """One home's gain offsets no other's loss, because a round may refuse all growth."""
-    return (expected_w - served_w).clip(0).sum() / expected_w.sum()
-
-
-@pytest.mark.parametrize("rise_pu", [0.02, 0.03, 0.04])
-def test_plan_from_outdated_prices_serves_homes_as_a_full_solve_does(rise_pu, monkeypatch):
-    served_w = plan_served_export_w([rise_pu, 0])
-    monkeypatch.setattr("cellvpp.envelopes.plans.planner.WARM_FALL_COUNT", COLD_FALL_COUNT)
-    assert compute_lost_fraction(served_w, plan_served_export_w([rise_pu, 0])) < 0.007
-
-
-def test_large_fall_of_limits_is_no_deeper_than_the_next_plan():
-    served_w, next_w = (plan_served_export_w([0] + [0.03] * count) for count in (1, 2))
-    assert served_w.sum() < 0.7 * plan_served_export_w([0]).sum()
-    assert compute_lost_fraction(served_w, next_w) < 0.007
-
-
-def test_only_a_wholly_cut_off_feeder_requests_its_last_loads():
-    rows, requests = create_uneven_inputs(3)
-    tiers, planner = rows.tiers, create_planner(rows.tiers)
-    list(planner.plan_cells(rows, requests, requests.lowest_w))
-    charges_w, cell_count = planner.limits_w, tiers.grid.mv.connection_start[1]
-    online = planner.describe_demand(rows, requests)
-
-    def request_export_w(offline_count):
-        """Return the first cell's request while the first `offline_count` homes are offline."""
-        is_offline = np.arange(600) < offline_count
-        state = rows.state._replace(load_w=rows.state.load_w * ~is_offline)
-        cut_rows = CellRows(tiers, state, rows.reach.capacity_w, Gains(tiers))
-        lowest_w, defaults_w = (np.where(is_offline, charges_w, each_w) for each_w in requests[:2])
-        cut = planner.describe_demand(cut_rows, Requests(lowest_w, defaults_w, *requests[2:]))
-        return (cut.floor_w + cut.growth_w)[EXPORT, :3].sum()
-
-    expected_w = (online.floor_w + online.growth_w)[EXPORT, :3].sum()
-    feeder_home_count = rows.trees.connection_start[cell_count]
-    assert request_export_w(feeder_home_count) == pytest.approx(expected_w, rel=1e-4)
-    assert request_export_w(feeder_home_count - 1) < 0.9 * expected_w
 
 
 def test_plan_of_a_large_shard_yields_between_its_sweeps(monkeypatch):

@@ -27,7 +27,6 @@ from cellvpp.numerics.vectorisation import get_span
 POLICIES: Final = ("proportional", "equal", "max-total")
 _EQUAL: Final = 1  # every claim pays the highest price of its cell and direction
 MAX_TOTAL: Final = 2  # weights follow the allocation, which converges to the LP's optimum
-LEAST_WEIGHT: Final = 1 / 16  # of a claim without a need, and of a side, in bounds on spending
 
 # The indices are those of a claim's base and of its last watt, among the columns of its cell.
 CLAIM: Final = np.dtype(
@@ -81,17 +80,6 @@ def add_claims(claims: RecordArray, slot_w: Float32Array) -> None:
         base_w = select_smaller(power_w, claim.base_w)
         add_vector(slot_w, (0, claim.base_index), base_w)
         add_vector(slot_w, (0, claim.last_index), power_w - base_w)
-
-
-@inner_kernel
-def sum_weights(claims: RecordArray) -> tuple[float, float]:
-    """Return the weights of export and of import, which bound what `claims` spend."""
-    export_weight = import_weight = 0.0
-    for claim in claims:
-        weight = claim.weight * (1.0 if claim.need_w > 0 else LEAST_WEIGHT)
-        export_weight += weight * (claim.direction != IMPORT)
-        import_weight += weight * (claim.direction == IMPORT)
-    return export_weight, import_weight
 
 
 @inner_kernel

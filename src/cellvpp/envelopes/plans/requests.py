@@ -7,7 +7,7 @@ import numpy as np
 from cellvpp.envelopes.plans.claims import Claims
 from cellvpp.envelopes.safety.joint_trees import Spans
 from cellvpp.envelopes.safety.sweeps import Reach, get_power_w
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import Float32Array, Int32Array
 from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span, narrow_int32
 
@@ -45,10 +45,6 @@ class Requests(NamedTuple):
 
     def select_homes(self, homes: Spans) -> "Requests":
         return Requests._make((*map(homes.gather, self[:-1]), self.priorities))
-
-    def find_fixed_homes(self) -> BoolArray:
-        """Mark the homes that no round reaches, which keep their charges."""
-        return np.asarray((self.lowest_w == self.defaults_w).all(axis=0))
 
     def stack_demand(self) -> Int32Array:
         """Return what `measure_demand_change` compares later requests with."""

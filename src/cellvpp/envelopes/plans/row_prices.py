@@ -8,7 +8,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.plans.claims import LEAST_WEIGHT
 from cellvpp.envelopes.plans.joint_sweeps import (
     NO_PAIR,
     NO_PAIRS,
@@ -43,14 +42,12 @@ from cellvpp.numerics.simd import (
 )
 from cellvpp.numerics.vectorisation import get_span
 
+LEAST_WEIGHT: Final = 1 / 16  # of a claim without a need, and of a side, in bounds on spending
 # A home pays this much of the price of its voltage effect through the MV tree. At the full price,
 # the weakest cell takes a quarter of its feeder's upward offer. See journal/joint-plans.md.
 _SHARED_PRICE_FRACTION: Final = 0.05
 _TARGET_USAGE: Final = 0.996
 _TOLERANCE: Final = 0.01  # of a row's usage, and of the share of spending on unused room
-_START_GAIN: Final = 2.0  # halved in the first iteration, which has no previous error
-# A row with almost no room has an error of -1 or 1 at any price. Only a gain below 1 settles it.
-_MIN_GAIN: Final = 1 / 16
 _MAX_GAIN: Final = 16.0
 _MIN_SPEND: Final = 1e-12  # a decay would end as a slow subnormal number
 _MAX_SPEND: Final = 1e9  # keeps prices finite
@@ -65,7 +62,6 @@ _CELL: Final = np.dtype(
     [
         ("first_bus", np.int32),  # among those of its tree
         ("is_outdated", np.int32),  # its claims or its prices have changed since they responded
-        ("side_weights", np.float32, (2,)),  # of its claims; the MV tree has those of all cells
         ("side_spends", np.float32, (2,)),  # of its rows
         ("terminal_prices", np.float32, (3, 8)),  # of its rows at its MV bus, by kind and lane
         ("port_prices", np.float32, (3, 2 * COLUMN_COUNT)),  # by phase, at that response
@@ -172,7 +168,7 @@ def start_rows(tree: PricedTree, bus_start: Int32Array, rows: Rows, weight: floa
                 scale = select_by_sign(excess, 1 / room, 0)
                 spend = select_smaller(load_vector(rows.prices, node, zeros) * room, weight)
                 coupling = load_vector(rows.coupling, node, zeros) * (kind != FLOW)
-                state = scale, coupling, select_by_sign(scale, spend, 0), zeros, zeros + _START_GAIN
+                state = scale, coupling, select_by_sign(scale, spend, 0), zeros, zeros + 1
                 for field, values in enumerate(state):
                     store_vector(space.rows, (row, field), values)
                 space.row_bus[row], row = bus, row + 1
@@ -277,12 +273,11 @@ def update_port_prices(tree: PricedTree, index: int) -> bool:
 
 @inner_kernel
 def adjust_prices(
-    tree: PricedTree, side_spends: Vector, row_count: int, iteration: int, ignored_loss: float
+    tree: PricedTree, side_spends: Vector, row_count: int, iteration: int, may_fall: bool
 ) -> tuple[float, float]:
     """Return the largest usage ratio, and the largest share of a side's spending that is unused.
 
-    A cell that spends less than `ignored_loss` of its weight on unused room counts none of that,
-    and its prices only rise. From `iteration` 0, a cell that has converged keeps its prices.
+    From `iteration` 0, a cell that has converged keeps its prices.
     """
     space, zeros, cell_count = (
         tree.space,
@@ -307,17 +302,14 @@ def adjust_prices(
                 )
                 unused += spend * select_larger(_TARGET_USAGE - ratio, 0)
         largest_ratio = max(largest_ratio, get_largest_lane(ratios))
-        state, cell_unused = space.cells[index], sum_sides(unused)
-        weights = load_vector(state.side_weights, (0,), cell_unused) + LEAST_WEIGHT
-        may_fall = get_largest_lane(cell_unused / weights) >= ignored_loss
-        side_unused += cell_unused * may_fall
-        spends = load_vector(state.side_spends, (0,), cell_unused) + LEAST_WEIGHT
-        share = get_largest_lane(cell_unused / spends) * may_fall
+        side_unused += sum_sides(unused)
+        spends = load_vector(space.cells[index].side_spends, (0,), side_unused)
+        share = get_largest_lane(sum_sides(unused) / (spends + LEAST_WEIGHT)) * may_fall
         if iteration < 0 or not has_converged(get_largest_lane(ratios), share, iteration):
             for row in range(space.row_start[3 * index], space.row_start[3 * index + 3]):
                 _adjust_row(rows, row, revival, may_fall)
             _sum_prices(space, index, zeros)
-    return largest_ratio, get_largest_lane(side_unused / side_spends)
+    return largest_ratio, get_largest_lane(side_unused / side_spends) * may_fall
 
 
 @inline_kernel
@@ -330,7 +322,7 @@ def _adjust_row(rows: Float32Array, row: int, revival: Vector, may_fall: bool) -
     gain = select_by_sign(
         error * load_vector(rows, (row, _ERROR), revival),
         select_smaller(1.3 * gain, _MAX_GAIN),
-        select_larger(0.5 * gain, _MIN_GAIN),
+        select_larger(0.5 * gain, 1),
     )
     step = select_smaller(select_larger(gain * error, -_MAX_STEP * may_fall), _MAX_STEP)
     spend = load_vector(rows, (row, _SPEND), revival)

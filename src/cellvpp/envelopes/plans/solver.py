@@ -22,7 +22,6 @@ from cellvpp.envelopes.plans.claims import (
     pause_starved_claims,
     respond_to_prices,
     reweight_claims,
-    sum_weights,
 )
 from cellvpp.envelopes.plans.joint_sweeps import (
     SweepSpace,
@@ -34,6 +33,7 @@ from cellvpp.envelopes.plans.joint_sweeps import (
     sweep_feeder,
 )
 from cellvpp.envelopes.plans.row_prices import (
+    LEAST_WEIGHT,
     PricedTree,
     PriceSpace,
     Rows,
@@ -48,15 +48,12 @@ from cellvpp.envelopes.plans.row_prices import (
 from cellvpp.envelopes.safety.network import RecordArray
 from cellvpp.envelopes.safety.trees import Trees
 from cellvpp.numerics.arrays import Float32Array, Int32Array
-from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, inner_kernel
+from cellvpp.numerics.compiler import borrowing_kernel, inner_kernel
 
-# Iterations in which any price may fall. Later ones mostly move prices between nearly parallel
+# Iterations in which prices may also fall. Later ones only move prices between nearly parallel
 # rows, and the next plan continues from them. See journal/planner-cost.md.
 COLD_FALL_COUNT: Final = 60
 WARM_FALL_COUNT: Final = 8
-# Until `COLD_FALL_COUNT`, prices also fall in a cell whose unused room is worth this fraction of
-# its claims' weight. That is about the fraction of their power that they would lose.
-_MAX_WARM_LOSS: Final = 0.02
 _MAX_ITERATION_COUNT: Final = 120
 _REWEIGHTED_ITERATION_COUNT: Final = 120
 _REWEIGHT_RATE: Final = 0.3
@@ -156,27 +153,17 @@ def solve_slice(
 
 @inner_kernel
 def _start_claims(cells: Trees, tree: PricedTree, claims: Claims, work: _Workspace) -> float:
-    """List and sweep the claims at their spans. Store their weights, and return the total."""
-    count, states = 0, tree.space.cells
-    totals = states[tree.layout.end_cell - tree.layout.first_cell].side_weights
-    totals[0] = totals[1] = 0
+    """List and sweep the claims at their spans, and return their total weight."""
+    count, weight = 0, 0.0
     for index, cell in enumerate(range(tree.layout.first_cell, tree.layout.end_cell)):
         first, count = count, count + list_claims(cells, cell, claims, work.claims[count:])
         work.claim_start[index + 1] = count
         add_claims(work.claims[first:count], tree.sweeps.cell_w)
         sweep_cell(cells, tree.layout, cell, tree.sweeps)
-        weights = states[index].side_weights
-        weights[0], weights[1] = sum_weights(work.claims[first:count])
-        totals[0], totals[1] = totals[0] + weights[0], totals[1] + weights[1]
     sweep_feeder(tree.feeders, tree.layout, tree.sweeps)
-    return float(totals[0] + totals[1])
-
-
-@inline_kernel
-def _get_ignored_loss(iteration: int, fall_count: int) -> float:
-    if iteration < fall_count:
-        return 0.0
-    return _MAX_WARM_LOSS if iteration < COLD_FALL_COUNT else np.inf
+    for claim in work.claims[:count]:
+        weight += claim.weight * (1.0 if claim.need_w > 0 else LEAST_WEIGHT)
+    return weight
 
 
 @inner_kernel
@@ -199,7 +186,7 @@ def _iterate_prices(
             sweep_cell(cells, layout, cell, sweeps)
     sweep_feeder(feeders, layout, sweeps)
     largest_ratio, unused_share = adjust_prices(
-        tree, side_spends, cursor.row_count, iteration, _get_ignored_loss(iteration, fall_count)
+        tree, side_spends, cursor.row_count, iteration, iteration < fall_count
     )
     if iteration < 0:
         error, count = (

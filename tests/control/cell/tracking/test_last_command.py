@@ -13,7 +13,6 @@ from cellvpp.control.cell.tracking.response import KNOTS_S
 from cellvpp.protocol.entries import Pulse
 from cellvpp.simulator.targets import Target
 from tests.control.cell.tracking.test_closed_loop import start_run
-from tests.known_issues import mark_known_issue
 
 HOME_COUNT = 1000
 AGES_S = np.arange(0, 20, 0.25)
@@ -107,12 +106,7 @@ def test_quorum_lost_after_a_step_leaves_the_plant_within_the_targets(first_mw, 
 
 
 @pytest.mark.parametrize(
-    ("seed", "first_mw", "step_mw"),
-    [
-        (7, -0.8, 0),
-        pytest.param(4, 0.4, 0, marks=mark_known_issue("a small plant passes zero by 6.3 kW")),
-        (1, 0.2, -0.4),
-    ],
+    ("seed", "first_mw", "step_mw"), [(7, -0.8, 0), (4, 0.4, 0), (1, 0.2, -0.4)]
 )
 def test_pulse_of_a_small_plant_does_not_pass_its_target(seed, first_mw, step_mw):
     run = start_run(68, (Target(0, first_mw), Target(60, step_mw)), seed=seed)

@@ -50,7 +50,7 @@ class EnvelopePlanner:
         )
         self._rotation_s = context.now_s + ROTATION_PERIOD_S
         self._paused_s = np.zeros(len(self._least_w), np.float32)  # in this period
-        self.cells = CellPlanner(model.tiers, issuer.ledger.limits, model.register.is_polled)
+        self.cells = CellPlanner(model.tiers, issuer.ledger.limits)
         is_leased = issuer.ledger.compute_charges(context.now_s) > issuer.ledger.default_charges
         self.cells.assume_earlier_tolerances(telemetry.count_homes(np.logical_or(*is_leased)) > 0)
         self.planned_s = -math.inf
