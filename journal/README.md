@@ -159,6 +159,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 
 - [Where the time goes at full size](time-table.md)
 - [Three sites on separate machines](three-sites-at-scale.md)
+- [Takeovers before replacement](replacement-after-takeovers.md)
 - [The cost of planning](planner-cost.md)
 - [The cost of a sample](estimate-cost.md)
 - [The cost of a round's check](check-cost.md)

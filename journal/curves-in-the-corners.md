@@ -20,6 +20,17 @@ worst corner without them. The linear rows still cover the subsets between the c
 | ENWL 2-1, polled | 94% | 61.9% | 61.5% |
 | Melbourne, polled | 70% | 31.1% | 35.5% |
 
+**What curtails the town.** Once [defaults that forbid generation](self-supply.md) de-energised their inverters, `noon-curves` rose to 33%. With 6,000 homes, the mean of seeds 1 and 2 is 32.3%.
+No single row below reaches the goal of 24%, and none was adopted.
+
+| removed by itself | curtailed | why it stays |
+| --- | --- | --- |
+| the limit on the relief of curves that stop with their lease | 27.4% | a lapse would then remove credited relief |
+| fairness (`max-total`) | 30.3% | far homes would lose their export |
+| batteries' flexibility | 30.6% | the desk's offers need it |
+| the check of growth, and its margin | 31.4% | the box would not hold between rounds |
+| the solver's step rows | 31.6% | they reserve the appliance |
+
 **Cost.** A shard with any curve solves both tiers at least 32 times in a sample, where it did three or four. Other shards pay nothing.
 The corners later became the lanes of one solution ([the cost of a sample](estimate-cost.md)).
 

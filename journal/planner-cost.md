@@ -56,26 +56,65 @@ Scorecard rows with `--homes` of 4,500 to 9,000, on the same seeds before and af
 Five of the first six tracking runs were worse, and we suspected the shorter solve. With 60 iterations the worst seed lost the same 2.7 points: four intervals whose errors were within 3 kW of
 their tolerance. The next four seeds gained 0 to 1.3 points. A loss of under a point is not excluded.
 
-### Eight warm iterations curtail more on `real/silent-homes`
+## A plan that is too low for one round
 
-Solar curtailed once settled, in percent, from `python -m benchmarks.scorecard real/silent-homes --seed N`. The last row sets `WARM_FALL_COUNT` to 60, as it was before.
+The speed work did cost service, where the rows above do not show it. `real/silent-homes` went from 16.6 to 19.0% curtailed. With 3 of 25 cells cut off, the town of
+`real/outage` with seed 5127 kept 56% of its net export, where it had kept 64%.
 
-| seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | mean |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 55867c6a, before all speed work | 17.6 | 9.8 | 13.1 | 12.1 | 17.1 | 21.7 | 26.5 | 11.4 | 15.5 | 10.9 | 27.2 | 16.6 |
-| fb831435, after it | 24.0 | 14.5 | 13.5 | 14.0 | 23.1 | 19.5 | 28.8 | 13.5 | 16.3 | 14.7 | 27.0 | 19.0 |
-| fb831435 with 60 iterations | 17.7 | 15.2 | 13.3 | 12.5 | 16.4 | 15.9 | 28.6 | 13.8 | 15.9 | 10.8 | 27.2 | 17.0 |
+**Cause.** We guessed that an unconverged plan was stored, and never replaced. It is replaced within seconds. But while polled or cut-off homes' charges exceed a row, rounds refuse
+all growth, for minutes. Each home then keeps the least of all plans, so the worst plan counts, and the replays had measured the mean. Two kinds of plan were too low:
 
-The loss is 2.4 points, and 60 iterations recover 2.0. Each paired difference has a standard error of 0.8. Seeds 7 to 11 were run after the cause was suspected: they lose 1.8 points, and recover 0.8.
+1. **A warm solve that stopped at an overshoot.** Prices oscillate, and from the eighth iteration they only rose. On the silent street the mean solve served 0.4% less need than a full one, and the worst
+   took 9% from some homes. In the outage the worst took 19%.
+2. **The first pass after a large fall.** It sets aside the relief of the previous plan's export, which no longer exists. The next round corrected that, too late: one feeder's plan went from 4.6 to 3.1 and then 3.9 MW, and its limits stayed at 3.0.
 
-- **The 0.0005 pu threshold has no effect here.** Without it, seed 1 gave the same figure with 8 iterations, and so did seeds 2, 7, 8 and 10 with 60.
-- **Seeds 2, 7 and 8 lose 2 to 6 points in the estimator's rewrite, d21444ec.** With 60 iterations, it gives 15.7, 28.6 and 14.0, and its parent gives 9.7, 26.4 and 11.4. Starting the screens from zero
-  responses changed neither seed 2 nor seed 7. On seed 7, the two commits' voltage rooms were within 5e-5 pu in seven sampled rounds up to round 40, and 0.001 pu apart in round 89.
-  That suggests that the closed loop amplifies small numerical differences, but does not prove it. These seeds were selected for their loss, and the mean loss that remains, 0.4 points, is within the noise.
-- **The product still uses 8 iterations.** With 60, `test_pulse_of_a_small_plant_does_not_pass_its_target[4-0.4-0]` passes its target by 6,253 W against a bound of 6,000, as it did before the speed work.
-  The replays above suggest that the solver would take 1.6 to 2.6 times as long. No count between 8 and 60 was tried on this row.
+**The remedy below is 509e3e9b, and is reverted.** With it, `saturated-cloud:once-meters-show-the-cloud` has one report whose `delivered_mw` is -84.05 for a true -81.86. Seeds 4 to 6 of that case
+have none, so the plans probably only expose an error of the estimate, which is not traced. It also takes a small plant's stop [past its tolerance](response-tails.md), by 0.2 kW. The product has the figures of "8 iterations".
 
-`real/lv-feeders` went from 56.3% to 57.7% on seed 1, and was run on no other seed.
+**Changes.** Until the sixtieth iteration, prices also fall in a cell whose unused room is worth 2% of its claims' weight. That value is the cell's duality gap, so it estimates the power lost.
+A round repeats the pass of a feeder whose export limits fell by a tenth, if it has polled homes or a cut-off cell. Other feeders grow back within a few rounds, so they repeat only after a fall by a quarter.
+That second threshold is not derived: with none, relief settled 0.0101 pu inside the limit against a test's bound of 0.01, and with a tenth, two marginal overload tests failed.
+The first pass is stored meanwhile, so a round that cannot wait still restores the reserve.
+
+Captured warm solves of one run each. *Worst* is the need that homes lose against 60 iterations, in percent, with no credit for others' gains. *Sweeps* are thousands of slots.
+
+| | silent street: worst; sweeps | outage | noon | evening |
+| --- | --- | --- | --- | --- |
+| 8 iterations | 9.2; 221 | 18.9; 1,053 | 1.1; 730 | 1.6; 2,121 |
+| 60 iterations | 0; 259 | 0; 1,473 | 0; 1,673 | 0; 3,745 |
+| continue while 5% of a side's spending is unused | 0.9; 226 | 1.8; 1,337 | 0.9; 1,478 | 1.3; 3,359 |
+| continue while that is 2% of its weight | 0.9; 226 | 1.1; 1,283 | 0.6; 1,370 | 1.4; 2,901 |
+| that, and gains down to 1/16 (the remedy) | 0.9; 230 | 1.2; 1,212 | 0.4; 1,145 | 0.4; 2,221 |
+
+The extra sweeps at noon came from a limit cycle. A row with almost no room has an error of -1 or 1 at any price, so with a gain of at least 1 its price moved by a factor of 4 in every iteration.
+
+| solar curtailed in `real/silent-homes`, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | mean | mean of 12 to 22 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 55867c6a, before all speed work | 17.6 | 9.8 | 13.1 | 12.1 | 17.1 | 21.7 | 26.5 | 11.4 | 15.5 | 10.9 | 27.2 | 16.6 | |
+| 8 iterations | 24.0 | 14.5 | 13.5 | 14.0 | 23.1 | 19.5 | 28.8 | 13.5 | 16.3 | 14.7 | 27.0 | 19.0 | 19.3 |
+| 60 iterations | 17.7 | 15.2 | 13.3 | 12.5 | 16.4 | 15.9 | 28.6 | 13.8 | 15.9 | 10.8 | 27.2 | 17.0 | |
+| the remedy | 18.5 | 15.2 | 13.1 | 15.8 | 14.3 | 16.3 | 28.1 | 14.6 | 17.2 | 13.0 | 27.2 | 17.6 | 17.9 |
+
+The thresholds were chosen on seed 1. A paired difference has a standard error of about 0.8, so the remaining point is not distinguishable from noise. Seeds 2, 7 and 8 lose 2 to 6 points in the
+estimator's rewrite, d21444ec, whose voltage rooms differ from its parent's by 5e-5 pu at first. The closed loop probably amplifies that. `real/lv-feeders` on seed 1 went from 56.3 to 57.7%, and is 56.4% with the remedy.
+
+| lowest net export from the cut on, in percent of that before it | seed 5127 | mean of 5127 and 1 to 4 | mean of 5 to 10; their lowest |
+| --- | --- | --- | --- |
+| 8 iterations | 56.2 | 72.9 | 79.9; 59.3 |
+| the solver's changes | 63.8 | 74.5 | |
+| and a repeated pass for any feeder | 67.1 | 75.9 | 83.2; 72.2 |
+| the whole remedy, with later changes elsewhere | 61.3; 68 during the cut | | 83.3; 70.6 |
+
+With 60 iterations alone, seed 5127 kept 60.2%. What it still loses during the cut is the appliance's reserve in the cut-off cells, whose export gives no relief because it may have lapsed.
+
+**Seed 5127 has a second event.** About 12 s after the cut ends, a row of another cell loses 0.02 pu while charges that no round can lower fill 0.036 pu of it. That leaves 0.003 pu for a feeder that used 0.008.
+With no cut at all, net export falls to 66% there, and to 67% with 8 iterations. The figure of 67.1% came from a run that planned that feeder 16 s later.
+
+**A grant that omits load.** The new plans took `test_export_continues_after_a_cut_that_is_shorter_than_every_lease` from 91.5 to 89.4%, against a bound of 90. An offline home's load is not in its reach, so grants shrank during
+the cut, and limits fell by up to a quarter when the homes returned. A feeder that is wholly cut off then requests budgets for its last loads, and the test keeps 96.8%. In a partly cut feeder that budget would come from the other cells.
+
+**Cost.** In `benchmarks.node_cost --homes 50000 --phases 3 --start-s 48`, on seeds 41 to 43, the solver took 5.6, 5.5 and 5.2% of the nodes' time outside planning, and with the remedy 6.8, 5.2 and 5.6%.
+All planning went from 18.2 to 18.5%. The totals varied by more than that on the shared machine. `envelopes/noon` stays at 28.6%, and `envelopes/evening` went from 70.8 to 71.0%.
 
 ## What lost
 
@@ -84,7 +123,7 @@ The loss is 2.4 points, and 60 iterations recover 2.0. Each paired difference ha
 | a third of the tokens, three times the urgent deadbands, and limits of 6 and 30 iterations | tokens start 60% of all plans | solar curtailed was +0.2, -0.1, +0.4 and +0.3 points in four runs, and a new charger would wait up to 67 s, not 24 |
 | prices that only rise | 7 sweeps, not 11 | the evening served 22% of its export need |
 | a first gain of 4, which grows faster while prices only rise | 7 sweeps, not 11 | up to 0.4% less import; with a least gain of 2, the evening served half of its export need |
-| prices that fall for as long as their cell has unused room | | 17 sweeps for 0.1% more need |
+| prices that fall for as long as their cell has any unused room | | 17 sweeps for 0.1% more need |
 | a limit of 30 iterations | none, once cells are skipped | the last scaling of a whole feeder cost 0.8% of the flexibility |
 
 ## What remains

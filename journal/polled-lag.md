@@ -74,4 +74,15 @@ polled voltage that saw an unreported one. Each lasts until its cell's homes hav
 The chosen rule takes `envelopes/noon-polled` from 43 to 40.6%, and the LV feeders from 56.8 to 55.9%. It predicts a fetch from the home's last interval, so a client that polls
 faster than its class still grows. A round that refused a negative limit's growth also raised it to minus the load, which lets the home cover a later load. It now keeps its limit.
 
+Later trials, on seeds 1 and 2, which curtailed 43.1 and 35.2%, gained nothing either:
+
+| change | curtailed |
+| --- | --- |
+| a cell's grant covers its polled homes' charges | 43.6; 34.8% |
+| that, and polled homes ask for no more than they hold while a row is exceeded | 43.7; 37.8% |
+| direct homes also make room for the margin of growth | 43.5; 35.0% |
+| a plan in every round | 43.5% |
+
+Of the 950 kW by which polled limits were below their plans on seed 1, plans and rounds had taken under 400. The rest was growth that no round admitted.
+
 **The goal of 30% is outside the box.** The plan itself curtails 33%, as it does for direct homes with curves.
