@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, Float64Array, Int32Array, Int64Array
-from cellvpp.numerics.masks import sum_marked
 
 UP: Final = 0  # more export
 DOWN: Final = 1
@@ -115,4 +114,5 @@ def sum_by_parent(values: _Array, child_start: Int32Array) -> _Array:
 
 def sum_spans(values: Int32Array, start: Int32Array) -> Int64Array:
     """Sum `values` from each element of `start` to the next. A span may be empty."""
-    return sum_marked(values, np.ones(len(values), np.bool_), start)
+    sums = np.add.reduceat(np.append(values, np.int32(0)), start, dtype=np.int64)
+    return np.where(np.diff(start), sums[:-1], 0)
