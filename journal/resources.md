@@ -63,6 +63,7 @@ for each cell, and reports computed as arrays over resources. That is a change o
 
 The machine's load decides these figures, and they show no gain. It was 20 to 30 on 32 cores before, and 24 to 42 after. The dispatcher's node is 70 to 85% busy, so any
 lost CPU time becomes a queue. In the run that failed, the processes used 1.7 to 1.9 cores where the others used 2.5 to 3.2. Its logs were not kept, so the cause is not proven. It and the run of 110 ms also had the kernel that was not kept.
+On a quiet machine, both commits collapsed on 2 cores in three of three runs, and neither was faster on 4 or 24.
 
 The profile is flat. Of the nodes' additional 1.6 cores, the cell heads' passes over a shard of 250,000 homes take about 0.6, and none of them over 0.1. These passes now cover only the range
 of the resource's homes, or use existing kernels. Times are in ms for each target, under the profiler in virtual time, scaled by unchanged code in the same run:
@@ -73,9 +74,9 @@ of the resource's homes, or use existing kernels. Times are in ms for each targe
 | `record_answers` selects from the range | 1.25 | 0.4 |
 | `LimitSteps` passes over the range | 0.9 | 0.1 |
 | `ResourceScope` copies only the range | 1.8 | 1.2 |
-| `sum_spans` is a kernel, in `locate_charging` | 1.4 | 0.8 |
+| `sum_spans` as a kernel, in `locate_charging`; not kept, because the client would import Numba | 1.4 | 0.8 |
 | `sum_answers` skips other cells | 0.5 | 0.1 |
 | a kernel for `list_answers_w`; not kept | 1.45 | 1.2 |
 
-Together, the cell head's steps for a target went from 1.01 to 1.03 times that unchanged code to 0.69 to 0.70, in three runs each. That is under a tenth of all the nodes' work.
+Together, and with the `sum_spans` kernel, the cell head's steps for a target went from 1.01 to 1.03 times that unchanged code to 0.69 to 0.70, in three runs each. That is under a tenth of all the nodes' work.
 Every report is the same, with 1, 20 and 200 resources. The goal still needs frames and arrays that cover only a resource's cells, and one plan for many targets.
