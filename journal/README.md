@@ -51,6 +51,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [The baseline](baseline.md)
 - [Closing the dispatch loop](closed-loop.md)
 - [Pulses, and the shape of a frame](pulses.md)
+- [The tail of a learnt response](response-tails.md)
 - [Learning a response as a gain and a rise time](response-candidates.md)
 - [The shortfall follows from the range](shortfall-from-range.md)
 - [The log is a head's memory](log-as-memory.md)
