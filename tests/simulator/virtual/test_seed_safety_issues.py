@@ -1,0 +1,19 @@
+"""Seeds that break a promise other than that of true reports."""
+
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+from tests.known_issues import mark_known_issue
+
+
+def list_failures(seed, text):
+    failures = run_seed(seed, has_blocks=True, has_resources=True).failures
+    return [each for each in failures if text in each]
+
+
+@mark_known_issue("a polled cell with curves is 0.0024 pu above a newly lowered limit")
+def test_voltage_is_inside_a_band_that_a_model_change_has_narrowed():
+    assert list_failures(93003965, "voltage") == []
+
+
+@mark_known_issue("with clocks that drift by 1%, terms end 23 ms after their block")
+def test_terms_end_with_their_block_although_clocks_drift():
+    assert list_failures(93000064, "end after their block") == []
