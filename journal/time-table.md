@@ -141,6 +141,17 @@ Two changes came from the size of shards:
 - **Fewer clearings.** Each shard's summary made the dispatcher clear the target again, over all shards. A gap of 1 ms for each shard, now only above 16 shards, cut the clearings of 126 shards from 353 to 104 in 12 s of virtual time.
   The dispatcher's handling of messages fell from 10% of a core to 4%, in one pair of runs on a busy machine.
 
+A later pair, on another EPYC host, compared 80dba771 in one run with 4ca12860 in two, for direct homes. Between them lie the [memory work](operations-cost.md) and fixes of the reports.
+
+| | 80dba771 | 4ca12860 |
+| --- | --- | --- |
+| node CPU; fleet CPU, ns per home-second | 982; 598 | 1,036 and 1,005; 607 and 587 |
+| peak memory, GB | 16.1 | 13.2 and 13.2 |
+| target to report, typical; slowest, ms | 461; 706 | 469; 743 and 803 |
+| intervals on target, of 40 | 35 | 34 and 34 |
+
+Little code separates 80dba771 from *after*, so the hosts probably differ by a fifth. One run cannot separate the small rises from noise.
+
 ## What stands in the way
 
 - **No large part is left.** Background work is now 8% of a node's time, and messages with sockets another 8%. Much of the latter is a fixed cost of each shard and node: on 6 nodes with large shards, the same homes cost
