@@ -156,7 +156,7 @@ def test_single_phase_cells_of_one_mv_phase_export_alone_in_a_corner():
 
 def test_credit_follows_the_response_that_a_meter_has_shown():
     tiers = Tiers(build_single_cell([-1], [1e-6], [0] * 4), Planning())
-    evidence, rating_va = CurveEvidence(VoltVarCurve(), 4), np.full(4, RATING_VA, np.float32)
+    evidence, rating_va = CurveEvidence(Planning(), 4), np.full(4, RATING_VA, np.float32)
     readings = Readings.from_load(tiers, np.zeros(4, np.int32))
 
     for voltages_v, absorbed_var in (
@@ -170,3 +170,20 @@ def test_credit_follows_the_response_that_a_meter_has_shown():
 
         expected_va = [RATING_VA, RATING_VA / 2, 0, 0]
         np.testing.assert_allclose(evidence.compute_credited_va(rating_va), expected_va, rtol=0.01)
+
+
+def test_var_that_a_resistive_load_explains_earns_no_more_relief_at_the_limit():
+    planning, load_w = Planning(), 900
+    tiers = Tiers(build_single_cell([-1], [1e-6], [0]), planning)
+    evidence, rating_va = CurveEvidence(planning, 1), np.float32([5000])
+    load_var = load_w * planning.reactive_ratio
+    readings = Readings.from_load(tiers, np.int32([load_w]))._replace(
+        voltage_pu=np.float32([0.949]),
+        absorbed_var=np.float32([-load_var]),
+        ambiguous_var=np.float32([load_var]),
+    )
+
+    evidence.add_sample(readings, rating_va)
+
+    fraction = planning.volt_var.compute_fractions(np.float32([planning.voltage_min_pu]))
+    assert evidence.compute_credited_va(rating_va) * fraction == pytest.approx(load_var, rel=0.01)

@@ -6,7 +6,7 @@ import pytest
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
 from cellvpp.numerics.arrays import UNKNOWN
-from cellvpp.protocol.gateway_frames import REACTIVE_CONTROL
+from cellvpp.protocol.gateway_frames import REACTIVE_CONTROL, VOLT_VAR_DISABLED
 from tests.envelopes.safety.test_estimation import HOME_COUNT, Shard
 
 LOAD_W, EXPORT_W = 500, 1500
@@ -51,3 +51,21 @@ def test_inductive_load_of_an_exporting_home_stays_in_the_rows_of_the_ratings():
     for tier in "cells", "feeders":
         idle_var, exporting_var = (getattr(each, tier).flow_var for each in (idle, exporting))
         assert (abs(exporting_var) >= 0.99 * abs(idle_var)).all()
+
+
+@pytest.mark.parametrize(
+    ("load_var", "voltage_mpu"),
+    [(0, 1000), (0, 950), (-400, 1000), (600, 1038)],
+    ids=["resistive", "resistive-where-curves-export", "capacitive", "inductive"],
+)
+def test_reactive_load_that_is_taken_for_a_curve_makes_no_room(load_var, voltage_mpu):
+    rooms_pu = []
+    for capabilities in 0, VOLT_VAR_DISABLED:
+        shard = Shard(solar_w=[5000] * HOME_COUNT)
+        shard.measure_homes()
+        telemetry = shard.telemetry
+        telemetry.capabilities[:], telemetry.voltage_mpu[:] = capabilities, voltage_mpu
+        telemetry.net_export_var[:] = -load_var
+        rooms_pu.append(shard.estimate_state().cells.voltage_room_pu)
+
+    assert (rooms_pu[0] - rooms_pu[1]).max() < 5e-4  # the two divisions differ in their AC losses

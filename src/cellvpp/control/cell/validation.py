@@ -42,6 +42,7 @@ from cellvpp.numerics.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     NO_GENERATION_W,
+    SOLAR,
     UNKNOWN,
     BoolArray,
     Int32Array,
@@ -152,6 +153,7 @@ class FrameValidator:
             self._report_home_faults(gateway, frame.faults * is_online)
         energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
         load_w = self._validate_load(gateway, frame, is_online)
+        frame = self._mark_unknown_solar(gateway, frame)
         return replace(
             frame,
             status=status,
@@ -171,6 +173,19 @@ class FrameValidator:
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),
         )
+
+    def _mark_unknown_solar(self, gateway: Gateway, frame: Telemetry) -> Telemetry:
+        """Set `is_solar_hidden` where the available power is unknown, so that 0 is not night."""
+        if frame.preferred_w.min(initial=0) > UNKNOWN:
+            return frame
+        table = self._telemetry.table
+        devices = find_shard_indices(gateway.devices, np.flatnonzero(frame.preferred_w == UNKNOWN))
+        kinds = (table.band_start.searchsorted(devices, side="right") - 1) % KIND_COUNT
+        is_hidden = np.zeros(len(frame.status), np.uint8)
+        if frame.is_solar_hidden is not None:
+            is_hidden[:] = frame.is_solar_hidden
+        is_hidden[gateway.home_indices.searchsorted(table.home[devices[kinds == SOLAR]])] = 1
+        return replace(frame, is_solar_hidden=is_hidden)
 
     def _validate_load(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray

@@ -1,32 +1,76 @@
 """How much of its volt-var curve each inverter has shown.
 
 A gateway that does not report a curve as disabled has not said that there is one. So relief counts
-only as far as a home's reactive power has followed its voltage.
+only as far as a home's reactive power has followed its voltage. A meter adds the load's var to the
+inverter's, so each row takes the worse owner of the var that either may have caused.
 """
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.envelopes.planning import VoltVarCurve
+from cellvpp.envelopes.assumed_errors import READING_ERROR_PU
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.bounds import get_larger, get_smaller
 from cellvpp.envelopes.safety.estimation import Readings
-from cellvpp.numerics.arrays import BoolArray, Float32Array
-from cellvpp.numerics.compiler import noalias_kernel
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int64Array
+from cellvpp.numerics.compiler import kernel, noalias_kernel
 
 # A smaller response, as a fraction of the rating, is lost in the reactive power of the load.
-_LEAST_FRACTION: Final = np.float32(0.05)
+_LEAST_FRACTION: Final[Any] = np.float32(0.05)
 _SMOOTHING: Final = np.float32(0.3)  # of one sample, in which a response may lag
+_ZERO: Final[Any] = np.float32(0)
+
+
+def mark_ambiguous_var(readings: Readings, planning: Planning, rating_va: Float32Array) -> None:
+    """Add to `readings.ambiguous_var` the part of `absorbed_var` that may be the load's.
+
+    That is all that the curve does not give at the home's voltage, and the var that a load seems
+    to export if its power factor is 1 instead of the planned one.
+    """
+    homes = np.flatnonzero(readings.absorbed_var != 0)
+    high_pu = readings.voltage_pu[homes] + np.float32(READING_ERROR_PU)
+    low_pu = high_pu - readings.phase_spread_pu[homes] - np.float32(2 * READING_ERROR_PU)
+    curve = planning.volt_var
+    fractions = curve.compute_fractions(high_pu), curve.compute_fractions(low_pu)
+    rating_va = np.asarray(rating_va, np.float32)
+    _add_ambiguous_var(readings, homes, fractions, rating_va, np.float32(planning.reactive_ratio))
+
+
+@kernel
+def _add_ambiguous_var(
+    readings: Readings,
+    homes: Int64Array,
+    fractions: tuple[Float32Array, Float32Array],
+    rating_va: Float32Array,
+    reactive_ratio: np.float32,
+) -> None:
+    """`fractions` has the least and the most that the curve of each of `homes` exports, or NaN."""
+    for index, home in enumerate(homes):
+        metered_var, sure_var = -readings.absorbed_var[home], _ZERO
+        least_var, most_var = (
+            fractions[0][index] * rating_va[home],
+            fractions[1][index] * rating_va[home],
+        )
+        if (metered_var < 0) & (least_var < 0):
+            sure_var = get_larger(metered_var, least_var)
+        elif (metered_var > 0) & (most_var > 0):
+            excess_var = metered_var - reactive_ratio * readings.load_w[home]
+            sure_var = get_smaller(get_larger(excess_var, _ZERO), most_var)
+        readings.ambiguous_var[home] += metered_var - sure_var
 
 
 class CurveEvidence:
     """A voltage at which the curve does not act leaves a home's evidence as it is."""
 
-    def __init__(self, curve: VoltVarCurve, home_count: int) -> None:
-        self._curve, self._ratios = curve, np.full(home_count, np.nan, np.float32)
+    def __init__(self, planning: Planning, home_count: int) -> None:
+        self._curve, self._ratios = planning.volt_var, np.full(home_count, np.nan, np.float32)
+        self._limit_fraction = self._curve.compute_fractions(np.array([planning.voltage_min_pu]))[0]
 
     def add_sample(self, readings: Readings, rating_va: Float32Array) -> None:
         fractions = self._curve.compute_fractions(readings.voltage_pu)
-        _smooth_ratios(self._ratios, fractions, readings.absorbed_var, rating_va)
+        metered = readings.absorbed_var, readings.ambiguous_var
+        _smooth_ratios(self._ratios, (fractions, self._limit_fraction), metered, rating_va)
 
     def discard_evidence(self, is_discarded: BoolArray) -> None:
         self._ratios[is_discarded] = np.nan
@@ -38,12 +82,18 @@ class CurveEvidence:
 @noalias_kernel
 def _smooth_ratios(
     ratios: Float32Array,
-    fractions: Float32Array,
-    absorbed_var: Float32Array,
+    curve: tuple[Float32Array, Any],
+    metered: tuple[Float32Array, Float32Array],
     rating_va: Float32Array,
 ) -> None:
+    """Exported var that may be the load's does not grow as the voltage falls to its limit."""
+    (fractions, limit_fraction), (absorbed_var, ambiguous_var) = curve, metered
     for home in range(len(ratios)):
-        ratio, earlier = -absorbed_var[home] / (fractions[home] * rating_va[home]), ratios[home]
+        fraction, exported_var, earlier = fractions[home], -absorbed_var[home], ratios[home]
+        load_var = ambiguous_var[home] if (fraction > 0) & (exported_var > 0) else _ZERO
+        shown_va = (exported_var - load_var) / fraction
+        shown_va += load_var / get_larger(get_larger(fraction, limit_fraction), _LEAST_FRACTION)
+        ratio = shown_va / rating_va[home]
         smoothed = ratio if np.isnan(earlier) else earlier + _SMOOTHING * (ratio - earlier)
-        is_acting = (abs(fractions[home]) > _LEAST_FRACTION) & (rating_va[home] > 0)
+        is_acting = (abs(fraction) > _LEAST_FRACTION) & (rating_va[home] > 0)
         ratios[home] = smoothed if is_acting else earlier

@@ -64,3 +64,22 @@ def test_offline_homes_load_makes_no_room_on_a_phase_without_readings(loaded_pha
 
     room_pu = estimate_state(tiers, readings).cells.voltage_room_pu[..., EXPORT]
     assert (room_pu <= Planning().voltage_max_pu - true_pu).all()
+
+
+@pytest.mark.parametrize("status", [OFFLINE, LEASED], ids=["offline", "unknown-load"])
+def test_last_load_stays_reserved_until_the_next_reading(status):
+    grid = open_grid(GridSpec(homes=100, cells=1, feeders=1)).build(range(1))
+    register, limits_w = get_register(grid), np.zeros((2, 100), np.int32)
+    devices_w = register.battery_w, register.ev_charger_w, register.solar_w
+    telemetry = TelemetryStore(build_device_table(grid.lv.connection_start, *devices_w), {})
+    telemetry.status[:], telemetry.has_load_reading[:] = LEASED, True
+    telemetry.load_w[:], telemetry.reading_age_ms[:] = 400, 0
+    telemetry.load_w[0] = 4500
+    sampler = ReadingSampler(Tiers(grid, Planning()), register, telemetry, Timing())
+    sampler.sample_readings(np.zeros(100, np.float32), limits_w, limits_w)
+    telemetry.status[0], telemetry.has_load_reading[0], telemetry.load_w[0] = status, False, 0
+
+    for _ in range(100):
+        readings = sampler.sample_readings(np.zeros(100, np.float32), limits_w, limits_w)
+
+    assert readings.unknown_load_w[0] == 4500

@@ -148,6 +148,25 @@ def test_leases_are_energised_again_once_the_voltage_has_fallen(tmp_path, monkey
     assert (plant.shard.homes.leases.state.default_w[EXPORT] == DE_ENERGISED_W).any()
 
 
+def test_new_head_keeps_inverters_de_energised_for_their_minimum_time(tmp_path, monkeypatch):
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+    plant.network.source_step_pu = -0.04
+    plant.run_for(80)
+    assert not mark_de_energised(plant).any()
+    plant.network.source_step_pu = 0
+    plant.run_for(12)
+    is_off = mark_de_energised(plant)
+    assert is_off.any()
+
+    plant.network.source_step_pu = -0.04
+    plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
+    plant.run_for(44)
+
+    assert mark_de_energised(plant)[is_off].all()
+    plant.run_for(40)
+    assert not mark_de_energised(plant).any()
+
+
 def test_model_change_waits_until_curves_that_it_makes_unsafe_are_off(tmp_path, monkeypatch):
     plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, [1] * 6, 100, 200, 50)
     cluster, fleet = plant.cluster, plant.cluster.fleet.machine

@@ -63,11 +63,15 @@ class CurveTracker:
 
     @cached_property
     def _evidence(self) -> CurveEvidence:
-        return CurveEvidence(self._tiers.planning.volt_var, len(self.is_off))
+        return CurveEvidence(self._tiers.planning, len(self.is_off))
 
     @cached_property
     def _screened_fractions(self) -> Float32Array:
         return np.zeros((2, len(self.is_off)), np.float32)
+
+    def hold_de_energised_homes(self, now_s: float) -> None:
+        """Restart their minimum time off, because the log does not say when it began."""
+        self._was_unsafe_s = dict.fromkeys(np.flatnonzero(self.is_off).tolist(), now_s)
 
     def find_curves(self) -> BoolArray:
         """Mark the homes whose curves are not reported as disabled."""

@@ -39,6 +39,7 @@ from cellvpp.protocol.gateway_frames import OFFLINE
 _PEAK_MEMORY_S: Final = 1200.0
 # The brightest roof of a shard has at least this fraction of any roof's clear-sky power.
 _LEAST_TRANSMITTANCE: Final = 0.1
+_SUNLIT_FRACTION: Final = np.float32(0.005)  # of a solar rating; less may be a meter's offset
 _DAWN_RISE: Final = 0.05  # of a solar rating, while a polled lease lives
 
 
@@ -85,7 +86,7 @@ class DemandTracker:
             self._peak_w,
             preferred_w,
         )
-        available_w = _sum_devices(
+        solar_w = _sum_devices(
             telemetry.table, telemetry.powers, homes, np.float32(1 + self.solar_margin), self.demand
         )
         if self._model.grid.site_ratings.site_import_limit_kw.size:
@@ -97,11 +98,12 @@ class DemandTracker:
         brightest = float((self._peak_w / np.maximum(rating_w, 1)).max())
         brightest = self.peak_sunlight = max(brightest, decay * self.peak_sunlight)
         self.running_va = self.installed_w[EXPORT]
-        if brightest < _LEAST_TRANSMITTANCE and rating_w[status != OFFLINE].any():
+        if brightest < _LEAST_TRANSMITTANCE and not (solar_w > _SUNLIT_FRACTION * rating_w).any():
+            rating_w *= _mark_dark_roofs(telemetry, rating_w > 0)
             clear_sky = brightest / _LEAST_TRANSMITTANCE + _DAWN_RISE * register.is_polled
             self.capacity_w = self.installed_w.copy()
             self.capacity_w[EXPORT] -= rating_w * np.maximum(1 - clear_sky, 0)
-            self.running_va = self.running_va - rating_w * (available_w == 0)
+            self.running_va = self.running_va - rating_w * (not solar_w.any())
         return preferred_w
 
     def limit_requests(self, is_absorbing: BoolArray) -> Demand:
@@ -131,13 +133,23 @@ class DemandTracker:
         request_w[homes] = np.maximum(request_w[homes], self._register.ev_charger_w[homes])
 
 
+def _mark_dark_roofs(telemetry: TelemetryStore, has_solar: BoolArray) -> BoolArray:
+    """Mark the systems that are known to be dark, in a shard where none reports sunlight.
+
+    One with no reading needs half of the shard's as evidence, because an inverter may have tripped.
+    """
+    has_reading = has_solar & (telemetry.status != OFFLINE) & ~telemetry.is_solar_hidden
+    is_majority = 2 * np.count_nonzero(has_reading) >= np.count_nonzero(has_solar)
+    return has_solar if is_majority else has_reading
+
+
 @kernel
 def _sum_devices(
     table: DeviceTable, powers: DeviceRanges, homes: _Homes, peak_factor: np.float32, demand: Demand
-) -> int:
+) -> Int32Array:
     """Raise `homes.peak_w`, and fill `homes.preferred_w` and `demand`, which must be zero.
 
-    Return the available solar power of all online homes.
+    Return each home's available solar power, which is 0 if it is offline.
     """
     (need_w, request_w), solar_w = demand, np.zeros(len(homes.status), np.int32)
     for band in range(len(table.band_start) - 1):
@@ -171,4 +183,4 @@ def _sum_devices(
                 sunlight = available_w / rated_w if rated_w else shard_sunlight
                 own_w = homes.solar_rating_w[index] * sunlight
                 homes.preferred_w[index] = max(own_w - homes.battery_rating_w[index], 0)
-    return int(solar_w.sum())
+    return solar_w
