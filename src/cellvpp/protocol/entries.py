@@ -31,7 +31,7 @@ from cellvpp.protocol.model_change import (
 )
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, BlockPart, Commitment
+from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block, BlockPart, BlockPower, Commitment
 from cellvpp.protocol.views import Report
 
 HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
@@ -212,6 +212,9 @@ class Schedule(Entry, frozen=True, tag=80):
     confirmed_version: int = 0  # the newest that a desk has set as a whole
     commitment: Commitment | None = None
     minimum_stored_mwh: float = 0.0
+    # Where the ramp of the first block starts, if that block has replaced a running one.
+    ramp_start: BlockPower = BlockPower()
+    logged_at: LogTime | None = None  # 0.6.0 stored none
 
 
 class ResourceChange(Entry, frozen=True, tag=82):

@@ -35,6 +35,13 @@ class Block(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
         return min(step_count * step_s / self.ramp_s, 1.0) if self.ramp_s else 1.0
 
 
+class BlockPower(NamedTuple):
+    """A point on a ramp. It is the baseline by default."""
+
+    power_mw: float = 0.0  # the weighted sum of changes and net exports
+    net_weight: float = 0.0  # the weight of the net exports; the baseline has the rest
+
+
 class Commitment(NamedTuple):
     """The period in which polled homes may follow blocks that have been removed."""
 

@@ -225,14 +225,14 @@ class Sequencer:
     def _create_plan(self, target: _Target) -> Plan:
         context = self._context
         expiry_s = target.posted_s + context.timing.target_validity_s
-        request, origin, target.expiry_s = self._combiner.combine_target(
+        request, origin, target.expiry_s, logged_at = self._combiner.combine_target(
             target.request, target.is_scheduled, expiry_s
         )
         self._market.offers.hold_spare_energy(context.now_s, target.expiry_s)
         self._planned_sequence = self._starter.allocate_sequence()
         return replace(
             self._market.create_plan(self._planned_sequence, request),
-            logged_at=context.create_log_time(),
+            logged_at=logged_at,
             duration_s=target.expiry_s - context.now_s,
             origin=None if origin == PlanOrigin(request) else origin,
         )

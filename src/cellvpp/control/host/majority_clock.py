@@ -1,9 +1,14 @@
-"""The time by the wall clocks of a group's replicas, which one wrong clock cannot move."""
+"""The time by the wall clocks of a group's replicas, which one wrong clock cannot move.
 
+With a replica down, two clocks can disagree. The time that an earlier head has logged then decides.
+"""
+
+import math
 from datetime import UTC, datetime
 from typing import Final
 
 from cellvpp.control.host.context import HeadContext
+from cellvpp.protocol.log_time import LogTime
 from cellvpp.protocol.messages import ClockQuery, ClockReading
 
 TOLERANCE_S: Final = 2  # of a reading's delay, and of the difference between correct clocks
@@ -12,11 +17,26 @@ TOLERANCE_S: Final = 2  # of a reading's delay, and of the difference between co
 class MajorityClock:
     """The median of the replicas' wall clocks, each kept as an offset from the monotonic clock."""
 
-    def __init__(self, context: HeadContext) -> None:
+    def __init__(self, context: HeadContext, logged: LogTime | None = None) -> None:
+        """The `unix_s` of `logged` is the median time of an earlier head."""
         self._context = context
         self._started_s = context.now_s
         self._offsets_s: dict[int, float] = {}  # by node
         self._delays_s: dict[int, float] = {}  # the round trip of each offset's reading
+        # The bounds on the offset by `logged`, and its best estimate.
+        self._min_offset_s, self._logged_offset_s, self._max_offset_s = (
+            -math.inf,
+            -math.inf,
+            math.inf,
+        )
+        if logged:
+            instant = context.convert_log_time(logged)
+            self._max_offset_s, expected_s, self._min_offset_s = (
+                logged.unix_s - time_s for time_s in instant
+            )
+            # Without an upper bound, the estimate rests on this node's own wall clock.
+            is_bounded = math.isfinite(self._max_offset_s)
+            self._logged_offset_s = expected_s if is_bounded else self._min_offset_s
         self.request_readings()
 
     def request_readings(self) -> None:
@@ -41,8 +61,21 @@ class MajorityClock:
         if not (offsets_s := self._list_middle_offsets_s()):
             return None
         earlier_s, later_s = offsets_s
-        offset_s = later_s if later_s - earlier_s <= TOLERANCE_S else earlier_s
+        is_later = (
+            later_s - earlier_s <= TOLERANCE_S
+            or earlier_s < self._min_offset_s - TOLERANCE_S
+            or self._logged_offset_s > (earlier_s + later_s) / 2
+        )
+        offset_s = later_s if is_later else earlier_s
         return datetime.fromtimestamp(self._context.now_s + offset_s, UTC)
+
+    def estimate_time(self) -> datetime:
+        """Return this node's wall clock, or the logged time if that refutes it."""
+        now_s, time = self._context.now_s, self._context.settings.read_wall_clock()
+        offset_s = time.timestamp() - now_s
+        if self._min_offset_s - TOLERANCE_S <= offset_s <= self._max_offset_s + TOLERANCE_S:
+            return time
+        return datetime.fromtimestamp(now_s + self._logged_offset_s, UTC)
 
     def _list_middle_offsets_s(self) -> list[float]:
         """Return the lower and the upper median, or nothing without a majority of clocks."""

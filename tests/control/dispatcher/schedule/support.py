@@ -1,5 +1,6 @@
 """A plant in virtual time that has a schedule and no desk."""
 
+import dataclasses
 from datetime import timedelta
 from uuid import uuid4
 
@@ -12,10 +13,24 @@ from cellvpp.protocol.requests import (
 )
 from cellvpp.protocol.schedule import Block
 from cellvpp.protocol.views import ReportPage, ScheduleView
+from tests.control.support import restart_every_node
 
 
 def create_block(cluster, start_s, duration_s=300, **terms):
     return Block(cluster.read_wall_clock() + timedelta(seconds=start_s), duration_s, **terms)
+
+
+def skew_wall_clocks(cluster):
+    """Restart the nodes, and return the offsets of their wall clocks as a list to change."""
+    offsets_s = [0] * len(cluster.nodes)
+    for node_id, node in enumerate(cluster.nodes):
+
+        def read_wall_clock(node_id=node_id):
+            return cluster.read_wall_clock() + timedelta(seconds=offsets_s[node_id])
+
+        node.settings = dataclasses.replace(node.settings, read_wall_clock=read_wall_clock)
+    restart_every_node(cluster)
+    return offsets_s
 
 
 def get_schedule(cluster):

@@ -1,8 +1,5 @@
 """Blocks become targets without a desk, and combine with its posts. Judged by true power."""
 
-import dataclasses
-from datetime import timedelta
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -23,7 +20,9 @@ from tests.control.dispatcher.schedule.support import (
     measure_power_mw,
     sample_changes_mw,
     set_schedule,
+    skew_wall_clocks,
 )
+from tests.control.limits.test_recovery import lose_dispatcher_table
 from tests.control.support import restart_every_node
 
 TOLERANCE_MW = 0.005
@@ -76,6 +75,47 @@ def test_ramp_starts_from_the_adjacent_block(cluster):
     set_schedule(cluster, *get_schedule(cluster).blocks)  # without the first, which has ended
     changes_mw += sample_changes_mw(cluster, 40)
     assert changes_mw[21:61:4] == approx_mw(np.linspace(-0.11, -0.2, 10).tolist())
+
+
+def test_replacement_ramps_from_the_power_that_the_removed_block_had_reached(cluster):
+    set_schedule(cluster, create_block(cluster, -57, ramp_s=300, export_change_mw=-0.2))
+    assert sample_changes_mw(cluster, 2)[-1] == approx_mw(-0.04)
+    set_schedule(cluster, create_block(cluster, 0, ramp_s=40, export_change_mw=0))
+    changes_mw = sample_changes_mw(cluster, 18)
+    set_schedule(cluster, *get_schedule(cluster).blocks)
+    changes_mw += sample_changes_mw(cluster, 24)
+    assert changes_mw[1:41:4] == approx_mw(np.linspace(-0.036, 0, 10).tolist())
+
+
+def test_block_that_is_set_after_the_end_of_its_neighbour_ramps_from_the_baseline(cluster):
+    first = create_block(cluster, -290, export_change_mw=-0.1)
+    set_schedule(cluster, first)
+    cluster.run_for(20)
+    set_schedule(cluster, replace(first, starts_at=first.ends_at, ramp_s=300, export_change_mw=0))
+    assert sample_changes_mw(cluster, 10) == approx_mw([0] * 10)
+
+
+def test_no_ramp_starts_from_an_unconfirmed_block(cluster):
+    start_block(cluster, export_change_mw=-0.1)
+    lose_dispatcher_table(cluster)
+    cluster.run_for(13)
+    set_schedule(cluster, create_block(cluster, 0, ramp_s=300, export_change_mw=0))
+    assert sample_changes_mw(cluster, 10) == approx_mw([0] * 10)
+
+
+def test_first_target_of_a_block_has_the_reserve_of_that_block(cluster):
+    set_schedule(cluster, create_block(cluster, 5.2, export_change_mw=0.05, minimum_stored_mwh=10))
+    assert sample_changes_mw(cluster, 12) == approx_mw([0] * 12)
+    assert list_reports(cluster)[0].shortfall_by_cause_mw.reserve == approx_mw(0.05)
+
+
+def test_target_that_expires_inside_its_interval_has_a_successor_before_its_expiry(cluster):
+    set_schedule(cluster, create_block(cluster, -290, export_change_mw=-0.1))
+    cluster.post_target(-0.05)
+    cluster.run_for(20)
+    *_, short, last = list_reports(cluster)
+    assert (short.target_mw, last.target_mw) == (-0.05, 0)
+    assert (last.issued_at - short.issued_at).total_seconds() < short.valid_for_s < 4
 
 
 def test_net_export_block_ramps_from_the_baseline(cluster):
@@ -220,14 +260,7 @@ def test_cancellation_ends_only_the_running_block(cluster):
 
 @pytest.mark.parametrize("offset_s", [-600, 600])
 def test_wrong_wall_clock_of_the_head_does_not_move_a_block(cluster, offset_s):
-    offsets_s = [0] * len(cluster.nodes)
-    for node_id, node in enumerate(cluster.nodes):
-
-        def read_wall_clock(node_id=node_id):
-            return cluster.read_wall_clock() + timedelta(seconds=offsets_s[node_id])
-
-        node.settings = dataclasses.replace(node.settings, read_wall_clock=read_wall_clock)
-    restart_every_node(cluster)
+    offsets_s = skew_wall_clocks(cluster)
     offsets_s[cluster.find_head_node(DISPATCHER_GROUP)] = offset_s
     cluster.run_for(5)
     set_schedule(cluster, create_block(cluster, 10.2, export_change_mw=-0.1))
@@ -235,3 +268,22 @@ def test_wrong_wall_clock_of_the_head_does_not_move_a_block(cluster, offset_s):
     changes_mw = sample_changes_mw(cluster, 20)
 
     assert changes_mw == approx_mw([0] * 10 + [-0.1] * 10)
+
+
+@pytest.mark.parametrize("offset_s", [-120, 120])
+@pytest.mark.parametrize("failover_s", [5, 20, 50])
+def test_failover_beside_a_wrong_clock_neither_moves_a_block_nor_repeats_it(
+    cluster, offset_s, failover_s
+):
+    offsets_s = skew_wall_clocks(cluster)
+    head = cluster.find_head_node(DISPATCHER_GROUP)
+    offsets_s[(head + 1) % len(offsets_s)] = offset_s
+    cluster.run_for(10)
+    first = create_block(cluster, -289.8, export_change_mw=-0.1)
+    set_schedule(cluster, first, create_block(cluster, 40.2, export_change_mw=-0.05))
+
+    changes_mw = sample_changes_mw(cluster, failover_s)
+    cluster.kill_node(head)
+    changes_mw += sample_changes_mw(cluster, 70 - failover_s)
+
+    assert changes_mw == approx_mw([-0.1] * 10 + [0] * 30 + [-0.05] * 30)

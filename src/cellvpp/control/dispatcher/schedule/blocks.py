@@ -6,9 +6,8 @@ from datetime import datetime, timedelta
 from itertools import pairwise
 from operator import attrgetter
 
-from msgspec.structs import replace
-
-from cellvpp.protocol.schedule import MAX_SCHEDULE_HORIZON_S, Block, Commitment
+from cellvpp.protocol.entries import Schedule
+from cellvpp.protocol.schedule import MAX_SCHEDULE_HORIZON_S, Block, BlockPower, Commitment
 from cellvpp.protocol.timing import Timing
 
 
@@ -39,16 +38,43 @@ def find_error(blocks: Sequence[Block], stored: Sequence[Block], now: datetime) 
     return None
 
 
+def compute_block_power(
+    schedule: Schedule, block: Block | None, now: datetime, step_s: float
+) -> BlockPower:
+    """Return the power of the running `block`, on its ramp from the power that preceded it."""
+    if block is None:
+        return BlockPower()
+    start = schedule.ramp_start if block == schedule.blocks[0] else BlockPower()
+    if previous := find_preceding_block(schedule.blocks, block):
+        start = _get_final_power(previous)
+    progress = block.compute_progress(now, step_s)
+    ends = zip(start, _get_final_power(block), strict=True)
+    return BlockPower(*((1 - progress) * first + progress * last for first, last in ends))
+
+
 def merge_blocks(
-    blocks: Sequence[Block], stored: Sequence[Block], now: datetime
-) -> tuple[Block, ...]:
-    """Return the `blocks` that have not ended, after the one that a running block ramps from."""
+    blocks: Sequence[Block], active: Schedule, now: datetime, step_s: float
+) -> tuple[tuple[Block, ...], BlockPower]:
+    """Return the `blocks` and the `ramp_start` of the schedule that replaces `active` at `now`.
+
+    A ramp that continues keeps its start, and the ended block that polled homes still leave. Any
+    other running block ramps from the power that `active` has reached.
+    """
     remaining = tuple(block for block in blocks if block.ends_at > now)
-    running = find_running_block(remaining, now)
-    if running and (previous := find_preceding_block(stored, running)):
-        duration_s = (running.starts_at - previous.starts_at).total_seconds()
-        return replace(previous, duration_s=duration_s), *remaining
-    return remaining
+    running, replaced = (find_running_block(each, now) for each in (remaining, active.blocks))
+    if not (running and replaced):
+        return remaining, BlockPower()
+    if (running.starts_at, running.ramp_s) != (replaced.starts_at, replaced.ramp_s):
+        return remaining, compute_block_power(active, replaced, now, step_s)
+    if previous := find_preceding_block(active.blocks, replaced):
+        return (previous, *remaining), BlockPower()
+    return remaining, active.ramp_start if replaced == active.blocks[0] else BlockPower()
+
+
+def _get_final_power(block: Block) -> BlockPower:
+    if block.net_export_mw is None:
+        return BlockPower(block.export_change_mw or 0.0)
+    return BlockPower(block.net_export_mw, 1.0)
 
 
 def compute_commitment(

@@ -6,8 +6,9 @@ its sender read, so a delayed copy cannot undo a later change.
 """
 
 from collections.abc import Callable
-from datetime import datetime
+from datetime import datetime, timedelta
 from operator import attrgetter
+from typing import Final
 
 from cellvpp.control.dispatcher.schedule.blocks import (
     compute_commitment,
@@ -22,6 +23,7 @@ from cellvpp.control.host.majority_clock import MajorityClock
 from cellvpp.control.limits.recovery import may_precede_loss
 from cellvpp.counters import compute_first_version
 from cellvpp.protocol.entries import Schedule
+from cellvpp.protocol.log_time import LogTime
 from cellvpp.protocol.requests import (
     CancelBlock,
     GetSchedule,
@@ -32,6 +34,10 @@ from cellvpp.protocol.requests import (
 from cellvpp.protocol.schedule import Block, Commitment
 from cellvpp.protocol.views import ScheduleView
 
+# About the time in which a target reaches the homes. It also exceeds a clock reading's delay,
+# so a post at the very start of a block includes that block.
+_LEAD: Final = timedelta(milliseconds=50)
+
 
 class ScheduleStore:
     """Runs in the dispatcher's head. It calls `on_change` with the resource after each commit."""
@@ -41,12 +47,20 @@ class ScheduleStore:
     ) -> None:
         self._context, self._state, self._on_change = context, state, on_change
         self._proposed = dict(state.schedules)  # the newest, which may not have committed yet
-        self.clock = MajorityClock(context)
+        self.clock = MajorityClock(context, _find_newest_log_time(state))
         self._refresh_clock()
 
     def read_time(self) -> datetime:
-        """Return the replicas' median time, or this node's until a majority has answered."""
-        return self.clock.read_time() or self._context.settings.read_wall_clock()
+        """Return the replicas' median time, or an estimate until a majority has answered."""
+        return self.clock.read_time() or self.clock.estimate_time()
+
+    def read_lead_time(self) -> datetime:
+        """Return the time whose block and reserve apply to a plan that is made now."""
+        return self.read_time() + _LEAD
+
+    def create_log_time(self) -> LogTime:
+        """Return the timestamp of an entry, from which the next head learns the median time."""
+        return self._context.create_log_time()._replace(unix_s=self.read_time().timestamp())
 
     def get_active(self, resource: str) -> Schedule:
         """Return the committed schedule, or an empty one if it awaits confirmation."""
@@ -58,7 +72,7 @@ class ScheduleStore:
         schedule = self._state.schedules.get(resource)
         if schedule is None:
             return 0.0
-        block = find_running_block(self.get_active(resource).blocks, self.read_time())
+        block = find_running_block(self.get_active(resource).blocks, self.read_lead_time())
         return compute_reserve_wh(schedule, block)
 
     def find_commitment_end(self, resource: str) -> datetime | None:
@@ -120,14 +134,20 @@ class ScheduleStore:
             confirmed_version = stored.confirmed_version
         removed = sorted(set(stored.blocks).difference(blocks), key=attrgetter("starts_at"))
         commitment = compute_commitment(removed, now, self._context.timing)
+        active = stored if self._is_confirmed(stored) else _get_schedule({}, request.resource)
+        merged, ramp_start = merge_blocks(
+            blocks, active, now, self._context.timing.dispatch_interval_s
+        )
         return Schedule(
             request.resource,
             version,
-            merge_blocks(blocks, stored.blocks, now),
+            merged,
             request.request_id,
             confirmed_version,
             join_commitments(stored.commitment, commitment, now=now),
             minimum_stored_mwh,
+            ramp_start,
+            self.create_log_time(),
         )
 
     def _is_confirmed(self, schedule: Schedule) -> bool:
@@ -155,6 +175,15 @@ def compute_reserve_wh(schedule: Schedule, block: Block | None) -> float:
     """Return the energy that batteries keep during `block`, or between blocks."""
     block_mwh = block.minimum_stored_mwh if block else None
     return 1e6 * (schedule.minimum_stored_mwh if block_mwh is None else block_mwh)
+
+
+def _find_newest_log_time(state: DispatcherState) -> LogTime | None:
+    """Return the timestamp of the newest plan, or of a later schedule that has blocks."""
+    plans = (each.open_plan or each.reported_plan for each in state.resources.values())
+    plan = max(filter(None, plans), key=attrgetter("sequence"), default=None)
+    times = [each.logged_at for each in state.schedules.values() if each.blocks]
+    times.append(plan.logged_at if plan else None)
+    return max(filter(None, times), key=attrgetter("unix_s"), default=None)
 
 
 def _get_schedule(schedules: dict[str, Schedule], resource: str) -> Schedule:

@@ -3,39 +3,38 @@
 Invariant: every plan is the running block plus the newest posted change, or else the newest posted
 net export alone. A post counts only until its own expiry, also in a scheduled target that repeats
 it. While a block runs, or a removed one is committed, a plan is made in every interval, and before
-any home drops the setpoints of the previous one.
+any home drops the setpoints of the previous one. If a scheduled target expires inside its interval,
+a successor ends the interval first, so no report predicts power past its target's expiry.
 """
 
 import math
 from collections.abc import Iterator
-from datetime import datetime, timedelta
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.schedule.blocks import (
+    compute_block_power,
     compute_commitment,
-    find_preceding_block,
     find_running_block,
     join_commitments,
 )
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import Plan, PlanOrigin
+from cellvpp.protocol.log_time import LogTime
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.schedule import Block, Commitment
+from cellvpp.protocol.schedule import BlockPower, Commitment
 
 SCHEDULE_CLIENT_ID: Final = "schedule"
-# About the time in which a target reaches the homes. It also exceeds a clock reading's delay,
-# so a post at the very start of a block includes that block.
-_LEAD: Final = timedelta(milliseconds=50)
 
 
 class CombinedTarget(NamedTuple):
     request: PostTarget  # with the power to clear
     origin: PlanOrigin
     expiry_s: float
+    logged_at: LogTime
 
 
 class TargetCombiner:
@@ -76,7 +75,7 @@ class TargetCombiner:
 
     def compute_due_s(self) -> float:
         """Return when the next scheduled target is due, if no post comes first."""
-        timing, now_s, now = self._context.timing, self._context.now_s, self._read_time()
+        timing, now_s, now = self._context.timing, self._context.now_s, self._store.read_lead_time()
         schedule, origin = self._store.get_active(self._resource), self._origin
         block, commitment = find_running_block(schedule.blocks, now), schedule.commitment
         edges = (time for each in schedule.blocks for time in (each.starts_at, each.ends_at))
@@ -86,9 +85,10 @@ class TargetCombiner:
         is_live = now_s < self._planned_s + timing.target_validity_s
         has_changed = block != (origin.block if is_live else None)
         is_committed = commitment is not None and commitment.starts_at <= now < commitment.ends_at
-        if not (block or has_changed or is_committed):
-            return edge_s
         next_s = self._planned_s + timing.dispatch_interval_s
+        expires_early = is_live and origin.posted and self._posted_end_s < next_s
+        if not (block or has_changed or is_committed or (origin.is_scheduled and expires_early)):
+            return edge_s
         if not origin.is_scheduled and now_s > next_s - timing.retry_s:
             has_changed = False  # the desk's next post is imminent, and must not queue
         next_s += 0 if origin.is_scheduled else 2 * timing.retry_s
@@ -116,7 +116,7 @@ class TargetCombiner:
     def combine_target(
         self, request: PostTarget, is_scheduled: bool, expiry_s: float
     ) -> CombinedTarget:
-        schedule, now = self._store.get_active(self._resource), self._read_time()
+        schedule, now = self._store.get_active(self._resource), self._store.read_lead_time()
         was_overridden = self.is_overridden and self._overridden is not None
         posted = self._get_live_post() if is_scheduled else request
         if not is_scheduled:
@@ -130,37 +130,24 @@ class TargetCombiner:
         else:
             self._overridden, block = None, find_running_block(schedule.blocks, now)
             change_mw = (posted.export_change_mw or 0.0) if posted else 0.0
-            request = self._add_block(request, change_mw, block, now)
+            step_s = self._context.timing.dispatch_interval_s
+            power = compute_block_power(schedule, block, now, step_s)
+            request = self._add_block(request, change_mw, power)
         commitment = join_commitments(schedule.commitment, self._overridden, now=now)
         self._origin = PlanOrigin(posted, is_scheduled, block, commitment and commitment.ends_at)
         self._planned_s = self._context.now_s
-        return CombinedTarget(request, self._origin, expiry_s)
+        return CombinedTarget(request, self._origin, expiry_s, self._store.create_log_time())
 
-    def _add_block(
-        self, request: PostTarget, change_mw: float, block: Block | None, now: datetime
-    ) -> PostTarget:
-        """A ramp starts from the preceding block, or else from the baseline."""
-        if block is None:
-            return replace(request, export_change_mw=change_mw)
-        progress = block.compute_progress(now, self._context.timing.dispatch_interval_s)
-        weighted = [(progress, block)]
-        if progress < 1:
-            previous = find_preceding_block(self._store.get_active(self._resource).blocks, block)
-            weighted += [(1 - progress, previous)] if previous else []
-        change_mw += sum(weight * (each.export_change_mw or 0) for weight, each in weighted)
-        net_weight = sum(weight for weight, each in weighted if each.net_export_mw is not None)
-        if not net_weight:
-            return replace(request, export_change_mw=change_mw)
-        net_mw = change_mw + sum(weight * (each.net_export_mw or 0) for weight, each in weighted)
-        if net_weight < 1:
-            net_mw += (1 - net_weight) * self._market.clear_target(request).baseline_w / 1e6
-        return replace(request, export_change_mw=None, net_export_mw=round(net_mw, 6))
+    def _add_block(self, request: PostTarget, change_mw: float, power: BlockPower) -> PostTarget:
+        power_mw = change_mw + power.power_mw
+        if not power.net_weight:
+            return replace(request, export_change_mw=power_mw)
+        if power.net_weight < 1:
+            power_mw += (1 - power.net_weight) * self._market.clear_target(request).baseline_w / 1e6
+        return replace(request, export_change_mw=None, net_export_mw=round(power_mw, 6))
 
     def _get_live_post(self) -> PostTarget | None:
         """A posted change of 0 adds nothing, so it does not shorten a scheduled target."""
         posted, end_s = self._origin.posted, self._posted_end_s - self._context.timing.retry_s
         is_live = posted and posted.export_change_mw != 0 and self._context.now_s < end_s
         return posted if is_live else None
-
-    def _read_time(self) -> datetime:
-        return self._store.read_time() + _LEAD
