@@ -6,6 +6,7 @@ most once, and never after a change of its name that its sender has not read.
 """
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 from typing import Final
@@ -137,15 +138,24 @@ class ResourceStore:
 
     def _resolve_feeders(self, request: SetResource) -> tuple[int, ...] | Refusal:
         index, feeder_ids = self._context.topology.index, set()
-        ids_by_name = dict(
-            zip(map(str.casefold, index.feeder_names), index.ids.feeders, strict=True)
-        )
+        ids_by_name = dict(zip(index.feeder_names, index.ids.feeders, strict=True))
+        ids_by_folded_name: defaultdict[str, list[int]] = defaultdict(list)
+        for name, feeder_id in ids_by_name.items():
+            ids_by_folded_name[name.casefold()].append(feeder_id)
         known_ids = set(index.ids.feeders)
         for feeder in request.feeders:
-            feeder_id = ids_by_name.get(feeder.casefold()) if isinstance(feeder, str) else feeder
-            if feeder_id is None or feeder_id not in known_ids:
+            if isinstance(feeder, int):
+                ids = [feeder] if feeder in known_ids else []
+            elif feeder in ids_by_name:
+                ids = [ids_by_name[feeder]]
+            else:
+                ids = ids_by_folded_name[feeder.casefold()]
+            if not ids:
                 return Refusal("invalid_request", f"there is no feeder {feeder!r}")
-            feeder_ids.add(feeder_id)
+            if len(ids) > 1:
+                message = f"{feeder!r} differs only in case from the names of the feeders {ids}"
+                return Refusal("invalid_request", message)
+            feeder_ids.add(ids[0])
         if not feeder_ids:
             return Refusal("invalid_request", "`feeders` is empty")
         return tuple(sorted(feeder_ids))

@@ -63,6 +63,15 @@ def test_invalid_change_is_refused_and_changes_nothing(cluster, monkeypatch):
     assert list_resources(cluster) == table
 
 
+def test_name_selects_its_own_feeder_beside_one_that_differs_only_in_case(cluster, monkeypatch):
+    (head,) = cluster.list_heads(DISPATCHER_GROUP)
+    topology = head.context.topology
+    names = "a", "Hill-1a", "Hill-1A", "d", "e", "f"
+    monkeypatch.setattr(topology, "index", replace(topology.index, feeder_names=names))
+    assert set_resource(cluster, "south", "Hill-1a").feeders == [1]
+    assert "differs only in case" in set_resource(cluster, "south", "HILL-1A").message
+
+
 def test_delayed_copy_neither_fails_nor_undoes_a_later_change(cluster):
     name = cluster.topology.index.feeder_names[1]
     request = SetResource("south", (name.upper(),), list_resources(cluster).version, "first")
