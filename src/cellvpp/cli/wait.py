@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import Counter
 from typing import Annotated, Final
 
 import typer
@@ -11,6 +12,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.cli.api_client import DataDirectory, run_with_client
 from cellvpp.cli.output import print_next_command
+from cellvpp.protocol.views import Status
 
 POLL_INTERVAL_S: Final = 0.2
 REQUIRED_HEALTHY_POLLS: Final = 5  # a node's view of the others lags by a few heartbeats
@@ -20,7 +22,7 @@ Timeout = Annotated[int, typer.Option(min=1, help="Stop waiting and exit with 1 
 
 
 def run_command(data_directory: DataDirectory, timeout_s: Timeout = DEFAULT_TIMEOUT_S) -> None:
-    """Wait until every group has all of its replicas, so that one more host can stop."""
+    """Wait until every node is up and every group is healthy, so that one more host can stop."""
     run_with_client(data_directory, lambda client: wait_until_healthy(client, timeout_s))
     typer.echo("Every group is healthy.")
     print_next_command("status", "--data-dir", data_directory)
@@ -84,7 +86,26 @@ async def _find_problem(client: Client, drained_node_id: int | None) -> str | No
             return f"node {node.id} still has {node.replica_count} replicas"
         if node.replica_count and node.state in ("down", "catching_up", "draining"):
             return f"node {node.id} is {node.state}"
+        # A host that will not return is drained one node at a time, beside its other down nodes.
+        if node.state == "down" and drained_node_id is None:
+            return f"node {node.id} is down; start it, or drain it if it will not return"
     for group in status.groups:
         if group.state != "healthy":
             return f"group {group.id} is {group.state}: {group.detail}"
+    return _find_host_majority(status)
+
+
+def _find_host_majority(status: Status) -> str | None:
+    """Name a group that would lose its quorum with one host, unless no placement avoids that."""
+    hosts = {node.id: node.host for node in status.nodes}
+    node_counts = Counter(node.host for node in status.nodes if node.state == "up")
+    for group in status.groups:
+        replica_count = len(group.replicas)
+        minority_count = (replica_count - 1) // 2
+        capacity = sum(min(count, minority_count) for count in node_counts.values())
+        for host, count in Counter(map(hosts.get, group.replicas)).items():
+            if count > minority_count and capacity >= replica_count:
+                return (
+                    f"host {host} has {count} of the {replica_count} replicas of group {group.id}"
+                )
     return None

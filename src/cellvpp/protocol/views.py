@@ -294,6 +294,7 @@ class NodeStatus(View, frozen=True):
     state: str  # up, catching_up, draining, drained or down
     head_count: int
     replica_count: int
+    host: str = ""  # its name in the cluster file
 
 
 class Status(View, frozen=True):

@@ -60,5 +60,5 @@ class Cluster:
         """A node that only a log names has no URL or site until it connects."""
         info = self.nodes.get(node_id, NodeInfo(node_id, "", "", ""))
         return NodeStatus(
-            id=node_id, pid=info.pid, url=info.url, site=info.site, **health._asdict()
+            node_id, info.pid, info.url, info.site, host=info.host, **health._asdict()
         )
