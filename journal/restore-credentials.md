@@ -13,6 +13,6 @@ copy has the same bytes whether or not a revocation followed, so no rule can tel
 **Cost.** After the loss of the operator's directory, every desk and gateway needs new credentials.
 
 **Outdated copies.** The merge also repaired a `--data-dir` that was older than the backup. That is now refused, by comparing hosts,
-revocations and rotations. A copy that is newer than the backup but older than a revocation cannot be recognised.
+revocations and [the descent of its tokens](bugs/restore-revives-stolen-authority.md). A copy that is newer than the backup but older than a revocation cannot be recognised.
 
 This replaces [the first fix](bugs/restore-undoes-revocations.md).

@@ -8,10 +8,12 @@ from cryptography.exceptions import InvalidSignature
 from msgspec.structs import replace
 
 from cellvpp.backup.layout import BackupDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.provisioning import get_host_directory
-from cellvpp.runtime.tokens import PersonalToken
+from cellvpp.runtime.tokens import MAX_PREVIOUS_COUNT, PersonalToken
 from checks.harness.processes import run_cli
 from tests.backup.support import create_operator, run_restore, write_backup
+from tests.known_issues import mark_known_issue
 from tests.runtime.support import write_hosts
 
 
@@ -47,21 +49,64 @@ def read_certificate(operator, host_name, peer_name):
     return get_host_directory(operator, host_name).get_key_file(peer_name).read_bytes()
 
 
-@pytest.mark.parametrize("has_option", [True, False])
-def test_restore_takes_later_changes_from_the_operators_directory(
-    tmp_path, monkeypatch, has_option
-):
+def test_restore_takes_later_changes_from_the_operators_directory(tmp_path, monkeypatch):
     operator = create_operator(tmp_path)
     backup = write_backup(operator, tmp_path / "backup")
     change_credentials(operator, tmp_path)
-    monkeypatch.setenv("CELLVPP_DATA_DIR", str(tmp_path / "lost" if has_option else operator.path))
-    options = ["--data-dir", operator.path] if has_option else []
+    monkeypatch.setenv("CELLVPP_DATA_DIR", str(tmp_path / "lost"))
 
-    restored = run_restore(backup, tmp_path / "restored", *options)
+    restored = run_restore(backup, tmp_path / "restored", "--data-dir", operator.path)
 
     host = get_host_directory(restored, "east")
     assert read_credentials(restored) == read_credentials(host) == read_credentials(operator)
     assert is_certificate_trusted(read_certificate(operator, "field", "gateway-0"), host)
+
+
+def test_environment_does_not_keep_the_credentials(tmp_path, monkeypatch):
+    operator = create_operator(tmp_path)
+    backup = write_backup(operator, tmp_path / "backup")
+    monkeypatch.setenv("CELLVPP_DATA_DIR", str(operator.path))
+
+    restored = run_restore(backup, tmp_path / "restored")
+
+    assert not restored.load_tokens().identify_caller(operator.load_tokens().operate).permissions
+    assert not is_certificate_trusted(read_certificate(operator, "field", "gateway-0"), restored)
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_directory_from_before_a_reset_of_credentials_is_refused(tmp_path, is_rotated):
+    operator, output_path = create_operator(tmp_path), tmp_path / "second"
+    first = run_restore(write_backup(operator, tmp_path / "backup-1"), tmp_path / "first")
+    backup = write_backup(first, tmp_path / "backup-2")
+    options = "--data-dir", operator.path
+    if is_rotated:
+        assert run_cli("rekey", "--tokens", *options) == 0
+
+    assert run_cli("restore", backup.path, "--output", output_path, *options) == 2
+    assert not output_path.exists()
+
+
+def test_directory_is_accepted_after_more_rotations_than_it_keeps(tmp_path):
+    operator = create_operator(tmp_path)
+    backup, options = write_backup(operator, tmp_path / "backup"), ("--data-dir", operator.path)
+    for _ in range(MAX_PREVIOUS_COUNT + 2):
+        assert run_cli("rekey", "--tokens", "--overlap-s", 0, *options) == 0
+
+    restored = run_restore(backup, tmp_path / "restored", *options)
+
+    assert read_credentials(restored) == read_credentials(operator)
+
+
+@mark_known_issue("K11: neither the backup nor the copy has a record of the revocation")
+def test_copy_between_the_backup_and_a_revocation_revives_no_token(tmp_path):
+    operator, output = create_operator(tmp_path), ClusterDirectory(tmp_path / "restored")
+    backup, token = write_backup(operator, tmp_path / "backup"), operator.load_tokens().operate
+    copy_path = shutil.copytree(operator.path, tmp_path / "copy")
+    run_cli("rekey", "--tokens", "--overlap-s", 0, "--data-dir", operator.path)
+
+    exit_code = run_cli("restore", backup.path, "--output", output.path, "--data-dir", copy_path)
+
+    assert exit_code == 2 or not output.load_tokens().identify_caller(token).permissions
 
 
 def test_no_command_writes_to_a_backup(tmp_path):

@@ -1,7 +1,8 @@
 """Chooses the credentials of a restored cluster, so that no revoked credential is valid again.
 
 A backup cannot show what was revoked after it, so its credentials are never used. They come from
-the operator's directory, which has every revocation, or else they are new.
+the operator's directory, which has every revocation, or else they are new. A directory counts only
+if its tokens are the backup's, or have replaced them.
 """
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.provisioning import read_authority
 from cellvpp.errors import InputError
-from cellvpp.runtime.tokens import generate_tokens, has_revoked_token
+from cellvpp.runtime.tokens import may_have_revoked_token, reset_tokens
 
 
 def is_operator_directory(directory: ClusterDirectory, backup: BackupDirectory) -> bool:
@@ -27,7 +28,7 @@ def is_operator_directory(directory: ClusterDirectory, backup: BackupDirectory) 
 def create_credentials(restored: ClusterDirectory) -> None:
     """Replace the tokens and the certificate authority, which voids every earlier certificate."""
     config = restored.load_config()
-    restored.save_tokens(generate_tokens(config.revoked_nodes))
+    restored.save_tokens(reset_tokens(restored.load_tokens(), config.revoked_nodes))
     if config.tls:
         authority = create_authority(config.cluster_id)
         write_file_atomically(restored.get_key_file(AUTHORITY_NAME), authority)
@@ -66,6 +67,6 @@ def _find_missing_change(operator: ClusterDirectory, backup: ClusterDirectory) -
     for gateway, backup_gateway in zip(config.gateways, backup_config.gateways, strict=False):
         if gateway.certificate_generation < backup_gateway.certificate_generation:
             return f"a revocation of gateway {gateway.id}"
-    if has_revoked_token(operator.load_tokens(), backup.load_tokens()):
-        return "a revocation or rotation of tokens"
+    if may_have_revoked_token(operator.load_tokens(), backup.load_tokens()):
+        return "a revocation or rotation of tokens, or the new credentials of a restore"
     return None

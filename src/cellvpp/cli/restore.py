@@ -18,7 +18,6 @@ from cellvpp.runtime.tokens import TOKENS_FILE
 
 
 def run_command(
-    context: typer.Context,
     backup_path: Annotated[Path, typer.Argument(metavar="DIR", help="From `cellvpp backup`.")],
     output_directory: Annotated[Path, typer.Option("--output", help="A new directory.")] = Path(
         "restored"
@@ -27,8 +26,8 @@ def run_command(
         Path | None,
         typer.Option(
             "--data-dir",
-            envvar="CELLVPP_DATA_DIR",
-            help="The output directory of `init`. Without it, all credentials are new.",
+            help="The operator's directory, whose credentials stay. Without it, all are new. "
+            "CELLVPP_DATA_DIR does not set it.",
         ),
     ] = None,
 ) -> None:
@@ -36,13 +35,10 @@ def run_command(
     backup = BackupDirectory(backup_path)
     survivor = ClusterDirectory(operator_path) if operator_path else None
     if survivor and not is_operator_directory(survivor, backup):
-        source = context.get_parameter_source("operator_path")
-        if source and source.name == "COMMANDLINE":
-            raise InputError(
-                f"--data-dir {operator_path} is not the operator's directory of the cluster "
-                f"in {backup_path}"
-            )
-        survivor = None
+        raise InputError(
+            f"--data-dir {operator_path} is not the operator's directory of the cluster "
+            f"in {backup_path}"
+        )
     with report_disk_error(output_directory):
         index = restore_cluster(backup, output_directory, datetime.now(UTC), survivor)
     typer.echo(
@@ -51,7 +47,9 @@ def run_command(
         f"{index.timing.lease_expiry_s:.0f} s for its leases to expire."
     )
     config = ClusterDirectory(output_directory).load_config()
-    if not survivor:
+    if survivor:
+        typer.echo(f"Every credential that {survivor.path} accepts stays valid.")
+    else:
         certificates = " and certificate" if config.tls else ""
         print_warning(
             f"without --data-dir, every token{certificates} is new. Give each desk its token from "

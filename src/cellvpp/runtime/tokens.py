@@ -63,7 +63,8 @@ class Tokens(TokenSet, frozen=True):
 
     previous: tuple[PreviousTokens, ...] = ()
     people: tuple[PersonalToken, ...] = ()
-    revoked_digests: tuple[str, ...] = ()  # of personal tokens; they identify an older copy
+    # Of revoked personal tokens and replaced `operate` tokens. They identify an older copy.
+    revoked_digests: tuple[str, ...] = ()
 
     def list_unexpired(self) -> tuple[PreviousTokens, ...]:
         return tuple(tokens for tokens in self.previous if tokens.expires_at > datetime.now(UTC))
@@ -138,16 +139,27 @@ def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequenc
     )
     valid_count = sum(old.expires_at > datetime.now(UTC) for old in previous)  # they come first
     kept = previous[: max(valid_count, MAX_PREVIOUS_COUNT)]
-    tokens = generate_tokens(revoked_node_ids)
-    return replace(tokens, previous=kept, revoked_digests=current.revoked_digests)
+    return replace(reset_tokens(current, revoked_node_ids), previous=kept)
 
 
-def has_revoked_token(tokens: Tokens, other: Tokens) -> bool:
-    """Return whether `tokens` lack a rotation or a revocation that `other` has recorded."""
+def reset_tokens(current: Tokens, revoked_node_ids: Sequence[int]) -> Tokens:
+    """Return new tokens, which accept none of `current` and record that they have replaced it."""
+    digests = tuple(sorted(_collect_known_digests(current)))
+    return replace(generate_tokens(revoked_node_ids), revoked_digests=digests)
+
+
+def may_have_revoked_token(tokens: Tokens, other: Tokens) -> bool:
+    """Return False only if `tokens` descend from `other`, and have all of its revocations."""
     token_sets: list[Tokens | PreviousTokens] = [tokens, *tokens.list_unexpired()]
     digests = {person.digest for each in token_sets for person in each.people}
-    is_rotated = any(old.operate == tokens.operate for old in other.previous)
-    return is_rotated or not digests.isdisjoint(other.revoked_digests)
+    is_descendant = _compute_digest(other.operate) in _collect_known_digests(tokens)
+    return not (is_descendant and digests.isdisjoint(other.revoked_digests))
+
+
+def _collect_known_digests(tokens: Tokens) -> set[str]:
+    """Return the digests of the present and earlier `operate` tokens, and of the revoked ones."""
+    operate_tokens = [tokens.operate, *(old.operate for old in tokens.previous)]
+    return {*map(_compute_digest, operate_tokens), *tokens.revoked_digests}
 
 
 def parse_revoked_node_ids(token: str) -> set[int]:
