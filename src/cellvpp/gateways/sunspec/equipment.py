@@ -111,6 +111,8 @@ class Equipment:
                 event, delay_s = "device unsupported", REFUSAL_RETRY_S
             except DeviceError as error:
                 reason = str(error)
+            except Exception as error:  # one device's answer must not end the other homes
+                reason = repr(error)
             if not logged_reason or (device.refusal == reason != logged_reason):
                 _logger.warning(event, extra=fields | {"reason": reason})
                 logged_reason = reason

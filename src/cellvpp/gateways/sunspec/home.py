@@ -57,11 +57,14 @@ class Home:
             next_read_s = read_monotonic_s() + random.uniform(0, interval_s)
             while True:
                 await self._wait_until(next_read_s)
-                if (now_s := read_monotonic_s()) >= next_read_s:
-                    next_read_s += interval_s * (1 + (now_s - next_read_s) // interval_s)
-                    await self._read_devices(now_s)
-                if self.sample:
-                    await self._write_devices(self.sample)
+                try:
+                    if (now_s := read_monotonic_s()) >= next_read_s:
+                        next_read_s += interval_s * (1 + (now_s - next_read_s) // interval_s)
+                        await self._read_devices(now_s)
+                    if self.sample:
+                        await self._write_devices(self.sample)
+                except Exception as error:  # one device's answer must not end the other homes
+                    self._abort_sessions(error)
 
     def accept_envelope(self, frame: Envelopes, duration_s: float, limits: Limits) -> bool:
         has_moved = frame.shard != self.envelope.shard
@@ -130,6 +133,16 @@ class Home:
         if sample is None or solar is None or not solar.is_connected:
             return False
         return solar.shown_w - SETTLED_TOLERANCE_W <= sample.solar_w < sample.max_solar_w
+
+    def _abort_sessions(self, error: Exception) -> None:
+        """The home is offline until its devices reconnect, and their timers end its settings."""
+        _logger.error(
+            "home's control failed", extra={"home": self.record.listing.name}, exc_info=error
+        )
+        for device in self.equipment.devices:
+            device.mark_failed(DeviceError(repr(error)))
+        self.sample, self._written_id, self._compliant_s = None, NO_LEASE_ID, math.inf
+        self.counters.mark_gap()
 
     def _is_usable(self, expiry_s: float) -> bool:
         return read_monotonic_s() < expiry_s - self._timing.lease_margin_s

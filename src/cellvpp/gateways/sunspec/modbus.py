@@ -50,13 +50,18 @@ class Endpoint:
         )
         await client.connect()
         _raise_pending_cancellation()
-        if not client.connected:
-            raise DeviceError(f"cannot connect to {self._host}:{self._port}")
-        # Otherwise the kernel resends a write for minutes, even after this process has ended.
-        connection = client.ctx.transport.get_extra_info("socket")
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORT_ON_CLOSE)
-        if option := getattr(socket, "TCP_USER_TIMEOUT", None):  # only Linux has it
-            connection.setsockopt(socket.IPPROTO_TCP, option, round(1000 * self._timeout_s))
+        # The transport has no socket if the device has closed the connection since accepting it.
+        connection = client.connected and client.ctx.transport.get_extra_info("socket")
+        try:
+            if not connection:
+                raise ConnectionError("the connection was refused or closed, or timed out")
+            # Otherwise the kernel resends a write for minutes, even after this process has ended.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ABORT_ON_CLOSE)
+            if option := getattr(socket, "TCP_USER_TIMEOUT", None):  # only Linux has it
+                connection.setsockopt(socket.IPPROTO_TCP, option, round(1000 * self._timeout_s))
+        except OSError as error:
+            client.close()
+            raise DeviceError(f"cannot connect to {self._host}:{self._port}: {error}") from error
         return client
 
 

@@ -1,0 +1,57 @@
+"""One device's failure stays with its home."""
+
+import asyncio
+
+import pytest
+from pymodbus.client import AsyncModbusTcpClient
+
+from cellvpp.gateways.sunspec.modbus import DeviceError, Endpoint
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
+from checks.harness.processes import run_async, wait_until
+from checks.harness.sunspec import FaultyHome, run_gateway
+
+
+@run_async
+async def test_connection_that_closes_before_its_first_use_is_a_device_error(monkeypatch):
+    connect = AsyncModbusTcpClient.connect
+
+    async def connect_and_close(client):
+        await connect(client)
+        transport = client.ctx.transport
+        transport.abort()
+        await wait_until(lambda: transport.get_extra_info("socket") is None)
+        client.ctx.transport = transport  # as before pymodbus learns of the close
+
+    monkeypatch.setattr(AsyncModbusTcpClient, "connect", connect_and_close)
+    server = await asyncio.start_server(lambda _, writer: writer.close(), LOOPBACK_ADDRESS, 0)
+    async with server:
+        endpoint = Endpoint(*server.sockets[0].getsockname(), timeout_s=5)
+        with pytest.raises(DeviceError, match="cannot connect"):
+            await endpoint.connect_unit(1)
+
+
+@pytest.mark.parametrize("method_names", [["read_state"], ["read_state", "open_session"]])
+@run_async
+async def test_unexpected_exception_takes_only_its_home_offline(tmp_path, method_names):
+    failed_names = set()
+
+    def create_failure(name):
+        async def raise_error():
+            failed_names.add(name)
+            raise KeyError(name)
+
+        return raise_error
+
+    async with run_gateway(tmp_path, FaultyHome("faulty"), FaultyHome("good")) as gateway:
+        await gateway.settle_lease(export_w=2500)
+        faulty, good = gateway.controllers.by_id.values()
+        for name in method_names:
+            setattr(faulty.equipment.meter, name, create_failure(name))
+        await wait_until(lambda: faulty.get_status() == OFFLINE)
+        await wait_until(lambda: failed_names == set(method_names))
+        assert good.get_status() == LEASED
+
+        for name in method_names:
+            delattr(faulty.equipment.meter, name)
+        await wait_until(lambda: faulty.get_status() == LEASED)
