@@ -74,3 +74,55 @@ def test_unconfirmed_schedule_and_commitment_are_shown(page, running_cluster):
 
     expect(card).not_to_contain_text("No block runs after a restore")
     assert list_blocks(running_cluster) == view.blocks
+
+
+def set_blocks(cluster, *starts_s):
+    now = datetime.now(UTC)
+    blocks = [Block(now + timedelta(seconds=each), 300, export_change_mw=-0.1) for each in starts_s]
+    return call_client(cluster.data_directory, lambda client: client.set_schedule(blocks)).blocks
+
+
+def test_stop_cancels_a_block_that_started_after_the_newest_overview(page, running_cluster):
+    edit_responses(page, "/v1/overview", "(body) => (body.created_at = new Date(Date.now() - 6e4))")
+    set_blocks(running_cluster, 0)
+    expect(get_card(page, "Schedule")).to_contain_text("scheduled")
+    click_button(page, "Stop")
+    expect(get_card(page, "Schedule")).to_contain_text("No block is scheduled.")
+
+
+def test_stop_continues_after_a_reload(page, running_cluster):
+    set_blocks(running_cluster, 0)
+    expect(get_card(page, "Schedule")).to_contain_text("running")
+    page.evaluate("() => { window.fetch = () => new Promise(() => {}); }")
+    click_button(page, "Stop")
+    page.reload()
+    expect(get_card(page, "Schedule")).to_contain_text("No block is scheduled.")
+
+
+def test_stopped_plant_names_the_next_block_and_shows_its_start(page, running_cluster):
+    progress = page.locator("#stop-progress")
+    set_blocks(running_cluster, -10, 290)
+    click_button(page, "Stop")
+    expect(progress).to_contain_text("Stopped")
+    expect(progress).to_contain_text("A scheduled block runs from")
+    expect(progress).to_have_class("warning")
+
+    set_blocks(running_cluster, 0)
+
+    expect(progress).to_contain_text("Running again: the block from")
+
+
+def test_duration_and_ramp_take_a_decimal_comma(page, running_cluster):
+    page.get_by_label("Power of the block").fill("-0.1")
+    page.get_by_label("Duration (minutes)").press_sequentially("1e300")
+    click_button(page, "Add block")
+    expect(get_card(page, "Schedule")).to_contain_text("is not a number of minutes from 5 to 2880")
+
+    page.get_by_label("Duration (minutes)").clear()
+    for label in ("Duration (minutes)", "Ramp (seconds)"):
+        page.get_by_label(label).press_sequentially("8,5")
+    click_button(page, "Add block")
+    click_button(page, "Confirm block")
+
+    expect(get_card(page, "Schedule")).to_contain_text("running")
+    assert [(each.duration_s, each.ramp_s) for each in list_blocks(running_cluster)] == [(510, 8.5)]

@@ -5,20 +5,38 @@ const AMBIGUOUS_COMMA_PATTERN = /^[+-]?[1-9]\d{0,2},\d{3}$/;
 const MAX_MAGNITUDE = 1e6; // the API's limit, in MW or MWh
 const DIVISOR_BY_PREFIX = { "": 1e6, k: 1e3, m: 1, g: 1e-3 };
 
-/** Return `text` in millions of `unit`, the default. Throw `RangeError` unless it has one meaning. */
-function parseQuantity(text, unit, description) {
+/** Return `[value, prefix, unit]` of `text`. Throw `RangeError` unless it has one meaning. */
+function splitQuantity(text, description) {
   const normalized = text.trim().replace(/^[−–‐‑]/, "-");
-  const [, digits, prefix = "M", typedUnit = unit] = normalized.match(QUANTITY_PATTERN) ?? [];
-  const value = Number(digits?.replace(",", ".")) / DIVISOR_BY_PREFIX[prefix.toLowerCase()];
-  if (!Number.isFinite(value) || typedUnit.toLowerCase() !== unit.toLowerCase()) {
-    throw new RangeError(`"${text}" is not ${description}`);
-  }
+  const [, digits, prefix, unit] = normalized.match(QUANTITY_PATTERN) ?? [];
+  const value = Number(digits?.replace(",", "."));
+  if (!Number.isFinite(value)) throw new RangeError(`"${text}" is not ${description}`);
   if (AMBIGUOUS_COMMA_PATTERN.test(digits)) {
     const readings = ["", "."].map((separator) => digits.replace(",", separator));
     throw new RangeError(`the comma in "${text}" is ambiguous. Write ${readings.join(" or ")}.`);
   }
+  return [value, prefix, unit];
+}
+
+/** Return `text` in millions of `unit`, the default. */
+function parseQuantity(text, unit, description) {
+  const [number, prefix = "M", typedUnit = unit] = splitQuantity(text, description);
+  if (typedUnit.toLowerCase() !== unit.toLowerCase()) {
+    throw new RangeError(`"${text}" is not ${description}`);
+  }
+  const value = number / DIVISOR_BY_PREFIX[prefix.toLowerCase()];
   if (Math.abs(value) > MAX_MAGNITUDE) {
     throw new RangeError(`"${text}" is too large. The maximum is 1,000,000 M${unit}.`);
+  }
+  return value;
+}
+
+/** Return `text` as a number without a unit. `name` is the subject of an error's message. */
+export function parseNumber(text, name, minimum, maximum) {
+  const description = `${name} from ${minimum} to ${maximum}.`;
+  const [value, , unit] = splitQuantity(text, description);
+  if (unit || value < minimum || value > maximum) {
+    throw new RangeError(`"${text}" is not ${description}`);
   }
   return value;
 }

@@ -16,6 +16,7 @@ export class ClusterStore {
   feeders = null;
   model = null;
   reports = []; // in sequence order
+  schedule = null; // only the desk's screen and a Stop read it
   permissions = [];
   operator = "";
   isTokenLimited = false; // to some resources
@@ -51,6 +52,11 @@ export class ClusterStore {
     Object.assign(this, { capacity, plantCapacity, feeders, model });
     this.dataReceivedAtMs = getMonotonicTimeMs();
     return true;
+  }
+
+  /** A slow answer must not replace a newer one. */
+  updateSchedule(schedule) {
+    if (!(this.schedule?.version > schedule.version)) this.schedule = schedule;
   }
 
   /** Return the newest report, unless its target has expired. */

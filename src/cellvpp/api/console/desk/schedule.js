@@ -13,12 +13,12 @@ import {
   updateChildren,
 } from "../elements.js";
 import { formatDateTime, formatMw, formatMwh, formatTime } from "../format.js";
-import { parsePowerMw, parseReserveMwh } from "../parse.js";
+import { parseNumber, parsePowerMw, parseReserveMwh } from "../parse.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 import { SCHEDULE_PATH, TARGET_KINDS } from "./reports.js";
 
-const MIN_DURATION_MINUTES = 5;
+const DURATION_RANGE_MINUTES = [5, 48 * 60];
 
 const getEndMs = (block) => Date.parse(block.starts_at) + 1000 * block.duration_s;
 
@@ -36,8 +36,8 @@ function createFields() {
     createElement("input", { type, autocomplete: "off", ...properties });
   return {
     start: createInput("datetime-local", { step: 1 }),
-    duration: createInput("number", { required: true, min: MIN_DURATION_MINUTES, step: "any" }),
-    ramp: createInput("number", { min: 0, step: "any", placeholder: "0" }),
+    duration: createInput("text", { required: true, inputMode: "decimal" }),
+    ramp: createInput("text", { inputMode: "decimal", placeholder: "0" }),
     kind: createSelect("Kind of block", TARGET_KINDS),
     power: createInput("text", { required: true, placeholder: "MW" }),
     blockReserve: createInput("text", { placeholder: "MWh" }),
@@ -83,12 +83,15 @@ export function createScheduleCards(store) {
     let terms;
     try {
       terms = { [fields.kind.value]: parsePowerMw(fields.power.value) };
+      const { duration, ramp } = fields;
+      terms.duration_s =
+        60 * parseNumber(duration.value, "a number of minutes", ...DURATION_RANGE_MINUTES);
+      terms.ramp_s = parseNumber(ramp.value || "0", "a ramp in seconds", 0, terms.duration_s);
       const reserve = fields.blockReserve.value;
       if (reserve.trim()) terms.minimum_stored_mwh = parseReserveMwh(reserve);
     } catch (error) {
       return outcome.showError(`Not added: ${error.message}`);
     }
-    Object.assign(terms, { duration_s: 60 * fields.duration.value, ramp_s: +fields.ramp.value });
     const [schedule, start] = [shown, fields.start.value];
     const createBlock = () => ({ ...terms, starts_at: new Date(start || store.serverTimeMs).toJSON() });
     const question = `Add: ${summarizeBlock(createBlock())}?`;
@@ -119,6 +122,7 @@ export function createScheduleCards(store) {
 
   function renderSchedule(schedule) {
     shown = schedule;
+    store.updateSchedule(schedule);
     table.setItems(schedule.blocks);
     const notices = [];
     if (!schedule.is_confirmed) {

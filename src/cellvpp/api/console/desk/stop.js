@@ -1,6 +1,6 @@
 // The progress of a Stop, which is complete only once the meters show it.
 
-import { formatMw, formatTime } from "../format.js";
+import { formatDateTime, formatMw, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
   MIN_METERED_FRACTION,
@@ -15,7 +15,10 @@ import {
 const METERING_TIMEOUT_MS = 60_000;
 
 export class StopProgress {
-  /** `report` is that of the first change of 0 MW. `replacedReport` is another client's, if any. */
+  /**
+   * `report` is that of the first change of 0 MW with no block to cancel. `replacedReport` is
+   * another client's, if any.
+   */
   constructor(store, report, replacedReport) {
     Object.assign(this, { store, report, replacedReport });
   }
@@ -27,13 +30,26 @@ export class StopProgress {
   get isPending() {
     const held = this.#listOwnReports().findLast((report) => this.#hasHeldBlock(report));
     const elapsedMs = this.store.serverTimeMs - Date.parse((held ?? this.report).issued_at);
-    return elapsedMs < METERING_TIMEOUT_MS && !this.#findSettledReport();
+    return elapsedMs < METERING_TIMEOUT_MS && !this.#findSettledReport() && !this.#findBlockReport();
   }
 
   /** Return `[text, severity]`. */
   describeProgress() {
-    const { store, replacedReport } = this;
+    const { store } = this;
     if (store.reports[0]?.sequence > this.report.sequence) return ["", ""]; // no evidence is left
+    if (this.#findBlockReport()) {
+      const start = store.getActiveReport()?.block_starts_at;
+      return start ? [`Running again: the block from ${formatTime(start)}.`, "warning"] : ["", ""];
+    }
+    const [text, severity] = this.#describePlant();
+    const next = store.schedule?.is_confirmed && store.schedule.blocks[0];
+    if (!(text && next)) return [text, severity];
+    const notice = `A scheduled block runs from ${formatDateTime(next.starts_at)}.`;
+    return [`${text} ${notice}`, severity === "bad" ? severity : "warning"];
+  }
+
+  #describePlant() {
+    const { store, replacedReport } = this;
     const settled = this.#findSettledReport();
     const foreignReports = this.#listReports().filter((report) => this.#isForeign(report));
     if (foreignReports.length) {
@@ -66,6 +82,10 @@ export class StopProgress {
 
   #listReports() {
     return this.store.reports.filter(({ sequence }) => sequence >= this.report.sequence);
+  }
+
+  #findBlockReport() {
+    return this.#listReports().find((report) => report.block_starts_at);
   }
 
   #isForeign({ client_id, is_scheduled }) {

@@ -37,6 +37,7 @@ export class TargetController {
   #expiresAtMs = 0; // of `#target`, by the monotonic clock; only a successful post extends it
   #attemptedAtMs = 0;
   #pendingPost = null; // `{ target, sequence, expiresAtMs }` of a post that has no answer yet
+  #pendingStop = null; // `{ isStop, expiresAtMs }` of a Stop that the cluster has not confirmed
   #isRetryShown = false;
   // Created now, because the node that serves its script may fail before the first post.
   #timer = new Worker("/console/desk/timer_worker.js");
@@ -49,7 +50,9 @@ export class TargetController {
       this.#interrupted.expiresAtMs = convertSavedTimeMs(expiresAtMs, savedAtMs);
     }
     this.#timer.onmessage = () => this.#renewTarget();
-    addEventListener("beforeunload", (event) => this.renewedTarget && event.preventDefault());
+    addEventListener("beforeunload", (event) => {
+      if (this.renewedTarget || this.#pendingStop) event.preventDefault();
+    });
   }
 
   /** Other desks show this, so it names the person of a personal token. */
@@ -107,13 +110,17 @@ export class TargetController {
   }
 
   /** End the renewal and the running block, and return the plant to its baseline at once. */
-  async stopTarget() {
+  async stopTarget(deadlineMs = getMonotonicTimeMs() + MAX_SUSPENSION_MS) {
     const commandNumber = this.#startCommand();
     // Its client may post again, also if a later report, such as an earlier Stop, has replaced it.
     const replacedReport = this.store.reports.findLast((report) => this.getForeignReport(report));
     this.#setTarget(null);
-    const sent = await this.#sendStop(() => commandNumber === this.#commandCount);
-    if (commandNumber !== this.#commandCount) return;
+    const isCurrent = () => commandNumber === this.#commandCount;
+    this.#pendingStop = { isStop: true, expiresAtMs: deadlineMs };
+    const sent = await this.#sendStop(isCurrent, deadlineMs).finally(() => {
+      if (isCurrent()) this.#pendingStop = null;
+    });
+    if (!isCurrent()) return;
     const { report, expiresAtMs } = sent;
     this.stopProgress = new StopProgress(this.store, report, replacedReport);
     this.#setTarget(ZERO_CHANGE, report.sequence, expiresAtMs);
@@ -136,24 +143,35 @@ export class TargetController {
     this.#renewTarget();
   }
 
-  /** Continue the renewal that a reload has interrupted. The store must have the reports. */
+  /** Continue the renewal or Stop that a reload has interrupted. The store must have the reports. */
   resumeRenewal() {
+    if (this.#interrupted?.isStop) return this.#resumeStop(this.#interrupted.expiresAtMs);
     if (!this.#interrupted?.target) return;
     const { target, sequence, expiresAtMs } = this.#interrupted;
     this.#setTarget(target, sequence, expiresAtMs);
     this.#renewTarget();
   }
 
+  /** After `deadlineMs`, it could end a target or a block that has followed the Stop. */
+  #resumeStop(deadlineMs) {
+    const showFailure = (cause) => this.showNotice(`The Stop may not have taken effect. ${cause}`);
+    if (getMonotonicTimeMs() < deadlineMs) {
+      return this.stopTarget(deadlineMs).catch((error) => showFailure(describeFailure(error)));
+    }
+    this.#interrupted = null;
+    showFailure("The page was reloaded before the answer. Press Stop again.");
+  }
+
   /** Retry through an outage, until every target from before the Stop has expired. */
-  async #sendStop(isCurrent) {
-    const deadlineMs = getMonotonicTimeMs() + MAX_SUSPENSION_MS;
+  async #sendStop(isCurrent, deadlineMs) {
     while (isCurrent()) {
       try {
         const sent = await this.#sendTarget(ZERO_CHANGE);
-        await this.#cancelBlock();
-        return sent;
+        await this.#cancelBlock(isCurrent);
+        const hadBlock = sent.report.block_starts_at && isCurrent();
+        return hadBlock ? await this.#sendTarget(ZERO_CHANGE) : sent;
       } catch (error) {
-        if (!isCurrent() || (error.status < 500 && error.status !== 429)) throw error;
+        if (!isCurrent() || (error.status < 500 && ![409, 429].includes(error.status))) throw error;
         this.#showRetry("Stop", error);
         await sleep(STOP_RETRY_DELAY_MS);
         if (getMonotonicTimeMs() < deadlineMs) continue;
@@ -163,16 +181,22 @@ export class TargetController {
     }
   }
 
-  /** A posted change is added to the running block, so a change of 0 does not end that. */
-  async #cancelBlock() {
-    const { api, serverTimeMs } = this.store;
-    const { blocks, version } = await api.getFresh(SCHEDULE_PATH);
-    if (!blocks.some((block) => Date.parse(block.starts_at) <= serverTimeMs)) return;
-    await api.sendOnce("POST", `${SCHEDULE_PATH}/cancel?read_version=${version}`, {});
+  /**
+   * A posted change is added to the running block, so a change of 0 does not end that. Only the
+   * cluster knows whether a block has started.
+   */
+  async #cancelBlock(isCurrent) {
+    const { store } = this;
+    let schedule = await store.api.getFresh(SCHEDULE_PATH);
+    if (schedule.blocks.length && isCurrent()) {
+      const path = `${SCHEDULE_PATH}/cancel?read_version=${schedule.version}`;
+      schedule = await store.api.sendOnce("POST", path, {});
+    }
+    store.updateSchedule(schedule);
   }
 
   #startCommand() {
-    this.stopProgress = this.#interrupted = this.#pendingPost = null;
+    this.stopProgress = this.#interrupted = this.#pendingPost = this.#pendingStop = null;
     return ++this.#commandCount;
   }
 
@@ -183,7 +207,7 @@ export class TargetController {
       sequence: this.#supersededSequence,
       expiresAtMs: this.#expiresAtMs,
     };
-    const state = this.#pendingPost ?? this.#interrupted ?? held;
+    const state = this.#pendingPost ?? this.#pendingStop ?? this.#interrupted ?? held;
     const savedAtMs = convertToWallTimeMs(getMonotonicTimeMs());
     const expiresAtMs = convertToWallTimeMs(state.expiresAtMs ?? 0);
     return { ...state, expiresAtMs, savedAtMs, requestIds: this.#requestIds };
