@@ -14,6 +14,7 @@ from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import COUNTER_MODULUS
 from cellvpp.protocol.history import compress_values
 from tests.history.support import create_sample, list_paths
+from tests.known_issues import mark_known_issue
 
 START_S = 3000
 TIMES_S = range(0, 921, 10)
@@ -102,6 +103,47 @@ def test_outage_loses_no_energy_and_counts_none_twice(tmp_path, gap_s, is_shard_
             sum(sum_periods_wh(power_w)), abs=1
         )
     assert rows["backfill_net_export_wh"].sum() == pytest.approx(2 * len(gap_s), rel=0.2)
+
+
+@pytest.mark.parametrize("first_s", [250, 300, 310, 320])
+@pytest.mark.parametrize("last_s", [590, 600, 610, 620, 630])
+def test_outage_of_the_shard_keeps_its_energy_at_any_alignment(tmp_path, first_s, last_s):
+    times_s = [each for each in TIMES_S if not first_s <= each <= last_s]
+    rows = sum_samples(tmp_path, create_samples(np.full(1000, 3600), times_s))
+    assert sum_with_backfill_wh(rows) == pytest.approx(900, abs=1)
+
+
+def sum_backfill_after_outage_wh(root, mean_w, final_w, outage_s):
+    power_w = np.full(outage_s + 1000, final_w)
+    power_w[100 : outage_s + 100] = mean_w
+    times_s = [*range(0, 101, 10), *range(outage_s + 110, outage_s + 321, 10)]
+    sum_samples(root, create_samples(power_w, times_s))
+    period_s = range(START_S + outage_s, START_S + outage_s + 300, 300)
+    rows = HistoryStore(HistoryFiles(root)).read_rows("homes", 0, period_s)
+    return rows["backfill_net_export_wh"].sum()
+
+
+@pytest.mark.parametrize(("mean_w", "final_w"), [(500, 3000), (5000, 15_000), (-11_000, -11_000)])
+def test_backfill_bridges_twelve_hours_at_a_homes_power(tmp_path, mean_w, final_w):
+    backfill_wh = sum_backfill_after_outage_wh(tmp_path, mean_w, final_w, 12 * 3600)
+    assert backfill_wh == pytest.approx(12 * mean_w, rel=0.01)
+
+
+def test_counter_that_may_have_wrapped_gives_no_backfill(tmp_path):
+    assert sum_backfill_after_outage_wh(tmp_path, 40_000, 20_000, 12 * 3600) == 0
+
+
+@mark_known_issue("K22: a counter of 31 bits cannot show 12 hours of a large customer")
+def test_backfill_bridges_twelve_hours_of_a_large_customer(tmp_path):
+    backfill_wh = sum_backfill_after_outage_wh(tmp_path, -40_000, -40_000, 12 * 3600)
+    assert backfill_wh == pytest.approx(-480_000, rel=0.01)
+
+
+@mark_known_issue("K22: a checkpoint from before samples that every replica lost is not used")
+def test_samples_lost_across_a_boundary_are_backfilled(tmp_path):
+    samples = create_samples(np.full(1000, 3600))
+    rows = sum_samples(tmp_path, samples[:25] + samples[35:])
+    assert sum_with_backfill_wh(rows) == pytest.approx(900, abs=1)
 
 
 def test_load_on_either_side_of_a_boundary_between_polls_gives_the_same_rows(tmp_path):

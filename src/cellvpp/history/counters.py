@@ -31,9 +31,8 @@ _CHECKPOINT_COLUMN_COUNT: Final = len(CounterColumn) + COUNTER_COUNT
 _ARRIVAL_COLUMN_COUNT: Final = len(CounterColumn) + 2
 _VERSION_MODULUS: Final = 1 << 31
 _TIME_TOLERANCE_S: Final = 2.0  # of a reading's time, which varies with its frame's delay
-# A home's mean power is taken to be below twice its sampled power plus these, when judging whether
-_SURGE_W: Final = 100_000  # a difference is a faulty jump
-_SUSTAINED_W: Final = 24_000  # a counter may have wrapped, which takes 12 hours
+_SURGE_W: Final = 100_000  # a mean above this plus twice the sampled power is a faulty jump
+_SUSTAINED_W: Final = 24_000  # by which a mean over hours may exceed the sampled power
 
 
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
@@ -276,8 +275,9 @@ def _set_values(arrays: Sequence[Any], new_values: Sequence[Any], is_set: BoolAr
 
 
 def _is_plausible(step_ws: Float64Array, elapsed_s: Float64Array, power_w: Int32Array) -> BoolArray:
-    """Mark the homes whose counters have neither jumped nor had the time to wrap."""
-    bound_w = 2.0 * abs(power_w).max(axis=0)
-    is_jump = abs(step_ws) > (bound_w + _SURGE_W) * (elapsed_s + _TIME_TOLERANCE_S)
-    may_have_wrapped = (bound_w + _SUSTAINED_W) * elapsed_s >= COUNTER_MODULUS // 2
+    """Mark the homes whose counters have not jumped, and cannot have got there by a wrap."""
+    sampled_w = abs(power_w).max(axis=0).astype(np.float64)
+    is_jump = abs(step_ws) > (2 * sampled_w + _SURGE_W) * (elapsed_s + _TIME_TOLERANCE_S)
+    max_mean_w = sampled_w + np.maximum(sampled_w, _SUSTAINED_W)
+    may_have_wrapped = max_mean_w * elapsed_s >= COUNTER_MODULUS - abs(step_ws)
     return np.asarray(~is_jump & ~may_have_wrapped)

@@ -120,7 +120,8 @@ def _select_checkpoint(
     """
     if not samples or (first := samples[0]).start_s == first.end_s:
         return []
-    has_closed_previous = first.end_s <= start_s + MAX_SAMPLE_INTERVAL_S
+    is_previous_sampled = first.start_s > start_s - PERIOD_S  # or else nothing sums that period
+    has_closed_previous = is_previous_sampled and first.end_s <= start_s + MAX_SAMPLE_INTERVAL_S
     least_s = start_s if has_closed_previous else min(first.start_s, start_s)
     usable = [each for each in checkpoints if least_s <= each.end_s <= start_s]
     return sorted(usable, key=lambda each: (each.end_s, -each.start_s))[-1:]
