@@ -10,12 +10,12 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.tap_changers import TapChangers
 from cellvpp.grid.importers.assembly import assemble_grid
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import MAX_VOLTAGE_PU, ImportOptions
 from cellvpp.grid.importers.validation import validate_network
-from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.replay.circuit import Circuit
 
 NOMINAL_VOLTAGE_V = 230.0

@@ -72,7 +72,7 @@ def check_corners(name, directory):
     homes = play_feeder(path, planning, directory)
     network, leases = homes.audit.network, homes.leases
     grid, present = network.records, network.history.present
-    circuit, home_loads = open_circuit(path, grid, present.load_alone.taps, directory)
+    circuit, home_loads = open_circuit(path, grid, present.taps, directory)
     cell_v = [
         grid.supplies.get_nominal_voltage_v(cell, planning.nominal_voltage_v)
         for cell in range(grid.cell_count)

@@ -13,7 +13,7 @@ TOLERANCE_PU: Final = 1e-4
 # By which devices may worsen the voltage of load alone, where that takes it beyond each band.
 NORMAL_ALLOWANCE_PU: Final = 0.002
 EMERGENCY_ALLOWANCE_PU: Final = 0.025
-MODEL_ERROR_ALLOWANCE_PU: Final = 0.01  # with wrong records, or below a tap that is about to move
+MODEL_ERROR_ALLOWANCE_PU: Final = 0.01  # with wrong records, or while load is to move a tap
 
 
 class Band(NamedTuple):
@@ -48,6 +48,7 @@ class NetworkLimits(NamedTuple):
     thermal_limits: bool
     change: ChangeBound
     is_measured: bool  # False if leases keep to the planning bounds, as defaults do
+    reserves_load_step: bool  # leases leave room for one change of one home's load
 
 
 class VoltageRange:

@@ -9,6 +9,7 @@ from cellvpp.audit.network.steps import StepChecker
 from cellvpp.audit.network.worst_case import WorstCaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.tap_changers import TapChangers
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.grid.model import POLLED_CLASS, Regulators
@@ -45,6 +46,7 @@ def build_regulated_street(max_voltage_pu, min_tap=-16):
         "max_voltage_pu": max_voltage_pu,
         "min_tap": min_tap,
         "max_tap": 16,
+        "delay_s": 1000,
     }
     regulators = Regulators(**{name: np.float32([value]) for name, value in settings.items()})
     return build_street()._replace(regulators=regulators)
@@ -65,7 +67,14 @@ class NetworkHarness:
     """A test sets `load_w`, `device_w` and `source_pu`. Failures of both checkers accumulate."""
 
     def __init__(
-        self, grid, records=None, noncompliant_homes=(), curve_var=None, has_curve=None, **planning
+        self,
+        grid,
+        records=None,
+        noncompliant_homes=(),
+        curve_var=None,
+        has_curve=None,
+        moves_taps=False,
+        **planning,
     ):
         count = grid.home_count
         self._powers = HomePowers(np.zeros(count, np.int32), *np.zeros((5, 3, count), np.int32))
@@ -87,6 +96,7 @@ class NetworkHarness:
         self.boxes = WorstCaseChecker(self.network, self._powers, self.state, self.failures.append)
         self._flow = PowerFlow(grid)
         self._taps = np.zeros((3, 1)) if grid.regulators.tap_step.size else None
+        self._tap_changers = TapChangers(self._flow) if moves_taps else None
 
     def run_for(self, duration_s):
         """Run steps of 1 s, and return the details of their failures."""
@@ -98,6 +108,8 @@ class NetworkHarness:
             injections = Injections(
                 active_w, reactive_var, np.float32([self.source_pu]), (0.0, 0.0), taps=self._taps
             )
+            if self._tap_changers:
+                injections = self._tap_changers.advance_to(self.time_s, injections)
             frame = SimpleNamespace(
                 load_w=self.load_w, status=self.status, token=Token(0, self.time_s)
             )

@@ -82,6 +82,13 @@ def test_leases_without_measured_state_are_checked_like_defaults():
     assert start_harness(build_street(), measured_state=False).issue_limits(export_w)
 
 
+def test_leases_without_measured_state_need_no_room_for_solar_power_at_night():
+    harness = start_harness(build_street(), measured_state=False)
+    harness.clear_sky_w[:] = 0
+
+    assert harness.issue_limits(compute_export_w(1.099)) == []
+
+
 def test_import_case_draws_exactly_the_load_bound_of_each_cell_and_of_the_feeder():
     grid, planning = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1)), Planning()
     network, box = NetworkHarness(grid).network, Box.from_ratings(grid, np.zeros((2, 600), "i4"))

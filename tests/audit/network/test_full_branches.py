@@ -29,3 +29,18 @@ def test_only_export_elsewhere_may_raise_the_current_of_load(device_w, is_safe):
     details = harness.run_for(60)
 
     assert ["of its rating" in detail for detail in details] == [True] * (not is_safe)
+
+
+@pytest.mark.parametrize(("load_w", "is_safe"), [(4900, False), (4960, True)])
+def test_export_may_overload_only_a_branch_that_load_alone_fills(load_w, is_safe):
+    impedance_pu = np.multiply.outer([1e-6, 1e-8], np.eye(3) + 1)
+    grid = build_single_cell([-1, 0], impedance_pu, [1, 0, 0], [1e9, 5000], [1, 1, 2])
+    harness = NetworkHarness(grid)
+    harness.load_w[0] = load_w
+    assert harness.run_for(50) == []
+
+    harness.device_w[2] = 30_000
+    details = harness.run_for(1)
+
+    assert harness.steps.peak_loading > 1.003
+    assert ["of its rating" in detail for detail in details] == [True] * (not is_safe)

@@ -16,6 +16,8 @@ from tests.audit.network.support import (
 )
 from tests.envelopes.model_support import build_single_cell
 
+NO_RESERVE = {"minimum_headroom_fraction": 1}  # so that only the emergency band covers a load step
+
 
 def start_steady(grid, device_w=0, load_w=0, **options):
     """Return a harness whose whole history is this state, with no failure."""
@@ -70,7 +72,7 @@ def test_load_above_the_planning_bound_excuses_only_its_own_effect():
     ],
 )
 def test_emergency_band_must_hold_through_the_change_bound(import_w, step_w, is_safe):
-    harness = start_steady(build_street(), -import_w, load_w=10_000)
+    harness = start_steady(build_street(), -import_w, load_w=10_000, **NO_RESERVE)
     harness.load_w += step_w
 
     assert ["emergency band" in detail for detail in harness.run_for(1)] == [True] * (not is_safe)
@@ -78,7 +80,7 @@ def test_emergency_band_must_hold_through_the_change_bound(import_w, step_w, is_
 
 @pytest.mark.parametrize(("import_w", "is_safe"), [(6000, True), (7000, False)])
 def test_devices_may_add_their_allowance_beyond_the_emergency_band(import_w, is_safe):
-    harness = start_steady(build_street(), -import_w, load_w=34_000 - import_w)
+    harness = start_steady(build_street(), -import_w, load_w=34_000 - import_w, **NO_RESERVE)
     harness.load_w += 12_000
 
     assert (not harness.run_for(1)) == is_safe
@@ -150,6 +152,16 @@ def test_only_a_curve_that_lags_is_excused_and_only_for_10_s(source_pu, passed_s
     )
 
     assert harness.run_for(passed_s) == []
+    assert len(harness.run_for(2)) == 1
+
+
+def test_curve_may_lag_in_an_excursion_that_load_alone_began():
+    curve_var, grid = np.zeros(3, np.float32), build_three_phase_cell(0.98)
+    options = {"curve_var": curve_var, "has_curve": [True, False, False]}
+    harness = start_steady(grid, voltage_min_pu=0.981, **options)
+    curve_var[0] = -4000
+
+    assert harness.run_for(10) == []
     assert len(harness.run_for(2)) == 1
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.default_box import check_default_box
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.envelopes.study import DEFAULT_PLANNING, UNSAFE_CURVE_WARNING, study_network
@@ -20,7 +21,8 @@ def audit_limits(study, has_curve):
     rating_w = np.full(len(study.envelopes), 10_000, np.int32)
     grid = study.source.grid._replace(homes=Homes(rating_w, 0 * rating_w, 0 * rating_w, rating_w))
     limits, limits_w = derive_network_limits(grid, study.planning), np.int32(get_limits_w(study))
-    steps = check_default_box(Feeder(grid, 0, True), limits, limits_w, "limits", has_curve)
+    box = Box.from_ratings(grid, limits_w)._replace(curve_va=np.float32(rating_w * has_curve))
+    steps = check_default_box(Feeder(grid, 0, True), limits, box, "limits")
     return [failure.detail for failure in steps if failure]
 
 

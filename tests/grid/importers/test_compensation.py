@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.tap_changers import TapChangers
 from cellvpp.numerics.arrays import EXPORT, IMPORT
-from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.importers.agreement import import_grid
 from checks.importers.trial import STATED_BOUND, study_file
 from checks.reference.ac_corners import get_limits_w

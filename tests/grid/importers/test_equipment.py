@@ -7,6 +7,7 @@ from pandapower.control import DiscreteTapControl
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import compute_loadings
+from cellvpp.audit.tap_changers import TapChangers
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
@@ -22,7 +23,6 @@ from cellvpp.model.tables.files import read_tables, write_tables
 from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.timing import Timing
-from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.importers.agreement import CASES, compare_case, import_grid
 from checks.importers.trial import STATED_BOUND, study_file
 from checks.reference.ac_corners import get_limits_w

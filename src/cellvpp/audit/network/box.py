@@ -78,7 +78,9 @@ class Box(NamedTuple):
         loads = conditions.load_w, load_alone.active_w, load_alone.reactive_var
         active_w, reactive_var = np.empty((2, len(self.home_bit)), np.float32)
         _compute_corner(box, corner, loads, fractions, (active_w, reactive_var))
-        return load_alone._replace(active_w=active_w, reactive_var=reactive_var)
+        return load_alone._replace(
+            active_w=active_w, reactive_var=reactive_var, taps=conditions.taps
+        )
 
 
 def _assign_home_bits(grid: Grid) -> UInt8Array:

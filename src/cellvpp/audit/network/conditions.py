@@ -18,6 +18,8 @@ _SHARED_FIELDS: Final = ("source_pu", "taps", "fixed_shares")  # of `Injections`
 class Conditions(NamedTuple):
     load_w: Float32Array  # (homes,) which an export limit is net of
     load_alone: Injections  # with the power that disobedient homes have above their envelopes
+    # The true taps. Those of `load_alone` are where the controls would be without device power.
+    taps: Float64Array | None = None
     is_on_records: bool = False  # the network equals its records
 
 
@@ -40,8 +42,9 @@ class ConditionHistory:
         self.present: Conditions
         self.start_s = self.now_s = math.inf
         self.changes = LoadChanges(np.zeros(0), np.zeros(0, np.int64), *np.zeros((3, 0), "f4"))
-        # The time of each change of a source, a tap or fixed power, with all three before it.
-        self._source_changes: list[tuple[float, dict[str, Any]]] = []
+        # The time of each change of a source, a tap or fixed power, with all three before it:
+        # the fields of load alone, and the true taps.
+        self._source_changes: list[tuple[float, dict[str, Any], Float64Array | None]] = []
 
     @property
     def is_empty(self) -> bool:
@@ -68,8 +71,10 @@ class ConditionHistory:
         self.changes = LoadChanges._make(np.asarray(column)[order] for column in merged)
 
     def get_present(self, feeder: Feeder) -> Conditions:
-        load_w, load_alone, _ = self.present
-        return Conditions(load_w[feeder.homes], feeder.select_injections(load_alone))
+        load_w, load_alone, taps, _ = self.present
+        return Conditions(
+            load_w[feeder.homes], feeder.select_injections(load_alone), feeder.select_taps(taps)
+        )
 
     def iterate_past(self, feeder: Feeder, since_s: float) -> Iterator[Conditions]:
         """Yield the conditions that `feeder` has had since `since_s`, oldest first."""
@@ -82,15 +87,16 @@ class ConditionHistory:
         old_count = int(times_s.searchsorted(self.now_s - HISTORY_S))
         stride = 1 + old_count // _MAX_OLD_STATE_COUNT
         for time_s in (*times_s[:old_count:stride], *times_s[old_count:]):
-            load_alone = self.present.load_alone
+            load_alone, taps = self.present.load_alone, self.present.taps
             if later := [change for change in sources if change[0] >= time_s]:
-                load_alone = load_alone._replace(**later[0][1])
+                load_alone, taps = load_alone._replace(**later[0][1]), later[0][2]
             first = log.time_s.searchsorted(time_s)
             homes, offsets = np.unique(log.home[first:], return_index=True)
             rows = np.stack([row[feeder.homes] for row in _list_rows(self.present)])
             rows[:, homes] = [column[first + offsets] for column in log[2:]]
             load_alone = feeder.select_injections(load_alone)
-            yield Conditions(rows[0], load_alone._replace(active_w=rows[1], reactive_var=rows[2]))
+            load_alone = load_alone._replace(active_w=rows[1], reactive_var=rows[2])
+            yield Conditions(rows[0], load_alone, feeder.select_taps(taps))
 
     def _log_changes(self, old: Conditions, new: Conditions, now_s: float) -> None:
         before, after, expired_s = old.load_alone, new.load_alone, now_s - self._retention_s
@@ -101,12 +107,12 @@ class ConditionHistory:
             entries = np.full(len(homes), now_s), homes, *(row[homes] for row in _list_rows(old))
             kept = (np.asarray(column)[first:] for column in self.changes)
             self.changes = LoadChanges._make(map(np.append, kept, entries))
-        has_tap_moved = before.taps is not None and (before.taps != after.taps).any()
+        has_tap_moved = np.any(before.taps != after.taps) or np.any(old.taps != new.taps)
         has_switched = before.fixed_shares != after.fixed_shares
         if has_tap_moved or has_switched or (before.source_pu != after.source_pu).any():
             self._source_changes = [item for item in self._source_changes if item[0] >= expired_s]
             self._source_changes.append(
-                (now_s, {name: getattr(before, name) for name in _SHARED_FIELDS})
+                (now_s, {name: getattr(before, name) for name in _SHARED_FIELDS}, old.taps)
             )
 
 

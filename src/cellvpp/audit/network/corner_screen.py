@@ -97,6 +97,7 @@ class Cases(NamedTuple):
 
 class ScreenResult(NamedTuple):
     is_suspect: BoolArray  # (feeders, cases)
+    peak_loading: Float32Array  # (feeders,) over all cases; 0 on a feeder that did not converge
     extremes_pu: Float32Array  # (2, cells) over all cases; NaN on a feeder that did not converge
     fractions: list[Float32Array]  # by case, for the feeders' homes; empty without curves
 
@@ -105,6 +106,7 @@ class _Workspace(NamedTuple):
     fractions: Float32Array  # (homes,) batches, of all the feeders
     magnitude_pu: BatchArray  # (LV nodes,) of one cell
     is_suspect: BatchArray  # (feeders,) 1 or 0
+    loading: BatchArray  # (feeders,) of the fullest branch
 
 
 class CornerScreen:
@@ -132,17 +134,18 @@ class CornerScreen:
             for cases, lanes in zip(batches, fractions.lanes, strict=True)
             for case in range(cases.case_count)
         ]
+        peak_loading = np.zeros(len(feeders), np.float32)
         if flow.tapped.taps.size:
-            if load_alone.taps is None:  # each case has its own taps
+            if conditions.taps is None:  # each case has its own taps
                 is_suspect = np.ones((len(feeders), len(by_case)), np.bool_)
-                return ScreenResult(is_suspect, extremes_pu, by_case)
-            flow.tapped.set_taps(load_alone.taps)
+                return ScreenResult(is_suspect, peak_loading, extremes_pu, by_case)
+            flow.tapped.set_taps(conditions.taps)
         solution = self._create_solution(load_alone.fixed_shares, feeders)
-        sizes = len(solution.lv.voltage_pu), len(feeders)
-        magnitude_pu, marks = (create_batches((size,)) for size in sizes)
+        sizes = len(solution.lv.voltage_pu), len(feeders), len(feeders)
+        magnitude_pu, marks, loading = (create_batches((size,)) for size in sizes)
         loads, masks = (conditions.load_w, load_alone.active_w, load_alone.reactive_var), []
         for cases, batch_fractions in zip(batches, fractions, strict=True):
-            workspace = _Workspace(batch_fractions, magnitude_pu, marks)
+            workspace = _Workspace(batch_fractions, magnitude_pu, marks, loading)
             _screen_feeders(
                 (flow.tapped.mv, flow.tapped.lv),
                 flow.phasors,
@@ -154,10 +157,11 @@ class CornerScreen:
                 workspace,
             )
             masks.append(workspace.is_suspect.lanes[:, : cases.case_count] > 0)
+            np.fmax(peak_loading, loading.lanes.max(axis=1), out=peak_loading)
             lanes_pu = solution.extremes_pu.lanes[:, cells]  # type: ignore[attr-defined]
             np.fmin(extremes_pu[MINIMUM], lanes_pu[MINIMUM].min(axis=1), out=extremes_pu[MINIMUM])
             np.fmax(extremes_pu[MAXIMUM], lanes_pu[MAXIMUM].max(axis=1), out=extremes_pu[MAXIMUM])
-        return ScreenResult(np.hstack(masks), extremes_pu, by_case)
+        return ScreenResult(np.hstack(masks), peak_loading, extremes_pu, by_case)
 
     def _create_solution(self, fixed_shares: tuple[float, float], feeders: range) -> Solution:
         """Its LV arrays hold one of `feeders` at a time."""
@@ -204,8 +208,9 @@ def _screen_feeders(
             )
             excess = max(excess_pu + _MARGIN_PU, loading - 1)
             workspace.is_suspect[index] = select_if_greater(excess, 0, 1, 0)
+            workspace.loading[index] = loading
         else:
-            workspace.is_suspect[index] = 1
+            workspace.is_suspect[index], workspace.loading[index] = 1, 0
             stop_home = lv.connection_start[mv.connection_start[feeder + 1]]
             for home in range(min(stop_home - first_home, len(own.fractions))):
                 own.fractions[home] = 0

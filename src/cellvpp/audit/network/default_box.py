@@ -27,23 +27,16 @@ from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Grid
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int64Array
 
 _UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's bound; the last is 1
 
 
 def check_default_box(
-    feeder: Feeder,
-    limits: NetworkLimits,
-    limits_w: Int32Array,
-    box_name: str,
-    has_curve: BoolArray | None = None,
+    feeder: Feeder, limits: NetworkLimits, box: Box, box_name: str
 ) -> Iterator[Failure | None]:
-    """Yield each kind's first failure for `limits_w`, of shape (2, homes), and None to pause."""
-    box, failed_kinds = Box.from_ratings(feeder.grid, limits_w), set()
-    if has_curve is not None:
-        box = box._replace(curve_va=np.asarray(box.maximum_w * has_curve, np.float32))
-    context = f"in the worst case of the {box_name}"
+    """Yield each kind's first failure, and None to pause."""
+    context, failed_kinds = f"in the worst case of the {box_name}", set()
     limit_values = np.where(feeder.is_voltage, feeder.get_voltage_limits_pu(limits.normal), 1)
     cases = list(iterate_planning_cases(feeder, limits, box))
     suspects = _screen_cases(feeder, limits, box, cases)

@@ -21,6 +21,7 @@ class Observation(NamedTuple):
     is_beyond: bool = False
     is_relievable: bool = False
     is_directly_relievable: bool = False  # without polled homes
+    is_too_far_out: bool = True  # False while load alone explains every exceeded limit
 
     @property
     def needs_polled_homes(self) -> bool:
@@ -34,6 +35,7 @@ class Excursion:
     end_s: float  # of its newest time beyond the band
     observation: Observation = field(default_factory=Observation)
     duration_s: float = 0.0
+    too_far_out_s: float = 0.0
     relievable_s: float = 0.0
     directly_relievable_s: float = 0.0
     is_violation: bool = False
@@ -58,6 +60,7 @@ class ExcursionTracker:
             if observation.is_beyond:
                 excursion.end_s = time_s
                 excursion.duration_s += elapsed_s
+                excursion.too_far_out_s += elapsed_s * observation.is_too_far_out
                 excursion.relievable_s += elapsed_s * observation.is_relievable
                 excursion.directly_relievable_s += elapsed_s * observation.is_directly_relievable
                 self.longest_s = max(self.longest_s, excursion.duration_s)

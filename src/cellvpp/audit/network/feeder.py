@@ -11,8 +11,10 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.audit import ratings
+from cellvpp.audit.network.branches import join_forests, reduce_subtrees
 from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_pu
 from cellvpp.audit.records import ViolationKind
+from cellvpp.audit.tap_changers import settle_taps
 from cellvpp.audit.voltage import TOLERANCE_PU, Band
 from cellvpp.grid.model import Grid
 from cellvpp.grid.selection import select_feeders
@@ -61,23 +63,22 @@ class Feeder:
             select_feeders(wrong_records, [index]), _CONVERGENCE_PU
         )
         lv, mv, phase_count = grid.lv, grid.mv, grid.lv.resistance_pu.shape[1]
-        bus_cells = np.arange(grid.cell_count, dtype=np.int32).repeat(np.diff(lv.bus_start))
-        voltage_cells = np.append(bus_cells, np.zeros_like(mv.parent)).repeat(phase_count)
-        cells_by_kind = [voltage_cells] * 2
+        self.parent, self.home_bus = join_forests(grid)
+        self.has_regulators = bool(self._flow.tapped.taps.size)
+        mv_buses, lv_buses = np.split(np.arange(len(self.parent), dtype=np.int32), [len(mv.parent)])
+        buses_by_kind = [np.append(lv_buses, mv_buses).repeat(phase_count)] * 2
         if has_ratings:
-            cells_by_kind += [
-                np.tile(cells, 2 if phase_count > 1 and forest.neutral_rating_va.size else 1)
-                for forest, cells in ((lv, bus_cells), (mv, np.zeros_like(mv.parent)))
+            buses_by_kind += [
+                np.tile(buses, 2 if phase_count > 1 and forest.neutral_rating_va.size else 1)
+                for forest, buses in ((lv, lv_buses), (mv, mv_buses))
             ]
-        self.constraint_cells = np.concatenate(cells_by_kind)
-        sizes = [len(cells) for cells in cells_by_kind]
+        self.constraint_buses = np.concatenate(buses_by_kind)  # as indices of `parent`
+        bus_cells = np.arange(grid.cell_count, dtype=np.int32).repeat(np.diff(lv.bus_start))
+        self.constraint_cells = np.append(0 * mv_buses, bus_cells)[self.constraint_buses]
+        sizes = [len(buses) for buses in buses_by_kind]
         self.constraint_kinds = np.arange(len(sizes), dtype=np.uint8).repeat(sizes)
         self.is_voltage = self.constraint_kinds <= LOWER_VOLTAGE
-        # For each voltage constraint of an MV bus, that bus. Otherwise -1.
-        mv_buses = np.append(np.full(len(lv.parent), -1), np.arange(len(mv.parent)))
-        self._mv_buses = np.full(len(self.is_voltage), -1)
-        self._mv_buses[self.is_voltage] = np.tile(mv_buses.repeat(phase_count), 2)
-        self.is_mv_voltage: BoolArray = self._mv_buses >= 0
+        self.is_mv_voltage: BoolArray = self.is_voltage & (self.constraint_buses < len(mv_buses))
         self._limit_factors = np.ones(len(self.is_voltage))
         factors = grid.voltage_margins.compute_limits_pu(len(mv.parent), 1, 1)
         self._limit_factors[self.is_mv_voltage] = factors.T.repeat(phase_count)
@@ -87,11 +88,30 @@ class Feeder:
             active_w=shard.active_w[self.homes],
             reactive_var=shard.reactive_var[self.homes],
             source_pu=shard.source_pu[self.index : self.index + 1],
-            taps=None if shard.taps is None else shard.taps[:, self._regulators],
+            taps=self.select_taps(shard.taps),
         )
 
+    def select_taps(self, shard_taps: Float64Array | None) -> Float64Array | None:
+        return None if shard_taps is None else shard_taps[:, self._regulators]
+
+    def settle_taps(self, injections: Injections) -> Float64Array | None:
+        """Return the taps at which the controls come to rest, from those of `injections`."""
+        return settle_taps(self._flow, injections).taps
+
+    def measure_load_alone(
+        self, load_alone: Injections, case: Injections, on_records: bool = False
+    ) -> Measurement:
+        """Solve `load_alone` at the taps nearest to those of `case` that it could have by itself.
+
+        Those are its own taps, and all that keep its sensed voltages inside their bands.
+        """
+        if np.any(load_alone.taps != case.taps):
+            flow, start = self._select_flow(on_records), load_alone._replace(taps=case.taps)
+            load_alone = settle_taps(flow, start, load_alone.taps)
+        return self.measure_constraints(load_alone, on_records)
+
     def measure_constraints(self, injections: Injections, on_records: bool = False) -> Measurement:
-        flow = self._records_flow if on_records and self._records_flow else self._flow
+        flow = self._select_flow(on_records)
         solution = flow.try_solve_feeders(injections, range(1))
         if solution.has_diverged[0]:  # it started from another case's solution, and now restarts
             solution = flow.try_solve_feeders(injections, range(1))
@@ -105,7 +125,7 @@ class Feeder:
             values[:] = _DIVERGED_VALUE
         is_pending = solution.is_tap_pending[self.constraint_cells]
         if injections.taps is not None and injections.taps.size:
-            buses = self._mv_buses[self.is_mv_voltage]
+            buses = self.constraint_buses[self.is_mv_voltage]
             is_pending[self.is_mv_voltage] = flow.tapped.find_pending_buses()[buses]
         return Measurement(
             values, solution.extremes_pu, is_pending, has_diverged, injections, on_records
@@ -120,7 +140,7 @@ class Feeder:
         limit_pu = self.get_voltage_limits_pu(band)
         allowance_pu = band.allowance_pu * (band.allows_crossing | (load_alone.values > limit_pu))
         allowed_pu = np.maximum(limit_pu, load_alone.values + allowance_pu) + TOLERANCE_PU
-        has_model_error = case.is_tap_pending | bool(self._records_flow)
+        has_model_error = load_alone.is_tap_pending | bool(self._records_flow)
         allowed_pu += band.model_error_allowance_pu * has_model_error
         allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
         is_violated = case.values > np.where(self.is_voltage, allowed_pu, allowed_loading)
@@ -131,8 +151,8 @@ class Feeder:
     def _find_lowered_by_export(self, case: Measurement, load_alone: Measurement) -> BoolArray:
         """Mark the ratings that `case` exceeds only because export lowers the voltage of load.
 
-        They hold once the exporting homes stop, and their current is at most that of load alone,
-        times the largest ratio by which the voltage below them has fallen.
+        Load alone fills them, and they are no worse once the exporting homes stop. Their current is
+        at most that of load alone, times the largest ratio by which a voltage below them fell.
         """
         actual, idle = case.injections, load_alone.injections
         if not (is_exporting := actual.active_w > idle.active_w).any():
@@ -144,11 +164,11 @@ class Feeder:
         loading = self.measure_constraints(stopped, case.is_on_records).values
         is_upper, margin = self.constraint_kinds == UPPER_VOLTAGE, 1 + ratings.TOLERANCE
         ratios = load_alone.values[is_upper] / case.values[is_upper]
-        is_lv, cell_ratios = ~self.is_mv_voltage[is_upper], np.ones(self.grid.cell_count)
-        np.maximum.at(cell_ratios, self.constraint_cells[is_upper][is_lv], ratios[is_lv])
-        is_mv = self.constraint_kinds == FEEDER_RATING
-        gains = np.where(is_mv, ratios.max(), cell_ratios[self.constraint_cells])
+        bus_ratios = np.ones(len(self.parent))
+        np.maximum.at(bus_ratios, self.constraint_buses[is_upper], ratios)
+        gains = reduce_subtrees(self.parent, bus_ratios, True)[self.constraint_buses]
         is_explained = case.values <= load_alone.values * gains * margin
+        is_explained &= load_alone.values * margin >= 1
         return np.asarray(is_explained & (loading <= load_alone.values.clip(min=1) * margin))
 
     def check_case(
@@ -156,7 +176,8 @@ class Feeder:
     ) -> BoolArray:
         """Solve both, and return `find_violated` of the results."""
         measured = self.measure_constraints(case, on_records)
-        return self.find_violated(measured, self.measure_constraints(load_alone, on_records), band)
+        reference = self.measure_load_alone(load_alone, case, on_records)
+        return self.find_violated(measured, reference, band)
 
     def find_cells(self, is_marked: BoolArray) -> BoolArray:
         """Mark the cells that have a marked constraint."""
@@ -180,6 +201,9 @@ class Feeder:
         self._flow.try_solve_feeders(injections, range(1))
         return self._flow.measure_home_voltages_pu()
 
+    def _select_flow(self, on_records: bool) -> PowerFlow:
+        return self._records_flow if on_records and self._records_flow else self._flow
+
     def _describe_constraint(self, index: int, case: Measurement, load_alone_value: float) -> str:
         grid, kind, value = self.grid, self.constraint_kinds[index], abs(case.values[index])
         cell, feeder = int(self.constraint_cells[index]), grid.describe_element("feeders", 0)
@@ -187,7 +211,9 @@ class Feeder:
             return f"the power flow of {feeder} does not converge"
         owner = feeder if kind == FEEDER_RATING else grid.describe_element("cells", cell)
         if self.is_mv_voltage[index]:
-            owner = f"MV bus {grid.get_mv_bus_name(0, int(self._mv_buses[index]))} of {feeder}"
+            owner = (
+                f"MV bus {grid.get_mv_bus_name(0, int(self.constraint_buses[index]))} of {feeder}"
+            )
         if self.is_voltage[index]:
             return f"{owner} is at {value:.4f} pu (load alone: {load_alone_value:.4f})"
         forest = grid.mv if kind == FEEDER_RATING else grid.lv

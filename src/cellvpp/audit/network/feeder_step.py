@@ -25,7 +25,7 @@ class FeederStep:
         self._network, self.feeder = network, feeder
         self._injections = feeder.select_injections(shard_injections)
         self._present = network.history.get_present(feeder)
-        self.load_alone = feeder.measure_constraints(self._present.load_alone)
+        self.load_alone = feeder.measure_load_alone(self._present.load_alone, self._injections)
         self.actual = feeder.measure_constraints(self._injections)
         band = network.limits.normal
         self.is_violated = feeder.find_violated(self.actual, self.load_alone, band)
@@ -99,9 +99,15 @@ class FeederStep:
             yield clip_to_planning_bounds(self.feeder, self._tree, limits, self._present)
 
     def _replay_powers(self, conditions: Conditions, band: Band) -> BoolArray:
+        """A tap goes back only as far as load alone has moved it, so devices keep their steps."""
         actual, now, then = self._injections, self._present.load_alone, conditions.load_alone
+        taps = actual.taps
+        if taps is not None and conditions.taps is not None:
+            by_load = np.subtract(now.taps, then.taps)  # type: ignore[arg-type]
+            taps = taps - (taps - conditions.taps).clip(by_load.clip(max=0), by_load.clip(min=0))
         case = then._replace(
             active_w=then.active_w + (actual.active_w - now.active_w),
             reactive_var=then.reactive_var + (actual.reactive_var - now.reactive_var),
+            taps=taps,
         )
         return self.feeder.check_case(case, then, band, conditions.is_on_records)

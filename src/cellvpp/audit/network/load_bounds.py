@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.audit.network.branches import join_forests
 from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory, Conditions, LoadChanges
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.sweeps import get_phase_share
@@ -30,16 +31,10 @@ class BranchTree(NamedTuple):
 
     @classmethod
     def from_grid(cls, grid: Grid) -> "BranchTree":
-        supply_bus, parents, offset = np.full(grid.feeder_count, -1, np.int32), [], 0
-        for forest in (grid.mv, grid.lv):
-            roots, sizes = forest.bus_start[:-1] + offset, np.diff(forest.bus_start)
-            parent = forest.parent + roots.repeat(sizes)
-            parents.append(np.where(forest.parent < 0, supply_bus.repeat(sizes), parent))
-            supply_bus = forest.connection_bus + roots.repeat(np.diff(forest.connection_start))
-            offset += len(parent)
-        counts = np.zeros((offset, grid.lv.resistance_pu.shape[1]), np.float32)
-        tree = cls(np.concatenate(parents), supply_bus, grid.lv.connection_phases.copy(), counts)
-        counts[:] = _clip_sums(tree, np.ones(grid.home_count), np.full(offset, np.inf))[1]
+        parent, home_bus = join_forests(grid)
+        counts = np.zeros((len(parent), grid.lv.resistance_pu.shape[1]), np.float32)
+        tree = cls(parent, home_bus, grid.lv.connection_phases.copy(), counts)
+        counts[:] = _clip_sums(tree, np.ones(grid.home_count), np.full(len(parent), np.inf))[1]
         return tree
 
 
@@ -54,7 +49,7 @@ def clip_to_planning_bounds(
         reactive_var=np.float32(-limits.reactive_ratio) * load_w,
         source_pu=conditions.load_alone.source_pu.clip(*limits.source_band_pu[:, feeder.index]),
     )
-    return Conditions(load_w, load_alone, is_on_records=True)
+    return Conditions(load_w, load_alone, conditions.taps, is_on_records=True)
 
 
 def clip_to_change_bound(
@@ -78,7 +73,7 @@ def clip_to_change_bound(
         taps=before.taps,
         fixed_shares=(before.fixed_shares[0], now.fixed_shares[1]),
     )
-    return present._replace(load_alone=load_alone)
+    return present._replace(load_alone=load_alone, taps=past.taps)
 
 
 class ExitCounter:

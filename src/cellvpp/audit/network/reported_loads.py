@@ -40,9 +40,9 @@ class ReportedLoads:
         share_w = self._share_w[cells].repeat(self._home_counts[cells])
         load_w = np.where(reported_w == UNKNOWN, np.minimum(present.load_w, share_w), reported_w)
         change_w, load_alone = (load_w - present.load_w).astype(np.float32), present.load_alone
-        return Conditions(
-            present.load_w + change_w,
-            load_alone._replace(
+        return present._replace(
+            load_w=present.load_w + change_w,
+            load_alone=load_alone._replace(
                 active_w=load_alone.active_w - change_w,
                 reactive_var=load_alone.reactive_var - self._reactive_ratio * change_w,
             ),

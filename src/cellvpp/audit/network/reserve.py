@@ -38,7 +38,7 @@ def iterate_disturbed_extremes_pu(
                 reactive_var=load_alone.reactive_var - change_var,
                 source_pu=load_alone.source_pu + step_pu,
             )
-            injections = box.build_corner(corner, Conditions(load_w, disturbed))
+            injections = box.build_corner(corner, Conditions(load_w, disturbed, present.taps))
             solution = flow.try_solve_feeders(injections, range(1))
             if not solution.has_diverged[0]:
                 yield solution.extremes_pu

@@ -20,11 +20,13 @@ from cellvpp.audit.network.excursions import (
 from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.feeder_step import FeederStep
 from cellvpp.audit.network.load_bounds import ExitCounter
+from cellvpp.audit.network.load_step import LoadStepChecker
 from cellvpp.audit.network.relief import compute_relief_pu, find_relievable
 from cellvpp.audit.network.screen import screen_solution
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.power_flow import Injections, Solution
 from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.tap_changers import LoadAloneTaps
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageRange
 from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Float64Array
@@ -32,6 +34,7 @@ from cellvpp.numerics.arrays import EXPORT, BoolArray, Float32Array, Float64Arra
 MAX_RELIEVABLE_S: Final = 30.0
 _PROBE_PERIOD_S: Final = 2.0  # a probe for relief costs a power flow for each corner
 _EMERGENCY_CONTEXT: Final = "and beyond the emergency band, within the change bound"
+_LOAD_STEP_CONTEXT: Final = "after one change of one home's load, within the reserve"
 
 
 class StepChecker:
@@ -47,6 +50,8 @@ class StepChecker:
         self.excursions, self._overloads = ExcursionTracker(), ExcursionTracker()
         self._mv_excursions = ExcursionTracker()
         self._exits = ExitCounter(grid, network.limits.change)
+        self._load_steps = LoadStepChecker(network, state.default_w)
+        self._load_alone_taps = LoadAloneTaps(grid) if grid.regulators.tap_step.any() else None
         self._relief_pu = np.zeros((2, grid.cell_count))  # by all homes, and by direct homes
         self._next_probe_s = np.zeros(grid.cell_count)
         self._time_s = self._elapsed_s = self.peak_loading = 0.0
@@ -63,7 +68,10 @@ class StepChecker:
             allowed_w = np.maximum(self._state.applied_w[EXPORT, homes], active_w[homes])
             active_w[homes] += (injections.active_w[homes] - allowed_w).clip(min=0)
         load_alone = injections._replace(active_w=active_w, reactive_var=load_var)
-        history.append_conditions(Conditions(load_w, load_alone), now_s)
+        if self._load_alone_taps:
+            load_alone = self._load_alone_taps.advance_to(now_s, load_alone)
+        history.append_conditions(Conditions(load_w, load_alone, injections.taps), now_s)
+        self._load_steps.sample_powers(injections)
         self.exit_count += self._exits.count_new_exits(history)
         if self._window.duration_s >= means.WINDOW_S:
             yield from self._close_window()
@@ -89,7 +97,7 @@ class StepChecker:
         for feeder in map(network.get_feeder, suspects):
             step = FeederStep(network, feeder, injections)
             if not step.load_alone.has_diverged:
-                yield from self._check_voltages(step)
+                yield from self._check_voltages(step, injections)
                 yield from self._check_mv_voltages(step)
                 yield from self._check_ratings(step)
 
@@ -114,12 +122,13 @@ class StepChecker:
             return float(extremes_pu.min()), float(extremes_pu.max())
         return range_pu
 
-    def _check_voltages(self, step: FeederStep) -> Iterator[Failure]:
+    def _check_voltages(self, step: FeederStep, injections: Injections) -> Iterator[Failure]:
         feeder = step.feeder
         is_relievable, is_direct = find_relievable(step.excess_pu, self._measure_relief_pu(step))
-        excursions = {}
+        excursions, is_too_far_out = {}, feeder.find_cells(step.is_violated & step.is_outside_band)
         for cell in np.flatnonzero(step.excess_pu > TOLERANCE_PU).tolist():
-            observation = Observation(True, bool(is_relievable[cell]), bool(is_direct[cell]))
+            flags = (bool(each[cell]) for each in (is_relievable, is_direct, is_too_far_out))
+            observation = Observation(True, *flags)
             excursion = excursions[cell] = self.excursions.observe_cell(feeder, cell, observation)
             if step.excess_pu[cell] > excursion.depth_pu:
                 excursion.depth_pu = float(step.excess_pu[cell])
@@ -137,6 +146,8 @@ class StepChecker:
                 yield step.find_persistent(mask, duration_s, may_lag), _describe_history(duration_s)
             mask = step.find_emergencies(select_unreported(lambda _: True))
             yield mask, _EMERGENCY_CONTEXT
+            mask = step.is_violated & select_unreported(lambda _: True)
+            yield self._load_steps.find_unreserved(feeder, injections, mask), _LOAD_STEP_CONTEXT
             mask = select_unreported(lambda item: item.directly_relievable_s > MAX_RELIEVABLE_S)
             yield mask, f"and devices could have relieved it for over {MAX_RELIEVABLE_S:g} s"
             mask = select_unreported(lambda item: item.relievable_s > polled_s)
@@ -218,7 +229,7 @@ class StepChecker:
 
 
 def _may_lag(excursion: Excursion) -> bool:
-    return excursion.duration_s <= MAX_LAG_S
+    return excursion.too_far_out_s <= MAX_LAG_S
 
 
 def _describe_history(duration_s: float) -> str:

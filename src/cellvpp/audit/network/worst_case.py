@@ -7,6 +7,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.default_box import check_default_box
 from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.live_box import (
@@ -19,6 +20,7 @@ from cellvpp.audit.network.reserve import iterate_disturbed_extremes_pu
 from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import VoltageRange
+from cellvpp.grid.model import Grid
 from cellvpp.numerics.arrays import UNKNOWN, Int32Array, Selection
 
 _MAX_QUEUE_LENGTH: Final = 4
@@ -42,7 +44,11 @@ class WorstCaseChecker:
         self._queue: deque[LeaseRound] = deque()  # the first is running
         self._previous_w = state.held_w.copy()  # the box at the start of this round
         self._peak_w = state.held_w.copy()  # the largest limits since then
-        self._checked_planned_w = np.full_like(state.held_w, UNKNOWN)  # below every limit
+        # Below every limit. Only leases without measured state are checked like defaults.
+        self._checked_defaults_w = np.full_like(state.held_w, UNKNOWN)
+        self._checked_leases_w = self._checked_defaults_w[
+            :, : 0 if network.limits.is_measured else None
+        ].copy()
         self._waiting_defaults_w: dict[int, list[Int32Array]] = {}  # by feeder
         self._needs_check = True
         self._reserve_due_s = -np.inf
@@ -115,7 +121,7 @@ class WorstCaseChecker:
         history = self._network.history
         while self._queue:
             if not self._network.limits.is_measured:
-                yield from self._record_failures(self._check_planned_box(self._queue[0].limits_w))
+                yield from self._record_failures(self._check_planned_box(self._queue[0]))
             yield from self._record_failures(self.live_box.check_round(self._queue[0]))
             if history.now_s >= self._reserve_due_s:
                 self._reserve_due_s = history.now_s + _RESERVE_PERIOD_S
@@ -130,7 +136,9 @@ class WorstCaseChecker:
 
     def _enqueue_defaults(self) -> None:
         """Copy the defaults that have grown, because they may fall before their feeder's turn."""
-        for index, box_w in self._collect_grown_boxes(self._state.default_w):
+        for index, box_w in _collect_grown_boxes(
+            self._network.records, self._state.default_w, self._checked_defaults_w
+        ):
             waiting = self._waiting_defaults_w.get(index, [])
             uncovered = [earlier_w for earlier_w in waiting if (earlier_w > box_w).any()]
             self._waiting_defaults_w[index] = [*uncovered, box_w]
@@ -138,28 +146,40 @@ class WorstCaseChecker:
     def _check_defaults(self, max_feeder_count: int | None = None) -> Iterator[Failure | None]:
         for index in list(self._waiting_defaults_w)[:max_feeder_count]:
             for box_w in self._waiting_defaults_w.pop(index):
-                yield from self._check_feeder_box(index, box_w, "stored defaults")
+                feeder = self._create_recorded_feeder(index)
+                box = Box.from_ratings(feeder.grid, box_w)
+                if (has_curve := self._network.world.has_curve) is not None:
+                    curve_va = np.asarray(box.maximum_w * has_curve[feeder.homes], np.float32)
+                    box = box._replace(curve_va=curve_va)
+                yield from check_default_box(feeder, self._network.limits, box, "stored defaults")
 
-    def _check_planned_box(self, limits_w: Int32Array) -> Iterator[Failure | None]:
-        for index, box_w in self._collect_grown_boxes(limits_w):
-            yield from self._check_feeder_box(index, box_w, "held envelopes")
+    def _check_planned_box(self, lease_round: LeaseRound) -> Iterator[Failure | None]:
+        """Unlike a default, a lease ends before the sun has moved far, so it has the clear sky."""
+        network, name = self._network, "held envelopes within the planning bounds"
+        box = create_live_box(network, lease_round)
+        box = box._replace(
+            home_bit=Box.from_ratings(network.records, lease_round.limits_w).home_bit
+        )
+        for index, _ in _collect_grown_boxes(
+            network.records, lease_round.limits_w, self._checked_leases_w
+        ):
+            feeder = self._create_recorded_feeder(index)
+            yield from check_default_box(
+                feeder, network.limits, box.select_homes(feeder.homes), name
+            )
 
-    def _collect_grown_boxes(self, limits_w: Int32Array) -> list[tuple[int, Int32Array]]:
-        """Return the feeders where `limits_w` exceeds the last box returned, with their new box."""
-        grid, boxes = self._network.records, []
-        has_grown = (limits_w > self._checked_planned_w).any(axis=0)
-        home_start = grid.lv.connection_start[grid.mv.connection_start]
-        for index in np.flatnonzero(np.logical_or.reduceat(has_grown, home_start[:-1])).tolist():
-            homes = slice(*home_start[index : index + 2])
-            self._checked_planned_w[:, homes] = limits_w[:, homes]
-            boxes.append((index, limits_w[:, homes].copy()))
-        return boxes
+    def _create_recorded_feeder(self, index: int) -> Feeder:
+        return Feeder(self._network.records, index, self._network.limits.thermal_limits)
 
-    def _check_feeder_box(
-        self, index: int, box_w: Int32Array, box_name: str
-    ) -> Iterator[Failure | None]:
-        limits = self._network.limits
-        feeder = Feeder(self._network.records, index, limits.thermal_limits)
-        if (has_curve := self._network.world.has_curve) is not None:
-            has_curve = has_curve[feeder.homes]
-        return check_default_box(feeder, limits, box_w, box_name, has_curve)
+
+def _collect_grown_boxes(
+    grid: Grid, limits_w: Int32Array, checked_w: Int32Array
+) -> list[tuple[int, Int32Array]]:
+    """Return the feeders where `limits_w` exceeds `checked_w`, with their box, and update it."""
+    has_grown, boxes = (limits_w > checked_w).any(axis=0), []
+    home_start = grid.lv.connection_start[grid.mv.connection_start]
+    for index in np.flatnonzero(np.logical_or.reduceat(has_grown, home_start[:-1])).tolist():
+        homes = slice(*home_start[index : index + 2])
+        checked_w[:, homes] = limits_w[:, homes]
+        boxes.append((index, limits_w[:, homes].copy()))
+    return boxes
