@@ -78,7 +78,7 @@ class NetworkHarness:
     ):
         count = grid.home_count
         self._powers = HomePowers(np.zeros(count, np.int32), *np.zeros((5, 3, count), np.int32))
-        self.state = ControllerState(None, *np.zeros((5, 2, count), np.int32))
+        self.state = ControllerState(np.ones(count, np.bool_), *np.zeros((5, 2, count), np.int32))
         self.load_w, self.device_w = self._powers.load_w, self._powers.actual_w[SOLAR]
         self.source_pu, self.time_s = float(grid.source_voltage_pu[0]), 0.0
         self.absorbed_var = np.zeros(count, np.float32)  # on command

@@ -252,6 +252,17 @@ def test_power_above_an_envelope_absorbs_nothing_for_its_neighbours():
     assert any("held envelopes" in detail for detail in harness.issue_limits([0, 4000]))
 
 
+@pytest.mark.parametrize("has_lapsed", [True, False])
+def test_limit_keeps_its_absorption_only_if_it_has_lapsed_with_it(has_lapsed):
+    harness, export_w = start_harness(build_inductive_street(2)), compute_export_w(1.11)
+    harness.command_absorption(500)
+    assert harness.issue_limits([export_w, 0]) == []
+    harness.command_absorption(0)
+    harness.state.is_leased[0] = not has_lapsed
+
+    assert (harness.issue_limits([0, 100]) == []) == has_lapsed
+
+
 def test_box_includes_two_phases_that_stop_exporting():
     grid = build_three_phase_cell(source_pu=1.07)
     harness = start_harness(grid)

@@ -21,7 +21,7 @@ from cellvpp.audit.network.shard import ShardNetwork
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import VoltageRange
 from cellvpp.grid.model import Grid
-from cellvpp.numerics.arrays import UNKNOWN, Int32Array, Selection
+from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array, Selection
 
 _MAX_QUEUE_LENGTH: Final = 4
 _RESERVE_PERIOD_S: Final = 60.0
@@ -50,6 +50,7 @@ class WorstCaseChecker:
             :, : 0 if network.limits.is_measured else None
         ].copy()
         self._waiting_defaults_w: dict[int, list[Int32Array]] = {}  # by feeder
+        self._previous_ratios: Int32Array | None = None  # of absorption, at the round's start
         self._needs_check = True
         self._reserve_due_s = -np.inf
 
@@ -71,6 +72,7 @@ class WorstCaseChecker:
         lease_round, is_running = self._capture_round(polled_s), bool(self._queue)
         self._previous_w = np.maximum(self._state.held_w, self._state.default_w)
         self._peak_w[:] = self._previous_w
+        self._previous_ratios = _copy_ratios(self._network.world.absorbed_var_per_kw)
         if self._needs_check or (lease_round.limits_w > lease_round.previous_limits_w).any():
             if len(self._queue) == _MAX_QUEUE_LENGTH:
                 del self._queue[1]
@@ -109,13 +111,13 @@ class WorstCaseChecker:
                     yield
 
     def _capture_round(self, polled_s: float) -> LeaseRound:
-        ratios = self._network.world.absorbed_var_per_kw
-        return LeaseRound(
-            np.maximum(self._peak_w, self._state.default_w),
-            self._previous_w,
-            polled_s,
-            ratios.copy() if ratios is not None and ratios.any() else None,
-        )
+        """The box still has a limit that has lapsed in this round, and so its absorption too."""
+        state, ratios = self._state, self._network.world.absorbed_var_per_kw
+        limits_w = np.maximum(self._peak_w, state.default_w)
+        if ratios is not None and self._previous_ratios is not None:
+            has_lapsed = ~state.is_leased & (limits_w[EXPORT] > state.default_w[EXPORT])
+            ratios = np.where(has_lapsed, self._previous_ratios, ratios)
+        return LeaseRound(limits_w, self._previous_w, polled_s, _copy_ratios(ratios))
 
     def _run_checks(self) -> Iterator[None]:
         history = self._network.history
@@ -170,6 +172,10 @@ class WorstCaseChecker:
 
     def _create_recorded_feeder(self, index: int) -> Feeder:
         return Feeder(self._network.records, index, self._network.limits.thermal_limits)
+
+
+def _copy_ratios(ratios: Int32Array | None) -> Int32Array | None:
+    return ratios.copy() if ratios is not None and ratios.any() else None
 
 
 def _collect_grown_boxes(
