@@ -45,3 +45,23 @@ def test_home_ignores_its_terms_only_once_its_devices_could_have_settled(interva
     monitor.update_gains(1.0)
 
     assert monitor.gains.tolist() == [0]
+
+
+@pytest.mark.parametrize("periods_s", [[(0, 990)], [(0, 1000)], [(0, 740), (960, 2000)]])
+def test_reading_that_its_terms_do_not_cover_verifies_nothing(periods_s):
+    """At 1000 s its solar system exports as it would without terms."""
+    measured_w, zeros_w = np.zeros((KIND_COUNT, 1), np.int32), np.zeros(1, np.int32)
+    measured_w[SOLAR] = 3000
+    devices = SimpleNamespace(
+        homes=[0], indices=np.full((KIND_COUNT, 1), -1), measured_w=measured_w
+    )
+    monitor = ResponseMonitor(devices, LeaseClass(renewal_s=300), settle_s=15)
+    limits_w, solar_w = np.full((2, 1), 5000, np.int32), measured_w[SOLAR]
+    powers = PolledPowers(solar_w, zeros_w, zeros_w, limits_w, 0 * limits_w, solar_w)
+    terms = create_terms(len(periods_s), 1)
+    terms.start_s[:, 0], terms.end_s[:, 0] = np.transpose(periods_s)
+    terms.export_limit_w[:] = 0
+
+    monitor.record_readings(powers, terms, np.array([1000.0]))
+
+    assert not monitor.is_verified.any()

@@ -10,8 +10,11 @@ from cellvpp.leases.terms import LeaseClass
 from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array
 
 _MIN_MEASURABLE_CHANGE_W: Final = 200.0
-# A reading may be a mean over the poll interval, so terms must have been active for most of that.
-_ACTIVE_FRACTIONS: Final = (0.9, 0.1)  # of that interval, before the reading
+# A reading may be of an instant, or a mean over the poll interval. So terms must be active from
+# before it until after it, by a margin for the home's clock. These are fractions of that interval.
+_WINDOW_FRACTIONS: Final = (-0.9, 0.02)
+_MAX_GAP_FRACTION: Final = 0.01  # as between adjacent blocks
+_LIMIT_LAG_FRACTION: Final = 0.1
 _PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as the direct ones
 
 
@@ -36,8 +39,8 @@ class ResponseMonitor:
         np.putmask(self._gap_s, may_lack_terms, now_s)
 
     def compute_last_times_s(self, read_s: Float64Array) -> Float64Array:
-        """Return the last times whose terms and limits apply to readings taken at `read_s`."""
-        return read_s - _ACTIVE_FRACTIONS[-1] * self._interval_s
+        """Return the last times whose limits apply to readings taken at `read_s`."""
+        return read_s - _LIMIT_LAG_FRACTION * self._interval_s
 
     def record_readings(
         self, reported: PolledPowers, terms: BlockTerms, read_s: Float64Array
@@ -48,15 +51,18 @@ class ResponseMonitor:
         may need `settle_s` to follow a change, so an earlier reading cannot show that it does not.
         """
         changes_w, measured_w = reported.compute_changes_w(terms), self._devices.measured_w
-        first_w, last_w = (
-            (changes_w * terms.find_active(read_s - fraction * self._interval_s)).sum(axis=0)
-            for fraction in _ACTIVE_FRACTIONS
-        )
-        asked_w = np.minimum(np.abs(first_w), last_w * np.sign(first_w))
+        from_s, until_s = (read_s + each * self._interval_s for each in _WINDOW_FRACTIONS)
+        active = terms.clip_period(from_s, until_s)
+        durations_s = np.fmax(active.end_s - active.start_s, 0)  # 0 for a row of NaN
+        highest_w = changes_w.max(axis=0, where=durations_s > 0, initial=-np.inf)
+        lowest_w = changes_w.min(axis=0, where=durations_s > 0, initial=np.inf)
+        covered_fraction = np.ptp(_WINDOW_FRACTIONS) - _MAX_GAP_FRACTION
+        is_covered = durations_s.sum(axis=0) >= covered_fraction * self._interval_s
+        asked_w = np.where(is_covered, np.maximum(lowest_w, -highest_w), 0)
         is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
         is_usable &= self._gap_s < read_s - self._interval_s / 2
-        made_w = (measured_w.sum(axis=0) - compute_baselines_w(reported)) * np.sign(first_w)
-        first_s = np.fmin(self._asked_s, read_s - _ACTIVE_FRACTIONS[0] * self._interval_s)
+        made_w = (measured_w.sum(axis=0) - compute_baselines_w(reported)) * np.sign(highest_w)
+        first_s = np.fmin(self._asked_s, from_s)
         self._asked_s, has_followed = np.where(is_usable, first_s, np.inf), made_w > asked_w / 2
         is_usable &= has_followed | (read_s >= self._asked_s + self._settle_s)
         np.copyto(self._responses, has_followed, where=is_usable)
