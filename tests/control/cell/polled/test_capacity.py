@@ -6,8 +6,8 @@ import pytest
 from cellvpp.control.cell.polled.capacity import (
     BlockCapacity,
     BlockRow,
-    compute_offers_w,
     store_terms,
+    sum_offers_w,
 )
 from cellvpp.control.cell.polled.terms import PolledPowers, create_terms
 from cellvpp.market.offers import DOWN
@@ -42,4 +42,4 @@ def test_term_and_offer_are_the_change_inside_the_envelope_of_the_same_lease(
     block = BlockRow(0, DOWN, -1.0, 0.0, 300.0, 0.0, 0.0, 300.0, 0.0)
     store_terms(capacity, block, (np.ones(1, bool), np.zeros(1)), 0.0, np.ones(1, bool), terms)
     assert terms.battery_w[0, 0] == expected_w
-    assert compute_offers_w(capacity, 1, DOWN, 300.0)[0][0, 0] == -expected_w
+    assert sum_offers_w(capacity, DOWN, 300.0, np.ones(1), np.arange(2))[0][0, 0] == -expected_w

@@ -24,6 +24,7 @@ from cellvpp.numerics.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
 from cellvpp.numerics.compiler import borrowing_kernel, inline_kernel, kernel
 from cellvpp.protocol.schedule import LIMIT_LEVEL_COUNT
@@ -56,29 +57,40 @@ class BlockRow(NamedTuple):
 
 
 @kernel
-def compute_offers_w(
-    capacity: BlockCapacity, stride: int, side: int, horizon_s: float
-) -> tuple[Float64Array, Float64Array]:
-    """Return the rows of `BlockOffers` for every `stride`-th home.
+def sum_offers_w(
+    capacity: BlockCapacity,
+    side: int,
+    horizon_s: float,
+    weights: Float64Array,
+    feeder_start: Int64Array,
+) -> tuple[Float64Array, Float64Array, Float64Array]:
+    """Return the two fields of `BlockOffers` for `side`, and each home's offer for five minutes.
 
-    Limits add to batteries over `horizon_s`.
+    Limits add to batteries over `horizon_s`. Each home's offer is multiplied by its weight.
     """
-    powers, sign = capacity.powers, 1 if side == UP else -1
-    count = -(-len(powers.load_w) // stride)
-    sustained_w, limited_w = np.empty((len(HORIZONS_S), count)), np.empty((len(_LEVELS), count))
-    for column in range(count):
-        home = column * stride
-        for row in range(len(HORIZONS_S)):
-            sustained_w[row, column] = _compute_sustained_w(
-                capacity, home, side, float(HORIZONS_S[row])
-            )
-        battery_w = sign * _compute_sustained_w(capacity, home, side, horizon_s)
-        held_w = compute_baseline_w(powers, powers.limits_w, home) + battery_w
-        next_w = compute_power_w(powers, capacity.limits_w, home, battery_w)
-        for row in range(len(_LEVELS)):
-            limits_w = _compute_limits_w(capacity, home, side, _LEVELS[row])
-            limited_w[row, column] = sign * (clip_power_w(powers, home, next_w, *limits_w) - held_w)
-    return sustained_w, limited_w
+    powers, sign, feeder_count = capacity.powers, 1 if side == UP else -1, len(feeder_start) - 1
+    sustained_w = np.zeros((feeder_count, len(HORIZONS_S)))
+    limited_w, total_w = np.zeros((feeder_count, len(_LEVELS))), np.zeros(len(weights))
+    for feeder in range(feeder_count):
+        for home in range(feeder_start[feeder], feeder_start[feeder + 1]):
+            weight = weights[home]
+            if weight == 0:
+                continue
+            battery_w = change_w = 0.0
+            if capacity.rated_wh[home]:
+                battery_w = sign * _compute_sustained_w(capacity, home, side, horizon_s)
+                for column in range(len(HORIZONS_S)):
+                    power_w = _compute_sustained_w(capacity, home, side, float(HORIZONS_S[column]))
+                    sustained_w[feeder, column] += weight * power_w
+                    total_w[home] += weight * power_w * (column == 0)
+            held_w = compute_baseline_w(powers, powers.limits_w, home) + battery_w
+            next_w = compute_power_w(powers, capacity.limits_w, home, battery_w)
+            for column in range(len(_LEVELS)):
+                export_w, import_w = _compute_limits_w(capacity, home, side, _LEVELS[column])
+                change_w = sign * (clip_power_w(powers, home, next_w, export_w, import_w) - held_w)
+                limited_w[feeder, column] += weight * change_w
+            total_w[home] += weight * max(change_w, 0.0)
+    return sustained_w, limited_w, total_w
 
 
 @borrowing_kernel

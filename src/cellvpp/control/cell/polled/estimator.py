@@ -138,9 +138,9 @@ class PolledEstimator:
         self.responses.record_readings(self._reported._replace(limits_w=limits_w), terms, read_s)
         self._update_device_changes()
 
-    def find_block_holders(self, homes: slice) -> BoolArray:
-        """Mark the `homes` whose fetched terms have not ended, also if they are unreachable."""
-        return np.asarray((self._held_terms.end_s[:, homes] > self._context.now_s).any(axis=0))
+    def find_block_holders(self) -> BoolArray:
+        """Mark the homes whose fetched terms have not ended, also if they are unreachable."""
+        return np.asarray((self._held_terms.end_s > self._context.now_s).any(axis=0))
 
     def update_terms(self, planned: BlockTerms, limits_w: Int32Array) -> None:
         """Expect `planned` at the homes that poll after the next round, inside `limits_w`."""
