@@ -100,6 +100,11 @@ def compute_spare_energy_wh(offers: Offers, reserve_wh: float) -> float:
     return max(int(offers.stored_wh.sum()) - reserve_wh, 0)
 
 
+def compute_discharged_wh(power_w: float, duration_s: float) -> float:
+    """Return the stored energy that `power_w` takes in `duration_s`."""
+    return power_w * duration_s / (3600 * BATTERY_EFFICIENCY)
+
+
 def compute_spare_power_w(spare_wh: float, duration_s: ArrayLike) -> Float64Array:
     """Return the power that takes `spare_wh` from batteries in `duration_s`."""
     return np.asarray(3600 * BATTERY_EFFICIENCY * spare_wh / np.asarray(duration_s))

@@ -68,7 +68,7 @@ class DispatcherHead:
         self.resources = ResourceStore(context, state, self.market, self._schedules)
         feeders = np.ones(len(context.topology.index.ids.feeders), np.bool_)
         whole = Region(ALL_RESOURCES, feeders, context.topology.index)
-        self._whole_market = Market(context, self.market, whole, lambda: 0.0)  # only for reads
+        self._whole_market = Market(context, self.market, whole)  # only for reads
         self.changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
         # Until every shard has had the time to send its offers.

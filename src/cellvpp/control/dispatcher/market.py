@@ -1,13 +1,12 @@
 """One resource's view of its feeders' offers, and the plan that it makes from them."""
 
-from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.control.dispatcher.plant_market import PlantMarket
-from cellvpp.control.dispatcher.regions import Region, RegionOffers
+from cellvpp.control.dispatcher.regions import NO_RESERVE, Region, RegionOffers, Reserve
 from cellvpp.control.estimation.children import estimate_baselines_w
 from cellvpp.control.estimation.trend import SUN, OfferTrend
 from cellvpp.control.formatting import convert_to_mega
@@ -51,7 +50,7 @@ class Market:
         context: HeadContext,
         plant: PlantMarket,
         region: Region,
-        get_reserve_wh: Callable[[], float],
+        reserve: Reserve = NO_RESERVE,
     ) -> None:
         self._context, self.plant, self.region = context, plant, region
         self.home_count, self.shards, self.feeders = (
@@ -59,7 +58,7 @@ class Market:
             region.shards,
             region.feeders,
         )
-        self.offers = RegionOffers(plant.offers, region, get_reserve_wh)
+        self.offers = RegionOffers(plant.offers, region, reserve)
         self.trend = OfferTrend(len(self.offers.cell_counts), context.timing.renewal_s)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
         # By shard, with the arrival time.

@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.grid.ids import ABSENT
-from cellvpp.market.endurance import compute_spare_energy_wh, limit_to_reserve
+from cellvpp.market.endurance import (
+    compute_discharged_wh,
+    compute_spare_energy_wh,
+    limit_to_reserve,
+)
 from cellvpp.market.offers import Offers, copy_rows, map_fields, scale_battery_offers
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, Selection
@@ -64,6 +68,16 @@ class Region:
         return expanded
 
 
+class Reserve(NamedTuple):
+    """The energy that a resource's batteries keep, and the time for which terms may draw on it."""
+
+    get_energy_wh: Callable[[], float]
+    compute_commitment_s: Callable[[], float]
+
+
+NO_RESERVE: Final = Reserve(lambda: 0.0, lambda: 0.0)
+
+
 class _SpareEnergy(NamedTuple):
     """What batteries stored above `reserve_wh` when a plan was made."""
 
@@ -78,9 +92,10 @@ class RegionOffers:
     Unreachable feeders of other resources are not estimated, so they cost no time.
     """
 
-    def __init__(self, table: OfferTable, region: Region, get_reserve_wh: Callable[[], float]):
+    def __init__(self, table: OfferTable, region: Region, reserve: Reserve) -> None:
         self._table, self._region, self._rows = table, region, region.rows
-        self._get_reserve_wh, self._spare = get_reserve_wh, _SpareEnergy(0.0, 0.0, -np.inf)
+        self._get_reserve_wh, self._compute_commitment_s = reserve
+        self._spare = _SpareEnergy(0.0, 0.0, -np.inf)
         self.cell_counts, self.home_counts = (
             table.cell_counts[region.rows],
             table.home_counts[region.rows],
@@ -89,7 +104,7 @@ class RegionOffers:
     def hold_spare_energy(self, now_s: float, expiry_s: float) -> None:
         """Call this for each plan. Corrections would otherwise follow energy that no report has."""
         if reserve_wh := self._get_reserve_wh():
-            spare_wh = compute_spare_energy_wh(self.get_unreserved_offers(now_s), reserve_wh)
+            spare_wh = self._compute_spare_wh(self.get_unreserved_offers(now_s), reserve_wh, now_s)
             self._spare = _SpareEnergy(reserve_wh, spare_wh, expiry_s)
 
     def get_offers(self, now_s: float) -> Offers:
@@ -146,8 +161,19 @@ class RegionOffers:
         self, offers: Offers, reserve_wh: float, now_s: float
     ) -> tuple[float, Int64Array]:
         is_held = self._spare.reserve_wh == reserve_wh and now_s < self._spare.expiry_s
-        spare_wh = self._spare.spare_wh if is_held else compute_spare_energy_wh(offers, reserve_wh)
+        spare_wh = (
+            self._spare.spare_wh if is_held else self._compute_spare_wh(offers, reserve_wh, now_s)
+        )
         return limit_to_reserve(offers, spare_wh)
+
+    def _compute_spare_wh(self, offers: Offers, reserve_wh: float, now_s: float) -> float:
+        """Return the energy above the reserve, less that of the terms that polled homes hold."""
+        if commitment_s := self._compute_commitment_s():
+            # `committed_w` has each home's largest change, which may be that of a later charge.
+            running_w = self.compute_forecast(now_s, np.array([now_s])).polled_w[:, 0]
+            held_w = np.maximum(offers.committed_w, running_w).clip(0).sum()
+            reserve_wh += compute_discharged_wh(float(held_w), commitment_s)
+        return compute_spare_energy_wh(offers, reserve_wh)
 
     def _locate_rows(self, feeders: slice) -> Selection:
         return feeders if self._region.is_whole else self._region.positions[feeders]

@@ -20,6 +20,7 @@ from cellvpp.control.dispatcher.schedule.store import ScheduleStore, compute_res
 from cellvpp.control.dispatcher.schedule.targets import TargetCombiner
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.endurance import (
+    compute_discharged_wh,
     compute_spare_energy_wh,
     compute_spare_power_w,
     limit_to_horizon,
@@ -50,6 +51,9 @@ class PartPlanner:
         # Until every shard has had the time to offer, each keeps the parts that it has logged.
         self._ready_s = context.now_s + context.timing.offer_validity_s
         self._parts: dict[Block, BlockPart] = {}
+        self._discharged_wh: dict[
+            Block, float
+        ] = {}  # that the battery terms of each part will take
         self._planned_s = -np.inf
 
     def record_offers(self, shard: int, offers: BlockOffers) -> None:
@@ -72,7 +76,7 @@ class PartPlanner:
             if not (feeder_ids and part.feeder_ids and set(feeder_ids).isdisjoint(part.feeder_ids))
         }
         if context.now_s >= self._planned_s + context.timing.renewal_s / 2:
-            self._parts, self._planned_s = {}, context.now_s
+            self._parts, self._discharged_wh, self._planned_s = {}, {}, context.now_s
         return [
             (part._replace(feeder_ids=feeder_ids), period)
             for block, period in self._list_periods().items()
@@ -127,14 +131,23 @@ class PartPlanner:
         direct_w = _MAX_DIRECT_FRACTION * limit_to_horizon(totals, horizon_s)[side]
         battery_w = np.interp(horizon_s, HORIZONS_S, polled.battery_w[side])
         fraction = min(abs(target_w) / (direct_w[BATTERY] + battery_w), 1) if battery_w else 0
-        schedule = self._store.get_active(self._market.region.name)
+        schedule, spare_fraction = self._store.get_active(self._market.region.name), 1.0
         if side == UP and battery_w and (reserve_wh := compute_reserve_wh(schedule, block)):
-            spare_wh = compute_spare_energy_wh(totals, reserve_wh)
+            earlier_wh = sum(
+                energy_wh
+                for other, energy_wh in self._discharged_wh.items()
+                if other.starts_at < block.starts_at
+            )
+            spare_wh = compute_spare_energy_wh(totals, reserve_wh + earlier_wh)
             spare_w = float(compute_spare_power_w(spare_wh, horizon_s))
             spare_fraction = min(spare_w / (direct_w[BATTERY] + battery_w), 1)
-            fraction, battery_w = min(fraction, spare_fraction), spare_fraction * battery_w
-            direct_w[BATTERY] *= spare_fraction
-        uncovered_w, level = abs(target_w) - direct_w.sum() - battery_w, 0.0
+        fraction = min(fraction, spare_fraction)
+        if side == UP:
+            self._discharged_wh[block] = compute_discharged_wh(
+                fraction * battery_w, max(remaining_s, 0)
+            )
+        direct_w[BATTERY] *= spare_fraction
+        uncovered_w, level = abs(target_w) - direct_w.sum() - spare_fraction * battery_w, 0.0
         if block.net_export_mw is not None and uncovered_w > 0:
             # Beyond the offers the level is 1, also if unreachable homes leave no offer at all.
             levels = np.linspace(0, 1, polled.limit_w.shape[1])

@@ -87,6 +87,19 @@ class ScheduleStore:
         )
         return commitment and commitment.ends_at
 
+    def compute_commitment_s(self, resource: str) -> float:
+        """Return for how long polled homes may follow the terms that they hold or fetch now."""
+        if not (terms := self._context.timing.polled):
+            return 0.0
+        schedule, now = _get_schedule(self._state.schedules, resource), self.read_time()
+        lease_end = now + timedelta(seconds=terms.lease_s)
+        durations_s = (
+            (min(each.ends_at, lease_end) - max(each.starts_at, now)).total_seconds()
+            for each in (*schedule.blocks, schedule.commitment)
+            if each and each.starts_at < lease_end and each.ends_at > now
+        )
+        return min(sum(durations_s), terms.lease_s)
+
     def has_blocks(self, resource: str) -> bool:
         now = self.read_time()
         return any(each.ends_at > now for each in _get_schedule(self._proposed, resource).blocks)
