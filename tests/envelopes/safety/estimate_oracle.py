@@ -67,14 +67,23 @@ def bound_hidden_pu(trees, errors_pu, usage_pu):
     return np.where(np.isnan(spread_pu), usage_pu, spread_pu.clip(0))
 
 
-def spread_readings(trees, distance_pu, residual_pu):
+def spread_readings(trees, distance_pu, imbalance, residual_pu):
     def cross_branch(evidence, branch_pu):
         sums_pu, weights = evidence
         width_pu = abs(branch_pu.sum(axis=1, keepdims=True))
         factors = 1 / (1 + weights * width_pu / (2 * METER_ERROR_PU))
         return factors * np.array([sums_pu + weights * branch_pu, weights])
 
-    evidence = np.stack(collect_readings(trees, residual_pu)[:2], axis=1)
+    evidence = np.zeros((len(distance_pu), 2, *distance_pu.shape[1:]))
+    source_pu = trees.expand_to_connections(imbalance.source_pu)
+    for home in np.flatnonzero(~np.isnan(residual_pu)):
+        bus, shares = get_buses(trees)[home], get_shares(trees)[home][:, None]
+        opposite_pu = shares * imbalance.path_pu[bus, :, ::-1]
+        deviation_pu = (1 - shares) * (imbalance.path_pu[bus] + source_pu[home])
+        deviation_pu += opposite_pu.sum(axis=0) - opposite_pu
+        weights = np.ones(2) * (shares > 0)
+        own = weights * residual_pu[home] * SIDE_SIGNS, weights
+        evidence[bus] += cross_branch(own, deviation_pu)
     branches = [pair for pair in enumerate(trees.branches["parent"]) if pair[0] != pair[1]]
     sent = np.zeros_like(evidence)
     for bus, parent in reversed(branches):

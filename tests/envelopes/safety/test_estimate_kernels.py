@@ -7,7 +7,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety import reading_memory, residuals, sample_flows
 from cellvpp.envelopes.safety.bus_rows import Prior
 from cellvpp.envelopes.safety.confirmation import Changes, CorrectionFilter, Corrections
-from cellvpp.envelopes.safety.evidence import spread_readings
+from cellvpp.envelopes.safety.evidence import Imbalance, spread_readings
 from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.load_effects import bound_load_effect, bound_unknown_effect
 from cellvpp.envelopes.safety.power_errors import PowerErrors
@@ -111,10 +111,13 @@ def test_each_side_spreads_its_own_residuals(tiers, generator):
 def test_evidence_gives_the_oracles_bounds(tiers, generator):
     trees, distance_pu = tiers.cells.trees, draw_values(generator, tiers.cell_prior_pu.shape, 0.01)
     residual_pu = draw_residuals(generator, trees)
+    imbalance = Imbalance(
+        draw_values(generator, CELL_COUNT, 0.01), draw_values(generator, distance_pu.shape, 0.02)
+    )
 
-    bound_pu, _ = spread_readings(trees, distance_pu, residual_pu)
+    bound_pu, _ = spread_readings(trees, distance_pu, imbalance, residual_pu)
 
-    expected_pu = oracle.spread_readings(trees, distance_pu, residual_pu)
+    expected_pu = oracle.spread_readings(trees, distance_pu, imbalance, residual_pu)
     np.testing.assert_allclose(bound_pu, expected_pu, atol=1e-7)
 
 

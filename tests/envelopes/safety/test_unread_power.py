@@ -11,10 +11,11 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.grid.model import Homes
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN
 from checks.workloads.american_feeders import format_script
 from tests.envelopes.safety.test_voltage_band import REACTIVE_RATIO, plan_device_power_w
 
@@ -194,3 +195,38 @@ def test_load_of_an_offline_customer_counts_once_on_the_feeder(tmp_path):
 
     is_street = tiers.cells.trees.expand_to_buses(np.diff(tiers.grid.lv.connection_start) > 1)
     assert lost_pu[is_street].min() >= 0 and lost_pu[is_street].max() < 0.003
+
+
+def estimate_mean_voltage_loss_pu(directory, silent_nodes, silent_w):
+    """Return the lost room where 6 three-phase homes are read, and 45 homes are silent."""
+    lines = [SOURCE, STREET.format(name="a")]
+    lines += (f"new load.read{home} bus1=a_end kv=0.415 kw=1" for home in range(6))
+    lines += (
+        f"new load.silent{home} bus1=a_end.{nodes} phases={nodes.count('.') + 1} kv=0.24 kw=1"
+        for home, nodes in enumerate(np.resize(silent_nodes, 45))
+    )
+    lines += ["set voltagebases=[11 0.415]", "calcvoltagebases"]
+    tiers = import_script(directory, "\n".join(lines))
+    is_silent = np.arange(51) >= 6
+    homes = Homes(*np.zeros((3, 51), np.int32), np.int32(11_000 * ~is_silent))
+    tiers = Tiers(tiers.grid._replace(homes=homes), tiers.planning)
+    load_w = np.append([LOAD_W] * 6, np.resize(silent_w, 45))
+    exact, solution = read_homes(tiers, (0.0, 0.0), load_w)
+    readings = Readings.from_load(tiers, np.int32(np.where(is_silent, UNKNOWN, load_w)))
+    readings = readings._replace(
+        voltage_pu=np.where(is_silent, np.nan, exact.voltage_pu),
+        unread_load_w=readings.unknown_load_w,
+        is_assumed=is_silent,
+    )
+    return compute_lost_room_pu(estimate_state(tiers, readings), solution)
+
+
+@pytest.mark.parametrize("silent_w", [(2400, 0, 0), (2400, 2400, 0)])
+def test_mean_voltage_bounds_each_phase_beside_unbalanced_silent_load(tmp_path, silent_w):
+    assert estimate_mean_voltage_loss_pu(tmp_path, ["1", "2", "3"], silent_w).min() >= 0
+
+
+def test_mean_voltage_narrows_the_bound_on_balanced_silent_load(tmp_path):
+    lost_pu = estimate_mean_voltage_loss_pu(tmp_path, ["1.2.3"], 400)
+
+    assert lost_pu.min() >= 0 and lost_pu[-1, :, IMPORT].max() < 0.01

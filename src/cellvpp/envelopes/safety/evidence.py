@@ -5,7 +5,8 @@ contains its present effect, so only its effect between the reading and a bus is
 
 Invariant: each bound is a mean of readings, each plus the most that unread power can add on the
 path from it to the bus. The weights depend on no reading, so the bound holds if every reading is
-within its meter's error, and one false reading moves it by only that reading's share.
+within its meter's error, and one false reading moves it by only that reading's share. A reading of
+several phases is their mean, so it reaches each one across what unbalanced power can add.
 
 A *residual* is a true voltage less the model's. Bounds have shape (buses, P, 2): the highest
 residual, and minus the lowest. A branch's *distance* is what it can add to each of those.
@@ -16,8 +17,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.flows import count_scratch_rows, get_phase_count
-from cellvpp.envelopes.safety.residuals import select_reading_rows
+from cellvpp.envelopes.safety.flows import SINGLE_SHARE, count_scratch_rows, get_phase_count
+from cellvpp.envelopes.safety.residuals import select_reading_rows, sum_phases
 from cellvpp.envelopes.safety.sweeps import add_vector, create_bus_zeros
 from cellvpp.envelopes.safety.trees import Trees
 from cellvpp.numerics.arrays import Float32Array, Float64Array
@@ -41,6 +42,14 @@ _MIN_WEIGHT: Final = 1e-6  # less is the rounding error of a difference
 _READING_WIDTH_PU: Final = 2 * METER_ERROR_PU  # a branch of this width halves a reading's weight
 _SINGLE: Final = np.float32(0)  # selects the precision of `convert_lanes`
 _DOUBLE: Final = np.float64(0)
+_SHARE_BY_PHASE_SET: Final = SINGLE_SHARE.max(axis=1)
+
+
+class Imbalance(NamedTuple):
+    """Bounds on the unread power that is not equal on all phases."""
+
+    source_pu: Float32Array  # (cells,) by which the residuals of two phases of an LV source differ
+    path_pu: Float32Array  # (buses, P, 2) its effect from there to each bus
 
 
 class Bounds(NamedTuple):
@@ -65,8 +74,24 @@ def _cross_branch(sums_pu: Vector, weights: Vector, distance_pu: Vector) -> tupl
 
 
 @inline_kernel
+def _bound_deviation(path_pu: Vector, source_pu: Any, is_read: Vector, share: Any) -> Vector:
+    """Return how far each row may be from the mean of the phases that `is_read` marks.
+
+    r_p - mean(r) = (1 - share) r_p - share * (the sum of the other phases' r)
+    """
+    opposite_pu = swap_pairs(path_pu) * is_read
+    return (path_pu + source_pu) * (1 - share) + (sum_phases(opposite_pu) - opposite_pu) * share
+
+
+@inline_kernel
 def _load_evidence(evidence: Float64Array, bus: int, zeros: Vector) -> tuple[Vector, Vector]:
     return load_vector(evidence, (bus, SUM), zeros), load_vector(evidence, (bus, WEIGHT), zeros)
+
+
+@inline_kernel
+def _add_evidence(evidence: Float64Array, bus: Any, sums_pu: Vector, weights: Vector) -> None:
+    add_vector(evidence, (bus, SUM), convert_lanes(sums_pu, _DOUBLE))
+    add_vector(evidence, (bus, WEIGHT), convert_lanes(weights, _DOUBLE))
 
 
 @inline_kernel
@@ -130,7 +155,7 @@ def spread_evidence(trees: Trees, distance_pu: Float32Array, evidence: Float64Ar
 
 @kernel
 def spread_readings(
-    trees: Trees, distance_pu: Float32Array, residual_pu: Float32Array
+    trees: Trees, distance_pu: Float32Array, imbalance: Imbalance, residual_pu: Float32Array
 ) -> tuple[Float32Array, Float64Array]:
     """Return `Bounds.all_pu` from the connections' residuals or NaN, and each root's evidence."""
     bounds, tree_count = (
@@ -149,10 +174,15 @@ def spread_readings(
             own_pu, is_read = select_reading_rows(
                 trees, connection, (own, own), create_bus_zeros(trees)
             )
-            add_vector(
-                evidence, (bus, SUM), convert_lanes(select_by_sign(is_read, own_pu, 0), _DOUBLE)
-            )
-            add_vector(evidence, (bus, WEIGHT), convert_lanes(is_read, _DOUBLE))
+            read_pu = select_by_sign(is_read, own_pu, 0)
+            share = _SHARE_BY_PHASE_SET[trees.connection_set[connection]]
+            if share < 1:
+                path_pu = load_vector(imbalance.path_pu, (trees.bus_start[tree] + bus,), is_read)
+                deviation_pu = _bound_deviation(path_pu, imbalance.source_pu[tree], is_read, share)
+                sums_pu, weights = _cross_branch(read_pu, is_read, deviation_pu)
+                _add_evidence(evidence, bus, sums_pu, weights)
+            else:
+                _add_evidence(evidence, bus, read_pu, is_read)
         _spread_tree(trees, tree, distance_pu, (evidence, sent), bounds)
         for kind in range(2):
             store_vector(root_evidence, (tree, kind), load_vector(evidence, (0, kind), zeros))

@@ -13,10 +13,16 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.bus_rows import Prior, add_increments, compute_increments
+from cellvpp.envelopes.safety.bus_rows import (
+    Prior,
+    add_increments,
+    compute_increments,
+    list_members,
+)
 from cellvpp.envelopes.safety.evidence import (
     SUM,
     WEIGHT,
+    Imbalance,
     compute_attenuation,
     spread_evidence,
     spread_readings,
@@ -26,7 +32,7 @@ from cellvpp.envelopes.safety.load_effects import bound_load_effect, sum_port_lo
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import accumulate_paths
-from cellvpp.numerics.arrays import Float32Array, Float64Array
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array
 
 
 class Corrections(NamedTuple):
@@ -43,6 +49,10 @@ class UnreadPower:
         # What each branch adds to the correction with no reading, and the sums from the MV bus.
         self.cell_distance_pu, self.cell_path_pu = tiers.cells.unmetered_pu, tiers.cell_unmetered_pu
         self._has_unmetered = bool(tiers.feeders.unmetered_pu.any() or self.cell_distance_pu.any())
+        phase_counts = np.bitwise_count(tiers.cells.forest.connection_phases)
+        self._is_unbalanced = phase_counts < tiers.cells.trees.phase_count
+        self._has_mean_readings = tiers.cells.trees.phase_count > 1 and (phase_counts > 1).any()
+        self._imbalance = Imbalance(np.zeros_like(tiers.ratio), tiers.cell_unmetered_pu)
         self._update_feeders()
 
     def set_silent_load(self, load_w: Float32Array) -> None:
@@ -63,13 +73,17 @@ class UnreadPower:
         result = self.cell_distance_pu, self.cell_path_pu
         add_increments(trees, cells, added_pu, tiers.cells.unmetered_pu, result)
         self._silent_load_w = load_w
+        if self._has_mean_readings:
+            self._update_cell_imbalance(cells)
         self._update_feeders()
 
     def bound_corrections(self, residual_pu: Float32Array) -> Corrections:
         """Return corrections that hold if each of the homes' `residual_pu` is true, or NaN."""
         tiers, trees = self._tiers, self._tiers.cells.trees
         roots = trees.bus_start[:-1]
-        cell_pu, evidence = spread_readings(trees, self.cell_distance_pu, residual_pu)
+        cell_pu, evidence = spread_readings(
+            trees, self.cell_distance_pu, self._imbalance, residual_pu
+        )
         feeder_pu, others_pu = self._bound_feeders(self._refer_to_ports(evidence))
         cell_pu += np.float32(METER_ERROR_PU)
         inherited_pu = tiers.refer_to_cells(feeder_pu) + self.cell_distance_pu[roots]
@@ -122,9 +136,20 @@ class UnreadPower:
         tighten_bounds(trees, self._feeder_distance_pu, all_pu)
         return all_pu, np.minimum(outside_pu, np.maximum(self.feeder_prior_pu, all_pu))
 
+    def _update_cell_imbalance(self, cells: Int32Array) -> None:
+        trees, unmetered_pu = self._tiers.cells.trees, self._tiers.cell_unmetered_pu
+        if self._imbalance.path_pu is unmetered_pu:
+            self._imbalance = self._imbalance._replace(path_pu=unmetered_pu.copy())
+        load_w = self._silent_load_w * self._is_unbalanced
+        added_pu = bound_load_effect(trees, load_w, False, cells)[VOLTAGE]
+        buses, _ = list_members(trees.bus_start, cells.astype(np.int64))
+        self._imbalance.path_pu[buses] = unmetered_pu[buses] + added_pu[buses]
+
     def _update_feeders(self) -> None:
-        tiers, feeders = self._tiers, self._tiers.feeders
-        port_w = sum_port_loads(tiers.cells.trees, (self._silent_load_w,) * 3)[0]
+        tiers, feeders, load_w = self._tiers, self._tiers.feeders, self._silent_load_w
+        port_w, unbalanced_w, _ = sum_port_loads(
+            tiers.cells.trees, (load_w, load_w * self._is_unbalanced, load_w)
+        )
         added_pu, flow_w = bound_load_effect(feeders.trees, port_w, False)
         distance_pu, path_pu = compute_increments(feeders.trees, added_pu)
         self._feeder_distance_pu = feeders.unmetered_pu + distance_pu
@@ -132,11 +157,17 @@ class UnreadPower:
         self.cell_prior = Prior(tiers.refer_to_cells(self.feeder_prior_pu), self.cell_path_pu)
         self.has_effect = self._has_unmetered or bool(port_w.any())
         flow_va = feeders.unmetered_w + np.complex64(1j) * feeders.unmetered_var
-        self._settled_prior_pu, self._phase_difference_pu = tiers.regulation.apply_bands(
-            self.feeder_prior_pu,
-            tiers.phase_difference_pu + path_pu.max(axis=1).sum(axis=1),
-            flow_va + flow_w * np.complex64(1 + 1j * tiers.planning.reactive_ratio),
-        )
+        flow_va = flow_va + flow_w * np.complex64(1 + 1j * tiers.planning.reactive_ratio)
+
+        def apply_bands(silent_pu: Float32Array) -> tuple[Float32Array, Float32Array]:
+            difference_pu = tiers.phase_difference_pu + silent_pu.max(axis=1).sum(axis=1)
+            return tiers.regulation.apply_bands(self.feeder_prior_pu, difference_pu, flow_va)
+
+        self._settled_prior_pu, self._phase_difference_pu = apply_bands(path_pu)
+        if self._has_mean_readings:
+            unbalanced_pu = bound_load_effect(feeders.trees, unbalanced_w, False)[VOLTAGE]
+            difference_pu = apply_bands(unbalanced_pu)[1]
+            self._imbalance.source_pu[:] = difference_pu[tiers.port_buses] * tiers.ratio
 
 
 def compile_evidence_kernels(tiers: Tiers) -> None:

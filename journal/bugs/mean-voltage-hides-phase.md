@@ -1,0 +1,14 @@
+# A mean voltage counted as a reading of every phase
+
+**Found by** the independent test of the envelopes.
+
+**Symptom.** Three-phase homes reported a mean of 0.971 pu beside unbalanced silent homes. Leases took one phase from 0.970 to 0.911 pu.
+
+**Cause.** The mean's residual bounded each phase within the meter's error, which cancelled the bound on silent load.
+
+**Fix.** Such a reading reaches each phase as if across a branch, whose distance is what unbalanced unread power can put between that phase and the mean.
+So it also weighs less than a single-phase reading. Silent three-phase homes are balanced, and add nothing to that distance.
+
+**Cost.** With only means, balanced and unbalanced single-phase silent load look the same, so both count at about their bound.
+
+**Tests.** The tests of a mean voltage in `tests/envelopes/safety/test_unread_power.py`.
