@@ -68,7 +68,7 @@ def replay_intervals(records, path, source, planning):
     feeders = range(len(source.layout.cell_start) - 1)
     grid, solver = source.build(feeders), open_solver(path, source.names.homes.tolist())
     # A sample's load includes the fixed power that its home's meter measures.
-    lv, metered = separate_metered_power(grid.lv)
+    lv, metered = separate_metered_power(grid)
     grid, ranges_pu = join_feeders(grid._replace(lv=lv)), []
     source_pu = derive_source_setpoint_pu(grid, derive_network_limits(grid, planning))
     reference_source_pu = None  # the file's

@@ -16,6 +16,7 @@ from cellvpp.envelopes.curves.energisation import compile_screen_kernels
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.full_branches import compile_ceiling_kernels
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unread_gaps import compile_gap_kernels
 from cellvpp.envelopes.safety.unread_power import compile_evidence_kernels
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.grid.source import PolledGrid
@@ -75,6 +76,7 @@ def compile_kernels(phase_count: int) -> None:
     tiers = Tiers(MinimalGrid(phase_count).build(range(1)), Planning())
     compile_ceiling_kernels(tiers)
     compile_evidence_kernels(tiers)
+    compile_gap_kernels(tiers)
     compile_screen_kernels(tiers)
     _compile_pulse_kernels()
     compile_restoration_kernels()

@@ -158,6 +158,15 @@ class SiteRatings(NamedTuple):
     site_import_limit_kw: Float32Array = _EMPTY  # on its devices and its load
 
 
+class MeteredLoads(NamedTuple):
+    """By home: its part of the load in its bus's `Forest.metered_power`.
+
+    An import records it only where homes share a bus. Load that no home owns may be any home's.
+    """
+
+    metered_load_kw: Float32Array = _EMPTY
+
+
 # By field of `Grid`: the record's type, and the kind of element that it describes.
 EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "supplies": (Supplies, "cells"),
@@ -169,4 +178,5 @@ EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "grounding": (Grounding, "mv_buses"),
     "primaries": (Primaries, "cells"),
     "site_ratings": (SiteRatings, "homes"),
+    "metered_loads": (MeteredLoads, "homes"),
 }

@@ -13,6 +13,7 @@ from cellvpp.grid.equipment import (
     Charging,
     Compensation,
     Grounding,
+    MeteredLoads,
     Primaries,
     Regulators,
     SiteRatings,
@@ -149,6 +150,7 @@ class Grid(NamedTuple):
     grounding: Grounding = Grounding()
     primaries: Primaries = Primaries()
     site_ratings: SiteRatings = SiteRatings()
+    metered_loads: MeteredLoads = MeteredLoads()
 
     @property
     def first_feeder(self) -> int:

@@ -32,6 +32,6 @@ def compute_possible_load_va(tiers: Tiers) -> Int32Array:
         rating_va = lv.rating_va[lv.bus_start[:-1]].repeat(np.diff(lv.connection_start))
         rating_va = rating_va * np.count_nonzero(share, axis=1)[phase_sets]
         possible_va = np.minimum(possible_va, _TRANSFORMER_OVERLOAD_FACTOR * rating_va)
-    planned_w = planning.compute_load_bound_w(1) + tiers.reserved_load_w
+    planned_w = planning.compute_load_bound_w(1) + tiers.reserved_loads.largest_w
     least_va = _SERVICE_VA + _PLANNED_LOAD_FACTOR * planned_w
     return np.asarray(np.maximum(possible_va, least_va).clip(max=MAX_LOAD_W).round(), np.int32)

@@ -38,7 +38,8 @@ class LoadMemory:
         is_metered = self._mark_metered_homes()[homes]
         metered_w, unread = self._telemetry.load_w[homes[is_metered]], homes[~is_metered]
         bound_w = self._context.settings.planning.compute_load_bound_w(len(unread))
-        bound_w += self._model.tiers.reserved_load_w[unread].sum()
+        reserved_w = self._model.tiers.reserved_loads.compute_unread_w(~self._mark_metered_homes())
+        bound_w += reserved_w[unread].sum()
         mean_w = metered_w.sum() / max(len(metered_w), 1)
         last_w = self.last_load_w[unread].clip(0).sum()
         unread_w = max(float(bound_w), mean_w * len(unread), last_w)

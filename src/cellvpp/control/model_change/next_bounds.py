@@ -202,7 +202,7 @@ class MeasuredBounds:
             return readings
         # A new home has no load reading, nor has any home without `measured_state`.
         is_unread = (old_homes < 0) | (self._active.bounded_state is not None)
-        unknown_w = (tiers.planned_load_w + tiers.reserved_load_w) * is_unread
+        unknown_w = tiers.bound_unread_load_w(is_unread)
         return readings._replace(unknown_load_w=readings.unknown_load_w + unknown_w)
 
     def _estimate_states(

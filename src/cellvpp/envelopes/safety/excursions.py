@@ -3,13 +3,14 @@
 Envelopes only bound how far devices worsen a voltage. A dispatch must not end their relief either.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.bus_rows import list_members
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Trees
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.simd import create_vector, select_larger, store_vector
 from cellvpp.numerics.vectorisation import get_span
@@ -19,6 +20,14 @@ from cellvpp.numerics.vectorisation import get_span
 _RELIEF_DOUBT: Final = np.float32(0.25)
 
 
+class Excesses(NamedTuple):
+    """The readings beyond a limit."""
+
+    homes: Int64Array
+    sides: Int64Array
+    excess_pu: Float32Array
+
+
 class ExcursionDetector:
     """Uses only the voltages of homes with a valid reading, so no assumed load marks a cell."""
 
@@ -26,20 +35,27 @@ class ExcursionDetector:
         self._trees = trees
         self._limits_pu = SIDE_SIGNS * (planning.voltage_max_pu, planning.voltage_min_pu)
         self.is_outside: BoolArray = np.zeros((len(trees.bus_start) - 1, 2), np.bool_)  # by side
+        self._sample = np.zeros((2, 0), np.float32), np.zeros(0, np.float32)
+
+    def list_excesses(self) -> Excesses:
+        """Return those of the newest sample. An old reading follows the model since it was new."""
+        cells = np.flatnonzero(self.is_outside.any(axis=1))
+        homes, _ = list_members(self._trees.connection_start, cells)
+        residuals_pu, measured_pu = self._sample
+        excess_pu = (residuals_pu[:, homes] + measured_pu[homes]).T * SIDE_SIGNS - self._limits_pu
+        indices, sides = np.nonzero(excess_pu > 0)
+        return Excesses(homes[indices], sides, excess_pu[indices, sides].astype(np.float32))
 
     def add_sample(
-        self,
-        residuals_pu: Float32Array,
-        is_outlier: BoolArray,
-        measured_pu: Float32Array,
-        idle_pu: Float32Array,
+        self, residuals_pu: Float32Array, measured_pu: Float32Array, idle_pu: Float32Array
     ) -> None:
         """`measured_pu` and `idle_pu` model the homes' voltages with and without device power.
 
-        `residuals_pu`, of shape (2, homes), has each home's highest and lowest phase, or NaN.
+        `residuals_pu`, of shape (2, homes), has each home's highest and lowest phase. It is NaN
+        for no reading, and for one that is contradicted or unconfirmed.
         """
-        starts = self._trees.connection_start
-        extremes_pu = _find_extremes(starts, residuals_pu, is_outlier, measured_pu, idle_pu)
+        starts, self._sample = self._trees.connection_start, (residuals_pu, measured_pu)
+        extremes_pu = _find_extremes(starts, residuals_pu, measured_pu, idle_pu)
         is_beyond = extremes_pu > self._limits_pu
         self.is_outside = is_beyond[:, 0] | (self.is_outside & is_beyond[:, 1])
 
@@ -48,7 +64,6 @@ class ExcursionDetector:
 def _find_extremes(
     home_start: Int32Array,
     residuals_pu: Float32Array,
-    is_outlier: BoolArray,
     measured_pu: Float32Array,
     idle_pu: Float32Array,
 ) -> Float32Array:
@@ -58,8 +73,6 @@ def _find_extremes(
         worst_pu = create_vector((lowest, lowest, lowest, lowest))
         for home in get_span(home_start, cell):
             high_pu, low_pu = residuals_pu[0, home], residuals_pu[1, home]
-            if is_outlier[home] | np.isnan(high_pu):
-                continue
             signed_pu = create_vector((high_pu, -low_pu, high_pu, -low_pu))
             read_pu, load_pu = measured_pu[home], idle_pu[home]
             doubted_pu = load_pu + _RELIEF_DOUBT * (load_pu - read_pu)

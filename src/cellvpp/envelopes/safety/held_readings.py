@@ -10,6 +10,7 @@ import numpy as np
 from cellvpp.envelopes.safety.outliers import SampleCounter
 from cellvpp.envelopes.safety.residuals import find_outliers, spread_residuals
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
+from cellvpp.envelopes.safety.unread_gaps import UnreadGaps
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.numerics.compiler import noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
@@ -32,6 +33,7 @@ class HeldReadings:
         spread_pu: Float32Array,
         is_new: BoolArray,
         is_held: BoolArray,
+        gaps: UnreadGaps,
     ) -> None:
         """`current_pu` has the residuals in use, and `first_pu` each reading's when it was new."""
         trees = self._cells.trees
@@ -43,7 +45,7 @@ class HeldReadings:
         self.residual_pu = residual_pu
         for side, side_pu in enumerate(residual_pu):
             is_outlier = is_held & find_outliers(trees, side_pu)
-            if outliers := self._samples[side].judge_outliers(side_pu, is_outlier, is_new):
+            if outliers := self._samples[side].judge_outliers(side_pu, is_outlier, is_new, gaps):
                 if self.gap_pu is None:
                     self.gap_pu = np.zeros_like(residual_pu)
                 self.gap_pu[side, outliers.homes] = (

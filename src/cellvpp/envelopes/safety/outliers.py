@@ -2,7 +2,8 @@
 
 Invariant: such a reading is in exactly one state.
 
-    contradicted   two other homes of its cell have new readings that disagree: it is ignored
+    contradicted   two other homes of its cell have new readings that disagree, by more than
+                   unread load can explain: it is ignored
     confirmed      else a second home, or two new samples of its own, agree: it counts in full
     unconfirmed    else: it lowers only its own cell's limits, and stops its feeder's growth
 
@@ -16,6 +17,7 @@ import numpy as np
 from cellvpp.envelopes.safety.bus_rows import list_members
 from cellvpp.envelopes.safety.residuals import OUTLIER_GAP_PU, find_outliers
 from cellvpp.envelopes.safety.trees import Trees
+from cellvpp.envelopes.safety.unread_gaps import UnreadGaps
 from cellvpp.numerics.arrays import BoolArray, Float32Array, Int64Array
 
 WITNESS_COUNT: Final = 2
@@ -80,21 +82,24 @@ class SampleCounter:
         return cells, is_confirmed, (has_changed | is_new) & ~is_suspect
 
     def judge_outliers(
-        self, residual_pu: Float32Array, is_outlier: BoolArray, is_new: BoolArray
+        self, residual_pu: Float32Array, is_outlier: BoolArray, is_new: BoolArray, gaps: UnreadGaps
     ) -> Outliers | None:
         """Add a sample of voltages, and return its outliers, if it has any."""
         if not (suspects := self.add_sample(is_outlier, is_new)):
             return None
         cells, is_confirmed, is_working = suspects
+        homes, is_witness = np.flatnonzero(is_outlier), np.zeros_like(is_outlier)
+        is_witness[cells.homes] = is_working
+        witness_counts = gaps.count_witnesses(homes, residual_pu, is_witness)
         residual_pu, is_outlier = residual_pu[cells.homes], is_outlier[cells.homes]
         is_other = ~np.isnan(residual_pu) & ~is_outlier
         counts = cells.sum_by_cell(is_other)
-        is_possible = cells.sum_by_cell(is_working & is_other) < np.minimum(counts, WITNESS_COUNT)
+        is_possible = witness_counts < np.minimum(counts[is_outlier], WITNESS_COUNT)
         mean_pu = cells.sum_by_cell(np.where(is_other, residual_pu, 0)) / np.maximum(counts, 1)
         return Outliers(
-            cells.homes[is_outlier],
-            is_possible[is_outlier],
-            (is_possible & is_confirmed)[is_outlier],
+            homes,
+            is_possible,
+            is_possible & is_confirmed[is_outlier],
             np.subtract(residual_pu, mean_pu, dtype=np.float32)[is_outlier],
         )
 
@@ -115,11 +120,13 @@ class OutlierFilter:
     def is_outlier(self) -> BoolArray:
         return self._samples.is_suspect
 
-    def limit_outliers(self, residual_pu: Float32Array, is_new: BoolArray) -> None:
+    def limit_outliers(
+        self, residual_pu: Float32Array, is_new: BoolArray, gaps: UnreadGaps
+    ) -> None:
         """Replace each outlier of `residual_pu` with NaN, unless it is confirmed."""
         trees, previous_pu, self.gap_pu = self._trees, self.gap_pu, self._no_gap_pu
         is_outlier, was_outlier = find_outliers(trees, residual_pu), self.is_outlier
-        if not (outliers := self._samples.judge_outliers(residual_pu, is_outlier, is_new)):
+        if not (outliers := self._samples.judge_outliers(residual_pu, is_outlier, is_new, gaps)):
             return
         homes, is_possible, is_confirmed, gap_pu = outliers
         counted_pu = 2 * abs(previous_pu[homes]) * was_outlier[homes]

@@ -14,6 +14,7 @@ from cellvpp.envelopes.safety.network import (
     sum_subtrees,
 )
 from cellvpp.envelopes.safety.regulation import Regulation
+from cellvpp.envelopes.safety.reserved_loads import ReservedLoads
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
@@ -32,7 +33,7 @@ from cellvpp.envelopes.safety.trees import (
     build_feeder_tier,
     mark_single_ground,
 )
-from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
+from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import (
     ExitBranches,
     find_exit_branches,
@@ -74,7 +75,7 @@ class Tiers:
         share_w = planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
         self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
         self.has_device: BoolArray = np.any(grid.homes, axis=0)
-        self.reserved_load_w = _divide_reserved_load(grid.lv)
+        self.reserved_loads = ReservedLoads(grid)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
         self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)
         self.mixes_phases = self._mark_mixing_branches()
@@ -84,6 +85,11 @@ class Tiers:
         self._set_voltage_margins()
         self._set_change_bounds()
         self._choose_absorbing_cells()
+
+    def bound_unread_load_w(self, is_unread: BoolArray) -> Float32Array:
+        """Return the load of the marked homes, if nothing is known about it."""
+        reserved_w = self.reserved_loads.compute_unread_w(is_unread)
+        return np.asarray(self.planned_load_w * is_unread + reserved_w)
 
     def sum_ports(self, box_w: Box, reach: Reach | None = None) -> Float32Array:
         """Sum the homes' powers to shape (2, ports)."""
@@ -273,13 +279,6 @@ class Tiers:
         self.cell_export_va_per_w = 1 + margin * trees.expand_to_buses(is_absorbing)[:, None]
         # Delta windings also add up to 14% of current from an importing phase to an exporting one.
         self.feeder_export_va_per_w = 1 + margin * (trees.phase_count > 1)
-
-
-def _divide_reserved_load(lv: Forest) -> Float32Array:
-    """Return each home's load in the network file beyond the planning bound."""
-    buses = get_connection_buses(lv)
-    bus_w = np.resize(lv.metered_power[FIXED_LOAD_W].sum(axis=1), len(lv.parent))
-    return np.asarray(bus_w[buses] / np.bincount(buses)[buses], np.float32)
 
 
 def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:

@@ -33,7 +33,7 @@ class UnconfirmedReadings:
     def __init__(self, tiers: Tiers) -> None:
         self._tiers, self._samples = tiers, SampleCounter(tiers.cells.trees)
         planned_w = tiers.planning.compute_load_bound_w(1).clip(MAX_HOME_LOAD_W)
-        self._largest_va = np.float32(planned_w) + 2 * tiers.reserved_load_w
+        self._largest_va = np.float32(planned_w) + 2 * tiers.reserved_loads.largest_w
         # The active and reactive power and the voltage of the previous sample.
         self._previous = tuple(np.zeros(len(self._largest_va), np.float32) for _ in range(3))
         self._unconfirmed_va: Phasors | None = None
@@ -67,9 +67,10 @@ class UnconfirmedReadings:
         is_unconfirmed[cells.homes] = self.is_withheld[cells.homes] & ~is_absent
         if is_unconfirmed.any():
             self._unconfirmed_va = power_va * is_unconfirmed
+        bound_w = self._tiers.bound_unread_load_w(self.is_withheld)
         return readings._replace(
             load_w=readings.load_w * is_kept,
-            unknown_load_w=np.where(is_kept, readings.unknown_load_w, self._tiers.planned_load_w),
+            unknown_load_w=np.where(is_kept, readings.unknown_load_w, bound_w),
             uncontrolled_va=readings.uncontrolled_va * is_kept,
             device_va=readings.device_va + excess_w * ~is_kept,
             absorbed_var=readings.absorbed_var * is_kept,

@@ -18,7 +18,7 @@ from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array
 
 def compute_caps_w(tiers: Tiers, load_w: Int32Array | int = UNKNOWN) -> Int32Array:
     """Return the contracts' caps at `load_w`. An unknown load counts at its bound."""
-    bound_w = tiers.planning.compute_load_bound_w(1)
+    bound_w = tiers.planning.compute_load_bound_w(1) + tiers.reserved_loads.largest_w
     return tiers.grid.compute_caps_w(np.where(load_w == UNKNOWN, bound_w, load_w))
 
 
@@ -62,14 +62,14 @@ class LoadForecast:
         return np.asarray(np.nan_to_num(np.rint(power_w[self._columns]), nan=UNKNOWN), np.int32)
 
     def estimate_load_w(self, row: int, tiers: Tiers) -> Int32Array:
-        """Return `get_load_w`, with a meter's lower bound where that exceeds the home's share."""
+        """Return `get_load_w`, with a meter's lower bound where that exceeds the home's reserve."""
         load_w = self.get_load_w(row)
         # A net meter's import, or that of some channels, is the least that the load can be.
         metered_w = np.append(self._profiles.power_w[row], np.nan)
         for column, partial_w in self._profiles.partial_sums_w:
             metered_w[column] = partial_w[row]
         metered_w = metered_w[self._columns]
-        is_above_share = metered_w > tiers.planned_load_w
+        is_above_share = metered_w > tiers.planned_load_w + tiers.reserved_loads.largest_w
         load_w[is_above_share] = np.rint(metered_w[is_above_share])
         return load_w
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.grid.equipment import Grounding, Primaries, SiteRatings
+from cellvpp.grid.equipment import Grounding, MeteredLoads, Primaries, SiteRatings
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
@@ -158,6 +158,7 @@ def assemble_grid(
         grounding=grounding,
         primaries=primaries,
         site_ratings=_tabulate_site_ratings(network, connections),
+        metered_loads=_tabulate_metered_loads(connections),
     )
     return StoredGrid(grid)
 
@@ -211,6 +212,12 @@ def _tabulate_site_ratings(network: Network, connections: Connections) -> SiteRa
     blank_kw = [0.0] * len(SiteRatings._fields)
     rows_kw = [network.site_ratings_kw.get(load.name, blank_kw) for load in connections.loads]
     return SiteRatings(*np.array(rows_kw, np.float32).T.copy())
+
+
+def _tabulate_metered_loads(connections: Connections) -> MeteredLoads:
+    is_shared = np.bincount(connections.home_bus)[connections.home_bus] > 1
+    load_kw = (is_shared * connections.metered_load_w / 1000).astype(np.float32)
+    return MeteredLoads(load_kw) if load_kw.any() else MeteredLoads()
 
 
 def _list_table_buses(radial: RadialNetwork) -> list[TracedBus]:

@@ -87,6 +87,7 @@ class Connections:
         )
         self.loads.sort(key=lambda load: radial.get_bus(load.bus))
         self.home_bus = np.array([radial.get_bus(load.bus) for load in self.loads], np.int32)
+        self.metered_load_w = np.zeros(len(self.loads))  # each home's part of `metered_power`
         feeders = {radial.buses[bus].source for bus in self.home_bus}
         for index, source in enumerate(network.sources):
             if index not in feeders:
@@ -109,22 +110,32 @@ class Connections:
 
     def reserve_excess_loads(self, compute_load_bound_va: Callable[[int], complex]) -> None:
         """Count as fixed power the part of the homes' loads in the file that exceeds the bound."""
-        loads_by_source, unmetered_power = defaultdict(list), self.fixed_power.copy()
-        for load, bus in zip(self.loads, self.home_bus.tolist(), strict=True):
+        homes_by_source = defaultdict(list)
+        for home, (load, bus) in enumerate(zip(self.loads, self.home_bus.tolist(), strict=True)):
             if load.power_va and not is_too_large(load):
-                loads_by_source[self._radial.buses[bus].source].append(load)
-        for loads in loads_by_source.values():
+                homes_by_source[self._radial.buses[bus].source].append(home)
+        for homes in homes_by_source.values():
+            loads = [self.loads[home] for home in homes]
             bounds_va = np.array([compute_load_bound_va(i + 1) for i in range(len(loads))])
             lag_ratio = 0 if self._is_balanced else bounds_va[0].imag / bounds_va[0].real
-            for load, excess_va in zip(loads, _compute_excess_va(loads, bounds_va), strict=True):
+            excesses_va = _compute_excess_va(loads, bounds_va)
+            for home, load, excess_va in zip(homes, loads, excesses_va, strict=True):
                 # Negative watts are the home's own generation, which its export limit governs.
                 leading_va = 1j * _compute_leading_var(load, lag_ratio)
                 if abs(excess_va - leading_va) >= 1:
                     self.assumptions.add(
                         "its load in the file beyond the bound is reserved", load.name
                     )
-                    self._add_fixed_load(load._replace(power_va=excess_va, opposite_va=leading_va))
-        self.metered_power += self.fixed_power - unmetered_power
+                    excess = load._replace(power_va=excess_va, opposite_va=leading_va)
+                    self._add_metered_load(home, excess)
+
+    def _add_metered_load(self, home: int, load: Load) -> None:
+        bus = self.home_bus[home]
+        before = self.fixed_power[:, bus].copy()
+        self._add_fixed_load(load)
+        added = self.fixed_power[:, bus] - before
+        self.metered_power[:, bus] += added
+        self.metered_load_w[home] += added[FIXED_LOAD_W].sum()
 
     def _compute_voltage_factor(self, element: Load | Device) -> float:
         """Return the element's power at the highest voltage, over its rated power."""
@@ -210,14 +221,13 @@ class Connections:
 
         The customer's meter measures that load, so leases reserve it only while it is unread.
         """
-        unmetered_power = self.fixed_power.copy()
-        for load in filter(is_too_large, self.loads):
-            self.warnings.add(
-                "too large for a home; its load in the file is reserved as uncontrolled load",
-                f"{load.name} ({load.power_va.real / 1000:.0f} kW)",
-            )
-            self._add_fixed_load(load)
-        self.metered_power += self.fixed_power - unmetered_power
+        for home, load in enumerate(self.loads):
+            if is_too_large(load):
+                self.warnings.add(
+                    "too large for a home; its load in the file is reserved as uncontrolled load",
+                    f"{load.name} ({load.power_va.real / 1000:.0f} kW)",
+                )
+                self._add_metered_load(home, load)
         for device, power_w in self._controlled_devices:
             self._reserve_fixed_var(device, power_w)
         for device, excess_w in self._excess_devices:

@@ -13,6 +13,7 @@ from cellvpp.grid.equipment import (
     Charging,
     Compensation,
     Grounding,
+    MeteredLoads,
     Primaries,
     Regulators,
     SiteRatings,
@@ -119,6 +120,7 @@ def assemble_grid(tables: ModelTables) -> Grid:
         grounding=grounding,
         primaries=primaries,
         site_ratings=SiteRatings(**_read_equipment(homes, "site_ratings")),
+        metered_loads=MeteredLoads(**_read_equipment(homes, "metered_loads")),
     )
 
 

@@ -86,6 +86,7 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
         },
     ),
     "site_ratings": ("homes", dict.fromkeys(SiteRatings._fields, (0.001, MAX_HOME_POWER_W / 1000))),
+    "metered_loads": ("homes", {"metered_load_kw": (0, 1e9)}),
     "primaries": ("cells", {"has_grounded_primary": (0, 1)}),
 }
 

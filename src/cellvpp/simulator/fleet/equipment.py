@@ -57,7 +57,7 @@ class Equipment:
         self.solar_time_s = float(solar_time_s)
         load_player = ProfilePlayer(profiles.load, grid)
         solar_player = ProfilePlayer(profiles.solar, grid) if profiles.solar else None
-        lv, metered = separate_metered_power(grid.lv)
+        lv, metered = separate_metered_power(grid)
         self.grid = grid._replace(lv=remove_reserved_load(lv, load_player.has_profile))
         self.network = PowerFlow(self.grid)
         self.loads = Loads(

@@ -5,12 +5,17 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.grid.importers.network import MAX_VOLTAGE_PU
+from cellvpp.grid.metered_power import (
+    divide_bus_power,
+    list_home_buses,
+    mark_home_phases,
+    separate_owned_power,
+)
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
     FIXED_LOAD_VAR,
     FIXED_LOAD_W,
-    FIXED_ROW_COUNT,
     Forest,
     Grid,
 )
@@ -48,59 +53,38 @@ def build_true_grid(records: Grid, field: FieldSettings, generator: np.random.Ge
     return records._replace(mv=mv, lv=lv, grounding=grounding)
 
 
-def separate_metered_power(lv: Forest) -> tuple[Forest, FixedPower]:
-    """Return `lv` without the fixed power that meters measure, and each home's part of it."""
-    metered = divide_fixed_power(lv._replace(fixed_power=lv.metered_power))
-    if lv.metered_power.size:
-        lv = lv._replace(fixed_power=lv.fixed_power - lv.metered_power)
-    return lv, metered
+def separate_metered_power(grid: Grid) -> tuple[Forest, FixedPower]:
+    """Return `grid.lv` without the fixed power that meters measure, and each home's part of it."""
+    lv = grid.lv
+    if not lv.metered_power.size:
+        return lv, divide_fixed_power(lv._replace(fixed_power=lv.metered_power))
+    owned_power, shared_power = separate_owned_power(grid)
+    metered = divide_fixed_power(lv._replace(fixed_power=shared_power), owned_power)
+    return lv._replace(fixed_power=lv.fixed_power - lv.metered_power), metered
 
 
 def remove_reserved_load(lv: Forest, has_profile: BoolArray) -> Forest:
     """Remove the fixed power that stands for the load of homes whose profile states all of it."""
     if not (lv.fixed_power.size and has_profile.any()):
         return lv
-    homes, phases = np.nonzero(_find_home_phases(lv) & has_profile[:, None])
+    homes, phases = np.nonzero(mark_home_phases(lv) & has_profile[:, None])
     fixed_power = lv.fixed_power.copy()
     for row in (FIXED_LOAD_W, FIXED_LOAD_VAR, FIXED_GENERATION_VAR):
-        fixed_power[row, _list_home_buses(lv)[homes], phases] = 0
+        fixed_power[row, list_home_buses(lv)[homes], phases] = 0
     return lv._replace(fixed_power=fixed_power)
 
 
-def divide_fixed_power(lv: Forest) -> FixedPower:
-    """Return each home's part of the fixed power that flows at its bus and phases.
-
-    A home's power is equal on all its phases, so those with the most phases take theirs first.
-    """
+def divide_fixed_power(lv: Forest, owned_power: Float32Array | float = 0.0) -> FixedPower:
+    """Return each home's part of the fixed power at its bus and phases, with its `owned_power`."""
     if not lv.fixed_power.size:
         return FixedPower(*np.zeros((3, len(lv.connection_bus)), np.float32))
-    buses, is_connected = _list_home_buses(lv), _find_home_phases(lv)
-    power, remaining = np.zeros((FIXED_ROW_COUNT, len(buses)), np.float32), lv.fixed_power.copy()
-    for phase_count in (3, 2, 1):
-        homes = np.flatnonzero(is_connected.sum(axis=1) == phase_count)
-        home_counts = np.zeros_like(remaining[0])
-        np.add.at(home_counts, buses[homes], is_connected[homes])
-        shares = (remaining / home_counts.clip(min=1))[:, buses[homes]]
-        per_phase = shares.min(axis=2, where=is_connected[homes], initial=np.inf)
-        power[:, homes] = phase_count * per_phase
-        for row, taken in zip(remaining, per_phase[..., None] * is_connected[homes], strict=True):
-            np.subtract.at(row, buses[homes], taken)
-    load, generation = (np.float32(share) * power for share in FIXED_SHARES)
+    power = divide_bus_power(lv.fixed_power, list_home_buses(lv), mark_home_phases(lv))
+    load, generation = (np.float32(share) * (power + owned_power) for share in FIXED_SHARES)
     return FixedPower(
         load[FIXED_LOAD_W],
         generation[FIXED_GENERATION_W] - load[FIXED_LOAD_W],
         generation[FIXED_GENERATION_VAR] - load[FIXED_LOAD_VAR],
     )
-
-
-def _list_home_buses(lv: Forest) -> Int32Array:
-    return np.repeat(lv.bus_start[:-1], np.diff(lv.connection_start)) + lv.connection_bus
-
-
-def _find_home_phases(lv: Forest) -> BoolArray:
-    """Return whether each home is connected to each phase, of shape (homes, P)."""
-    phases = np.arange(lv.resistance_pu.shape[1])
-    return np.asarray((lv.connection_phases[:, None] >> phases & 1 > 0) | (len(phases) == 1))
 
 
 def _scale_impedances(forest: Forest, factor: float) -> Forest:
@@ -118,7 +102,7 @@ def _move_phases(lv: Forest, fraction: float, generator: np.random.Generator) ->
     has_phase = (abs(lv.resistance_pu) + abs(lv.reactance_pu)).diagonal(0, 1, 2) > 0
     branch_phases = np.packbits(has_phase, axis=1, bitorder="little")[:, 0]
     supply_phases, lateral = _find_laterals(lv.bus_start, lv.parent, branch_phases)
-    buses, bus_count = _list_home_buses(lv), len(lv.parent)
+    buses, bus_count = list_home_buses(lv), len(lv.parent)
 
     # The buses and then the homes, each with the index of the draw that it follows.
     draws = np.concatenate([lateral, lateral[buses]])

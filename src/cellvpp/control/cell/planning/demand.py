@@ -116,7 +116,8 @@ class DemandTracker:
 
     def _compute_caps_w(self, telemetry: TelemetryStore) -> Int32Array:
         """An unread load counts at its bound, unless the home counts it against its own limit."""
-        bound_w = self._model.tiers.planning.compute_load_bound_w(1)
+        tiers = self._model.tiers
+        bound_w = tiers.planning.compute_load_bound_w(1) + tiers.reserved_loads.largest_w
         load_w = np.where(telemetry.has_load_reading, telemetry.load_w, bound_w)
         return self._model.grid.compute_caps_w(load_w * ~telemetry.import_limit_includes_load)
 
