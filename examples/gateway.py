@@ -448,7 +448,8 @@ class Shard:
             home.control_devices()
             has_answer = frame["addressed"][cell] or home.setpoints.id == lease_id
             confirmed_w.append(home.get_confirmed_w(lease_id) if has_answer else None)
-        self._add_change_point()
+        if read_clock_s() >= self._change_series[-1][0] + CHANGE_POINT_INTERVAL_S / 2:
+            self._add_change_point()  # more would push the recent seconds out of the series
         confirmed = encode_readings(confirmed_w)
         reply("Acknowledgement", lease_id=lease_id, is_final=True, confirmed_w=confirmed)
 

@@ -193,9 +193,10 @@ class ShardGateway:
         token = Token(self._settings.boot_id, self._scheduler.now_s)
         frame = self.telemetry.create_telemetry(self._scope.header, token)
         list_points = partial(self.meters.list_change_points, token.time_s - self.link.max_delay_s)
-        series = [
-            (each, list_points(each)) for each in self._feeder_ids if self._needs_feeder_series
-        ]
+        series = []
+        if self._needs_feeder_series:
+            feeder_ids = self.meters.list_series_ids(self._feeder_ids, token.time_s)
+            series = [(each, list_points(each)) for each in feeder_ids]
         self._send(node_id, replace(frame, change_series=list_points(), feeder_series=series))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:

@@ -31,6 +31,8 @@ from cellvpp.simulator.fleet.uplink import Uplink, compute_buckets
 
 _LINK_DELAY_S: Final = 10  # by which the end of a series may lag
 _THINNED_POINT_COUNT: Final = 192
+_MAX_THINNED_COUNT: Final = 240
+_BURST_SPAN_S: Final = 0.4  # two spans are longer, so the recent ones are at most 150
 
 # The sums have one more row than a reading, before those of the kinds.
 _MEAN_AGE: Final = 3
@@ -127,6 +129,15 @@ class Meters:
         points = self.change_points if feeder_id is None else self.feeder_points.get(feeder_id, [])
         return [each for each in points if each.time_s <= arrived_s][-MAX_CHANGE_POINT_COUNT:]
 
+    def list_series_ids(self, own_ids: list[int], now_s: float) -> list[int]:
+        """Add to `own_ids` the feeders that had homes here in the last `CHANGE_SERIES_S`."""
+        return own_ids + [
+            feeder_id
+            for feeder_id, points in self.feeder_points.items()
+            if feeder_id not in own_ids
+            and any(each.home_count and each.time_s > now_s - CHANGE_SERIES_S for each in points)
+        ]
+
     def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
         """Replace the reports of the polled homes that are due. One that is not served has none."""
         columns = np.flatnonzero(is_due[self._polled_homes])
@@ -179,17 +190,24 @@ def _append_point(
     points = points or [ChangePoint(start_s, 0, 0)]
     if point.time_s > points[-1].time_s:
         points.append(point)
-    return _thin_points(points) if len(points) > _THINNED_POINT_COUNT else points
+    if len(points) > _THINNED_POINT_COUNT:
+        points = _thin_points(points, 0.0)
+    return _thin_points(points, _BURST_SPAN_S) if len(points) > _MAX_THINNED_COUNT else points
 
 
-def _thin_points(points: list[ChangePoint]) -> list[ChangePoint]:
-    """Drop the points before `CHANGE_SERIES_S`, and merge those before `FINE_SERIES_S`."""
+def _thin_points(points: list[ChangePoint], fine_span_s: float) -> list[ChangePoint]:
+    """Drop the points before `CHANGE_SERIES_S`, and merge those before `FINE_SERIES_S`.
+
+    Later ones are merged into spans of at most `fine_span_s`.
+    """
     end_s = points[-1].time_s - _LINK_DELAY_S
     kept = [each for each in points if each.time_s > end_s - CHANGE_SERIES_S]
     thinned = kept[:2]
     for point in kept[2:]:
         start_s, last = thinned[-2].time_s, thinned[-1]
-        if point.time_s > min(end_s - FINE_SERIES_S, start_s + COARSE_SPAN_S):
+        if point.time_s > start_s + (
+            fine_span_s if point.time_s > end_s - FINE_SERIES_S else COARSE_SPAN_S
+        ):
             thinned.append(point)
             continue
         weight = (point.time_s - last.time_s) / (point.time_s - start_s)
