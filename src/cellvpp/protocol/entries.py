@@ -226,6 +226,39 @@ class ResourceChange(Entry, frozen=True, tag=82):
     request_id: str
 
 
+# The sorted ids of some of a shard's feeders, or None for all of its homes.
+FeederSet = tuple[int, ...] | None
+
+
+class ShardMembers(NamedTuple):
+    shard: int
+    feeder_ids: FeederSet
+    home_count: int
+
+
+class Membership(NamedTuple):
+    """A resource's homes from `start_s` until its next membership."""
+
+    start_s: float  # Unix time
+    model_version: int
+    shards: tuple[ShardMembers, ...]  # none without a feeder
+
+    @property
+    def home_count(self) -> int:
+        return sum(each.home_count for each in self.shards)
+
+
+class MembershipChange(Entry, frozen=True, tag=96):
+    """Dates a change of resources or of the model, at one time for all that it affects."""
+
+    memberships: list[tuple[str, Membership]]  # each with its resource
+    clock_step_s: float = 0.0  # by which the starts of all earlier ones move
+
+    def update_memberships(self, resource: str, earlier: list[Membership]) -> list[Membership]:
+        moved = (each._replace(start_s=each.start_s + self.clock_step_s) for each in earlier)
+        return [*moved, *(each for name, each in self.memberships if name == resource)]
+
+
 class HeldBlocks(NamedTuple):
     """The block terms that a shard's polled homes hold, as sums by cell."""
 
@@ -322,7 +355,7 @@ class ActivateModel(Entry, frozen=True, tag=22):
     grant_row_count: int = GRANT_ROW_COUNT
     assumed_charges: AssumedCharges | None = None  # for a cell group that has not prepared
     feeder_moves: tuple[tuple[int, int], ...] = ()  # see `count_feeder_moves`
-    moved_home_counts: tuple[int, ...] = ()  # of each of `feeder_moves`
+    retired_moved_home_counts: tuple[int, ...] = ()  # stored by 0.6.0
 
 
 class RenumberModel(Entry, frozen=True, tag=25):
@@ -471,6 +504,7 @@ DispatcherEntry = (
     | Drains
     | Schedule
     | ResourceChange
+    | MembershipChange
 )
 
 
@@ -537,7 +571,7 @@ class ResourceSnapshot(msgspec.Struct, frozen=True):
     first_sequence: int = 0  # earlier dispatches had other feeders
     settled: Settled | None = None  # its recent samples. With them, the last part has its rows
     min_resend_sequence: int = 0
-    moved_homes: tuple[int, int] = (0, 0)  # as in `ResourceState`
+    memberships: list[Membership] = []  # 0.6.0 stored none
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

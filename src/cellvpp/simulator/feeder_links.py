@@ -22,6 +22,7 @@ from cellvpp.protocol.messages import (
     MeteredBaseline,
     RoleMessage,
     SampleReceipt,
+    SeriesRequest,
     ShareQuery,
     ShareReceipt,
 )
@@ -66,6 +67,7 @@ class FeederLinkFilter:
                 | BlockMessage
                 | MeteredBaseline
                 | ChangeSeries
+                | SeriesRequest
                 | EarlyExpiry
                 | ShareQuery
                 | ShareReceipt

@@ -53,6 +53,7 @@ from cellvpp.protocol.messages import (
     PrepareCommand,
     RoleMessage,
     SampleReceipt,
+    SeriesRequest,
     ShareQuery,
     Shares,
 )
@@ -120,8 +121,17 @@ class CellHead:
         self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
-        self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
+        self._validator = FrameValidator(
+            model,
+            self.telemetry,
+            alarms,
+            lambda: ledger.lease_id,
+            context.topology.index.next_ids.homes,
+        )
         self._poller.needs_home_readings = True
+        # The dispatcher's `SeriesRequest` comes only after the first poll.
+        scopes = self.dispatches.list_scopes()
+        self._poller.needs_feeder_series = any(not each.cells.all() for each in scopes)
         self._poller.is_assessment_due = self._needs_home_readings
         self._poller.needs_device_readings |= self.envelopes.offering.polled is not None
         self._poller.start(shard.stagger)
@@ -152,6 +162,9 @@ class CellHead:
                 self._update_gateway_version()
             case ClockReading():
                 self._clock.handle_reading(message)
+            case SeriesRequest():
+                self._poller.needs_feeder_series = any(message.feeder_sets)
+                self._changes.handle_request(message)
             case SampleReceipt():
                 self._history.handle_receipt(message)
 
@@ -270,7 +283,7 @@ class CellHead:
         self.dispatches.handle_new_offers()
         self.envelopes.demand.solar_margin = self.dispatches.compute_solar_margin()
         self._history.record_round()
-        self._changes.send_series(self.dispatches.list_scopes())
+        self._changes.send_series()
 
     def _send_metering(
         self, resource: str, sequence: int, readings: dict[int, MeterReading]

@@ -166,6 +166,5 @@ class ResourceLoops:
     def _request_readings(self) -> None:
         """A gateway sends one periodic reading for all resources, if any of them learns."""
         is_learning = any(loop.tracker.is_learning for loop in self.loops.values())
-        self._poller.needs_feeder_series = any(not each.cells.all() for each in self.list_scopes())
         self._poller.needs_device_readings |= is_learning
         self._poller.meter_period_s = CORRECTION_PERIOD_S * is_learning

@@ -26,7 +26,7 @@ from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, pack_lease_id
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
-from cellvpp.leases.terms import LeaseId
+from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.model.gateway_scope import find_shard_indices
 from cellvpp.model.valid_ranges import (
@@ -58,6 +58,7 @@ from cellvpp.protocol.gateway_frames import (
     BLOCK_CONTROL,
     BLOCK_FIELDS,
     ENERGISATION_CONTROL,
+    FINE_SERIES_S,
     GATEWAY_DEPENDENCE,
     LEASED,
     MAX_CHANGE_POINT_COUNT,
@@ -81,6 +82,7 @@ _VOLTAGE_MPU: Final = create_exact_range(500, 1500)
 _LIMIT_W: Final = create_exact_range(0, MAX_HOME_POWER_W)
 _EXPORT_LIMIT_W: Final = create_exact_range(NO_GENERATION_W, MAX_HOME_POWER_W)
 _MAX_SERIES_AGE_S: Final = 86_400
+_MAX_FORMER_FEEDER_COUNT: Final = 64  # in `feeder_series`, which a model change has taken away
 _AGE_MS: Final = create_exact_range(0, 86_400_000)
 _BLOCK_TIME_MS: Final = create_exact_range(-2 * 86_400_000, 2 * 86_400_000)
 _BATTERY_CHANGE_W: Final = create_exact_range(-MAX_HOME_POWER_W, MAX_HOME_POWER_W)
@@ -114,7 +116,11 @@ class FrameValidator:
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         get_lease_id: Callable[[], LeaseId],
+        max_home_count: int,
     ) -> None:
+        """No gateway had more than `max_home_count` homes in an earlier model version."""
+        self._max_home_count = max_home_count
+        self._first_tokens: dict[int, Token] = {}  # by gateway id, of its present boot
         self._ranges = ValidRanges(model.grid.homes, model.devices, model.possible_load_va)
         self._default_ranges = _create_default_ranges(model)
         self._telemetry = telemetry
@@ -153,7 +159,10 @@ class FrameValidator:
             self._report_home_faults(gateway, frame.faults * is_online)
         energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
         load_w = self._validate_load(gateway, frame, is_online)
+        max_series_count = gateway.lengths["cells"] + _MAX_FORMER_FEEDER_COUNT
         frame = self._mark_unknown_solar(gateway, frame)
+        if self._first_tokens.setdefault(gateway.id, frame.token).boot_id != frame.token.boot_id:
+            self._first_tokens[gateway.id] = frame.token
         return replace(
             frame,
             status=status,
@@ -167,7 +176,7 @@ class FrameValidator:
             change_series=self._validate_change_series(gateway, frame, frame.change_series),
             feeder_series=[
                 (feeder_id, self._validate_change_series(gateway, frame, points))
-                for feeder_id, points in frame.feeder_series[: gateway.lengths["cells"]]
+                for feeder_id, points in frame.feeder_series[:max_series_count]
             ],
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
@@ -217,7 +226,10 @@ class FrameValidator:
         largest_w = self._ranges.sums.cell_change_w.high_threshold[gateway.cells].sum()
         largest_ws = largest_w * np.diff(times_s) + len(gateway.home_indices)
         is_valid = (np.diff(times_s) > 0) & (abs(energy_ws[1:]) <= largest_ws)
-        is_valid &= home_counts[1:] >= 0  # an earlier model version may have had more homes
+        # Only spans from about its first frame or earlier can be of another model version.
+        is_recent = times_s[:-1] > self._first_tokens[gateway.id].time_s + FINE_SERIES_S
+        max_counts = np.where(is_recent, len(gateway.home_indices), self._max_home_count)
+        is_valid &= (home_counts[1:] >= 0) & (home_counts[1:] <= max_counts)
         ages_s = frame.token.time_s - times_s
         is_timely = ((ages_s >= 0) & (ages_s <= _MAX_SERIES_AGE_S)).all()
         if is_valid.all() and is_timely and len(times_s) <= MAX_CHANGE_POINT_COUNT:

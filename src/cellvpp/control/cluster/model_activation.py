@@ -327,7 +327,6 @@ class ModelActivator:
             LEASED_ROW_COUNT,
             assumed_charges,
             tuple(moves),
-            tuple(moves.values()),
         )
 
     def _send_inherited_grants(self, group: int) -> None:

@@ -13,6 +13,7 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
 from cellvpp.control.dispatcher.plant_market import PlantMarket
 from cellvpp.control.dispatcher.regions import Region
+from cellvpp.control.dispatcher.report_clock import ReportClock
 from cellvpp.control.dispatcher.resource_dispatcher import ShardMessage
 from cellvpp.control.dispatcher.resource_store import ResourceStore
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
@@ -25,6 +26,7 @@ from cellvpp.protocol.messages import (
     BlockOrder,
     BlockRequest,
     Call,
+    ChangeSeries,
     ClockReading,
     LimitProgress,
     ModelLoaded,
@@ -65,7 +67,8 @@ class DispatcherHead:
         self.market.memory.restore_table(state.feeders, state.baselines_w)
         self.lease_probe = LeaseProbe(context, self.market.offers)
         self._schedules: ScheduleStore = ScheduleStore(context, state, self._handle_new_schedule)
-        self.resources = ResourceStore(context, state, self.market, self._schedules)
+        self._clock = ReportClock(context, self._schedules.clock)
+        self.resources = ResourceStore(context, state, self.market, self._schedules, self._clock)
         feeders = np.ones(len(context.topology.index.ids.feeders), np.bool_)
         whole = Region(ALL_RESOURCES, feeders, context.topology.index)
         self._whole_market = Market(context, self.market, whole)  # only for reads
@@ -82,6 +85,8 @@ class DispatcherHead:
             case _ if isinstance(message, ShardMessage):
                 for dispatcher in self.resources.shard_dispatchers[message.shard]:
                     dispatcher.handle_message(message)
+            case ChangeSeries():
+                self.resources.accounts.handle_series(message)
             case Summary():
                 self._handle_summary(message)
             case ModelLoaded():
@@ -93,6 +98,7 @@ class DispatcherHead:
             case ClockReading():
                 self._limits.handle_message(message)
                 self._schedules.clock.handle_reading(message)
+                self.resources.accounts.handle_clock_reading()
             case BlockRequest():
                 self._handle_block_request(message)
 
@@ -100,7 +106,7 @@ class DispatcherHead:
         context = self.context
         match call.request:
             case PostTarget() as request:
-                self._submit_target(call, request, respond)
+                self._clock.date_target(call, request, partial(self._submit_target, call, respond))
             case GetCapacity() | ListFeeders() as request:
                 self._read_offers(request, respond)
             case GetReport() | ListReports() | ListIntervals() | ListNewestReports() as request:
@@ -140,7 +146,7 @@ class DispatcherHead:
             case ListNewestReports():
                 self.context.answer_confirmed_read(respond, self._list_newest_reports)
 
-    def _submit_target(self, call: Call, request: PostTarget, respond: Respond) -> None:
+    def _submit_target(self, call: Call, respond: Respond, request: PostTarget) -> None:
         """A target that has been dispatched keeps its report after its resource is deleted."""
         if dispatcher := self.resources.dispatchers.get(request.resource):
             dispatcher.sequencer.submit(call, request, respond)
@@ -263,7 +269,7 @@ class DispatcherHead:
             return self.resources.describe_absence(query.resource)
         if isinstance(query, ListReports):
             return resource.archive.list_page(query)
-        return resource.settlement.list_page(query, self._schedules.read_time().timestamp())
+        return resource.settlement.list_page(query, self._clock.read_unix_s(), resource.is_closed)
 
     def _list_newest_reports(self) -> ReportPage:
         query, resources = ListReports(1, descending=True), self.state.resources

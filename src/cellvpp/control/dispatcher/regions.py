@@ -16,7 +16,7 @@ from cellvpp.market.endurance import (
 from cellvpp.market.offers import Offers, copy_rows, map_fields, scale_battery_offers
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, Selection
-from cellvpp.protocol.entries import ResourceChange
+from cellvpp.protocol.entries import ResourceChange, ShardMembers
 from cellvpp.protocol.forecast import Estimate, Forecast, create_estimate
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
@@ -47,6 +47,19 @@ class Region:
         home_counts = np.diff(index.layout.home_start[index.layout.cell_start])[self.rows]
         self.home_count = int(home_counts.sum())
         self.shard_home_counts = [int(home_counts[each].sum()) for each in self.feeders]
+
+    def list_shard_members(self) -> tuple[ShardMembers, ...]:
+        parts = zip(
+            self.shards, self.shard_members, self.feeders, self.shard_home_counts, strict=True
+        )
+        return tuple(
+            ShardMembers(
+                shard.id,
+                None if members is None else tuple(sorted(self.feeder_ids[rows].tolist())),
+                home_count,
+            )
+            for shard, members, rows, home_count in parts
+        )
 
     def select_rows(self, record: _Record) -> _Record:
         """Return the resource's rows of `record`, which has those of the plant."""

@@ -7,7 +7,8 @@ from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.control.dispatcher.settlement.table import SettlementTable
 from cellvpp.control.model_change.state import remap_fields
 from cellvpp.numerics.arrays import Int32Array
-from cellvpp.protocol.entries import Metered, Plan, ResourceSnapshot
+from cellvpp.protocol.entries import Membership, Metered, Plan, ResourceSnapshot, Settled
+from cellvpp.protocol.history import PERIOD_S
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report
 
@@ -21,14 +22,20 @@ class ResourceState:
         self.first_sequence = 0  # earlier dispatches had other feeders
         # Homes that came from another resource may have applied it, so no lower one is sent again.
         self.min_resend_sequence = 0
-        # The newest sequence before homes last moved to or from another resource, and their number.
-        self.moved_homes = (0, 0)
+        self.memberships: list[Membership] = []  # of the time that is not settled, oldest first
         self._last_post = ("", 0)  # the client and the sequence of the newest reported post
         self._previous_client_sequence = 0  # the newest post of another client
         self.client_sequences = ClientSequences({}, [])
         self.archive = ReportArchive()
         self.settlement = SettlementTable()
         self.unmetered_sequences: set[int] = set()  # of the reports that await a `Metered`
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether it has no feeder, and the period in which it lost its last one is settled."""
+        if not self.memberships or self.memberships[-1].shards:
+            return False
+        return (self.settlement.end_s or 0) >= compute_period_end_s(self.memberships[-1].start_s)
 
     def open_dispatch(self, plan: Plan) -> None:
         self.open_plan = plan
@@ -61,13 +68,11 @@ class ResourceState:
         last_client_id, sequence = self._last_post
         return self._previous_client_sequence if last_client_id == client_id else sequence
 
-    def record_moved_homes(self, home_count: int) -> None:
-        """Earlier moves still count while the report before them lacks its final value."""
-        sequence, earlier_count = self.moved_homes
-        if (report := self.archive.get(sequence)) and report.final_mw is not None:
-            earlier_count = 0
-        if plan := self.open_plan or self.reported_plan:
-            self.moved_homes = plan.sequence, earlier_count + home_count
+    def add_samples(self, entry: Settled) -> None:
+        self.settlement.add_samples(entry)
+        end_s = self.settlement.end_s or 0
+        while len(self.memberships) > 1 and self.memberships[1].start_s <= end_s:
+            del self.memberships[0]
 
     def remap_plans(self, old_feeders: Int32Array) -> None:
         self.open_plan, self.reported_plan = (
@@ -91,7 +96,7 @@ class ResourceState:
             first_sequence=self.first_sequence,
             settled=self.settlement.recent,
             min_resend_sequence=self.min_resend_sequence,
-            moved_homes=self.moved_homes,
+            memberships=self.memberships,
         )
         return header, parts
 
@@ -99,7 +104,7 @@ class ResourceState:
         self.open_plan, self.reported_plan = header.open_plan, header.reported_plan
         self.first_sequence, self._last_post = header.first_sequence, header.last_post or ("", 0)
         self._previous_client_sequence = header.previous_client_sequence
-        self.min_resend_sequence, self.moved_homes = header.min_resend_sequence, header.moved_homes
+        self.min_resend_sequence, self.memberships = header.min_resend_sequence, header.memberships
         if header.last_post is None and (plan := header.reported_plan):
             self._last_post = plan.request.client_id, plan.sequence
         if header.settled:
@@ -116,3 +121,8 @@ class ResourceState:
         # A report without `expected_mw` is from before 0.3.0, and stays unchanged.
         if report.metered_mw is None and report.expected_mw is not None:
             self.unmetered_sequences.add(report.sequence)
+
+
+def compute_period_end_s(time_s: float) -> int:
+    """Return the end of the settlement period that contains the Unix time `time_s`."""
+    return (int(time_s) // PERIOD_S + 1) * PERIOD_S

@@ -13,9 +13,11 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.dispatcher.accounts import Accounts
 from cellvpp.control.dispatcher.plan_starter import PlanStarter
 from cellvpp.control.dispatcher.plant_market import PlantMarket
 from cellvpp.control.dispatcher.regions import Region, mark_members
+from cellvpp.control.dispatcher.report_clock import ReportClock
 from cellvpp.control.dispatcher.resource_dispatcher import ResourceDispatcher
 from cellvpp.control.dispatcher.schedule.store import ScheduleStore
 from cellvpp.control.dispatcher.state import DispatcherState
@@ -45,6 +47,7 @@ class ResourceStore:
         state: DispatcherState,
         plant: PlantMarket,
         schedules: ScheduleStore,
+        clock: ReportClock,
     ) -> None:
         self._context, self._state, self._plant, self._schedules = context, state, plant, schedules
         self._starter, self._request_numbers = PlanStarter(context, state), itertools.count(1)
@@ -52,6 +55,7 @@ class ResourceStore:
         self.shard_dispatchers: list[list[ResourceDispatcher]] = []  # by shard id
         self._changes: dict[str, tuple[SetResource | DeleteResource, list[Respond]]] = {}  # by id
         self.changing_name: str | None = None
+        self.accounts = Accounts(context, state, clock, self.dispatchers)
         self._replace_dispatchers(self._list_names())
 
     def has_resource(self, name: str) -> bool:
@@ -98,6 +102,7 @@ class ResourceStore:
         def finish_change() -> None:
             self._schedules.reload_schedule(request.name)
             self._replace_dispatchers(names)
+            self.accounts.log_memberships(names)
             answer(None)
 
         result = self._create_change(request)
@@ -195,7 +200,7 @@ class ResourceStore:
                 self.dispatchers[name] = ResourceDispatcher(
                     *(context, state, self._plant, self._schedules),
                     Region(name, members, context.topology.index),
-                    *(self._starter, self._request_numbers),
+                    *(self._starter, self._request_numbers, self.accounts.handle_report),
                 )
         self.shard_dispatchers = [[] for _ in context.topology.shards]
         for dispatcher in self.dispatchers.values():

@@ -1,7 +1,5 @@
 """The replicated state of the dispatcher: its resources, commands and model."""
 
-from collections import Counter
-from itertools import zip_longest
 from typing import Final
 
 from msgspec.structs import replace
@@ -27,6 +25,7 @@ from cellvpp.protocol.entries import (
     LimitTable,
     LimitTimers,
     LoggedOperation,
+    MembershipChange,
     Metered,
     ModelChange,
     ModelEntry,
@@ -91,7 +90,7 @@ class DispatcherState:
                 self.baselines_w = self.baselines_w if baselines_w is None else baselines_w
             case ChildEvidence() as feeders:
                 self.feeders, self.baselines_w = feeders, None
-            case Metered() | Finalised() | Settled() as metered:
+            case Metered() | Finalised() | Settled() | MembershipChange() as metered:
                 self._add_metered(metered)
             case (
                 LoggedOperation()
@@ -203,10 +202,13 @@ class DispatcherState:
             del changes[each], self.resources[each]
             self.schedules.pop(each, None)
 
-    def _add_metered(self, entry: Metered | Finalised | Settled) -> None:
-        if isinstance(entry, Settled):
+    def _add_metered(self, entry: Metered | Finalised | Settled | MembershipChange) -> None:
+        if isinstance(entry, MembershipChange):
+            for name, each in self.resources.items():
+                each.memberships = entry.update_memberships(name, each.memberships)
+        elif isinstance(entry, Settled):
             if own := self.resources.get(entry.resource):
-                own.settlement.add_samples(entry)
+                own.add_samples(entry)
         elif resource := self.find_resource(entry.sequence):
             if isinstance(entry, Finalised):
                 resource.archive.set_final(entry)
@@ -214,17 +216,13 @@ class DispatcherState:
                 resource.add_metered(entry)
 
     def _record_moved_homes(self, entry: ActivateModel) -> None:
-        """Update the resources between which `entry` moves homes."""
+        """Update the resources that get homes from another by `entry`."""
         changes = self.resource_changes.values()
         names = {feeder_id: each.name for each in changes for feeder_id in each.feeder_ids or ()}
-        counts = Counter[str]()
-        for feeder_ids, count in zip_longest(entry.feeder_moves, entry.moved_home_counts):
+        for feeder_ids in entry.feeder_moves:
             old_name, new_name = (names.get(each, DEFAULT_RESOURCE) for each in feeder_ids)
             if old_name != new_name:
                 self.resources[new_name].min_resend_sequence = self.last_sequence
-                counts.update(dict.fromkeys((old_name, new_name), count or 0))
-        for name, count in counts.items():
-            self.resources[name].record_moved_homes(count)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids.feeders, entry.ids.feeders

@@ -69,6 +69,23 @@ class MajorityClock:
         offset_s = later_s if is_later else earlier_s
         return datetime.fromtimestamp(self._context.now_s + offset_s, UTC)
 
+    def bound_unix_s(self) -> tuple[float, float] | None:
+        """Return the range of the median that the readings' delays leave, as Unix times."""
+        if (time := self.read_time()) is None:
+            return None
+        now_s, node_ids = self._context.now_s, self._context.list_nodes(self._context.group)
+        ranges_s = [
+            (now_s + offset_s, now_s + offset_s + self._delays_s[node_id])
+            for node_id, offset_s in self._offsets_s.items()
+            if node_id in node_ids
+        ]
+        lows_s, highs_s = map(sorted, zip(*ranges_s, strict=True))
+        low_s, high_s = lows_s[(len(ranges_s) - 1) // 2], highs_s[len(ranges_s) // 2]
+        if len(ranges_s) % 2 or lows_s[len(ranges_s) // 2] - low_s <= TOLERANCE_S:
+            return low_s, high_s
+        # The two middle clocks disagree, and `read_time` has chosen one.
+        return min(ranges_s, key=lambda each: abs(each[0] - time.timestamp()))
+
     def estimate_time(self) -> datetime:
         """Return this node's wall clock, or the logged time if that refutes it."""
         now_s, time = self._context.now_s, self._context.settings.read_wall_clock()

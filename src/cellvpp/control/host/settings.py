@@ -38,7 +38,7 @@ class NodeSettings:
     topology: Topology
     store: ModelStore
     # It expires operator limits, and orders concurrent drain requests. By default none expires.
-    read_wall_clock: Callable[[], datetime] = lambda: datetime.min.replace(tzinfo=UTC)
+    read_wall_clock: Callable[[], datetime] = lambda: datetime.fromtimestamp(0, UTC)
     planning: Planning = field(default_factory=Planning)
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)

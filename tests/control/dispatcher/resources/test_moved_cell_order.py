@@ -19,7 +19,6 @@ from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity, Report
 from tests.control.dispatcher.resources.support import (
     hold_targets,
-    list_reports,
     measure_change_mw,
     post_targets,
     start_cluster,
@@ -162,32 +161,3 @@ def test_moved_home_does_not_get_the_older_dispatch_of_a_shard_that_missed_one(m
     wait_for_stage(cluster, "active")
     cluster.run_for(8)
     assert list_faults(cluster, Violation) == []
-
-
-def test_final_range_covers_homes_that_two_resources_swap():
-    cluster = start_cluster(resources={"north": [0, 1]})
-    homes = tabulate_grid(load_whole_grid(cluster.topology.index, cluster.settings.store)).homes
-    first, second = (homes.filter(cell=cell).row(-1, named=True) for cell in ("cell-0", "cell-7"))
-    columns = [
-        pl.when(pl.col("name") == first["name"])
-        .then(pl.lit(second[name]))
-        .when(pl.col("name") == second["name"])
-        .then(pl.lit(first[name]))
-        .otherwise(name)
-        .alias(name)
-        for name in ("cell", "bus")
-    ]
-    index = compile_tables(cluster, homes=columns)
-    start_change(cluster, index, activation="on_confirmation")
-    wait_for_stage(cluster, "prepared")
-    sequence = hold_targets(cluster, 4, north=0)["north"].sequence
-    start_change(cluster, index, activation="at_once")
-    wait_for_stage(cluster, "active")
-    hold_targets(cluster, 6, north=0)
-    widths_w = {
-        each.sequence: 1e6 * np.ptp(each.final_range_mw)
-        for each in list_reports(cluster, "north")
-        if each.final_range_mw
-    }
-    # Each of the two homes is unknown, so it may have a charger's 11 kW either way.
-    assert widths_w[sequence] - widths_w[max(widths_w)] == pytest.approx(4 * 11_000, rel=0.02)

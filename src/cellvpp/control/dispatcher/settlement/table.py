@@ -64,8 +64,13 @@ class SettlementTable:
         samples = samples[row_count * WINDOW_SAMPLE_COUNT :]
         self.recent = Settled(entry.resource, start_s + row_count * PERIOD_S, samples)
 
-    def list_page(self, query: ListIntervals, now_s: float) -> SettlementPage | Refusal:
-        """Return the periods that overlap the query's time and have started by `now_s`."""
+    def list_page(
+        self, query: ListIntervals, now_s: float, is_closed: bool = False
+    ) -> SettlementPage | Refusal:
+        """Return the periods that overlap the query's time and have started by `now_s`.
+
+        `is_closed` says that no further sample is due.
+        """
         end_s = self.end_s or 0
         until_s = min(query.until.timestamp(), now_s) if query.until else now_s
         since_s = query.since.timestamp() if query.since else until_s - _DEFAULT_SPAN_S
@@ -82,8 +87,9 @@ class SettlementTable:
 
         def describe_periods(span: range, sums: Float64Array | None) -> SettlementRow:
             stop_s = span.stop * PERIOD_S
-            is_pending = stop_s > (end_s or now_s - PERIOD_S)
-            return _describe_sums(span, sums, is_pending, stop_s <= scored_s)
+            is_pending = stop_s > (now_s if is_closed else end_s or now_s - PERIOD_S)
+            is_scored = stop_s <= scored_s or (is_closed and not is_pending)
+            return _describe_sums(span, sums, is_pending, is_scored)
 
         listed = rows[:_PAGE_ROW_COUNT]
         sums = dict(zip(listed["period"].tolist(), listed["sums"].astype(np.float64), strict=True))
