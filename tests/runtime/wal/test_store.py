@@ -87,6 +87,19 @@ def test_unfinished_checkpoint_keeps_the_older_segments(tmp_path, monkeypatch):
     assert len(read_group(tmp_path).list_commands()) == 5
 
 
+def test_checkpoint_with_a_damaged_inner_chunk_keeps_the_older_segments(tmp_path):
+    write_entries(tmp_path, [1, 2])
+    chunks = [create_chunk_record(2, ordinal, ordinal == 2) for ordinal in range(3)]
+    write_records(tmp_path, chunks)
+    data = bytearray((path := max(tmp_path.iterdir())).read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+    write_entries(tmp_path, [3])
+
+    assert read_group(tmp_path).log.last_index == 3
+
+
 def test_reused_file_does_not_replay_its_old_frames(tmp_path):
     write_records(
         tmp_path, [create_entry_record(1), create_entry_record(2), create_chunk_record(1)]

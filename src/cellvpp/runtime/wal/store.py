@@ -10,8 +10,9 @@ import re
 from collections import deque
 from io import BytesIO
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
+from cellvpp.consensus.log import Position
 from cellvpp.consensus.storage import (
     ChunkRecord,
     GroupRecord,
@@ -35,6 +36,12 @@ _ZERO_PAGE: Final = bytes(4096)
 _SEGMENT_NAME: Final = re.compile(r"\d{10}\.wal", re.ASCII)
 
 
+class _OpenCheckpoint(NamedTuple):
+    first_segment: int
+    position: Position
+    chunk_count: int
+
+
 class LogStore:
     """Call `recover` once, and then `write` from one thread."""
 
@@ -53,7 +60,7 @@ class LogStore:
         self._failure: OSError | None = None
         # By group, the first segment that its state needs. Other records are under their type.
         self._first_segments: dict[int | type, int] = {}
-        self._checkpoint_segments: dict[int, int] = {}  # where its newest checkpoint started
+        self._open_checkpoints: dict[int, _OpenCheckpoint] = {}  # by group
 
     def read_state(self) -> RecoveredState:
         """Replay the log, skipping torn and corrupt frames. This only reads."""
@@ -139,10 +146,21 @@ class LogStore:
             elif record.group not in first_segments or isinstance(record, TombstoneRecord):
                 first_segments[record.group] = segment
             if isinstance(record, ChunkRecord):
-                if record.chunk.ordinal == 0:
-                    self._checkpoint_segments[record.group] = segment
-                if record.chunk.is_last and record.group in self._checkpoint_segments:
-                    first_segments[record.group] = self._checkpoint_segments.pop(record.group)
+                self._track_chunk(record, segment)
+
+    def _track_chunk(self, record: ChunkRecord, segment: int) -> None:
+        """A checkpoint that lacks a chunk does not replay, so it frees no earlier segment."""
+        chunk, checkpoint = record.chunk, self._open_checkpoints.pop(record.group, None)
+        if chunk.ordinal == 0:
+            checkpoint = _OpenCheckpoint(segment, chunk.position, 0)
+        if not checkpoint or checkpoint[1:] != (chunk.position, chunk.ordinal):
+            return
+        if chunk.is_last:
+            self._first_segments[record.group] = checkpoint.first_segment
+        else:
+            self._open_checkpoints[record.group] = checkpoint._replace(
+                chunk_count=chunk.ordinal + 1
+            )
 
     def _count_obsolete_segments(self) -> int:
         first_live = min(self._first_segments.values(), default=math.inf)
