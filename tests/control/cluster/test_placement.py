@@ -137,3 +137,17 @@ def test_sites_that_leave_a_majority_in_one_are_refused():
         sites = [node.site for node in (*nodes, *extra_nodes)]
         for members in place_groups(SHARDS, [*nodes, *extra_nodes], replica_count).values():
             assert max(Counter(sites[node] for node in members).values()) == replica_count // 2
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_no_site_keeps_a_majority_after_a_host_moves_to_a_third_one(replica_count):
+    nodes = [
+        NodeInfo(node, "ab"[node % 2], f"host-{node}", "") for node in range(replica_count + 1)
+    ]
+    added = [NodeInfo(10 + index, "c", f"new-{index}", "") for index in range(replica_count // 2)]
+    initial = place_groups(SHARDS, nodes, replica_count)
+    for drained in nodes:
+        remaining = [node for node in nodes + added if node != drained]
+        sites = {node.id: node.site for node in remaining}
+        for members in adapt_placement(initial, SHARDS, remaining).values():
+            assert max(Counter(map(sites.get, members)).values()) == replica_count // 2

@@ -50,19 +50,26 @@ class _Balancer:
 
     def choose_node(self, options: Sequence[int], members: Sequence[int]) -> int:
         """Return the first of `options` with the least overlap with `members`, then least load."""
-        sites, hosts, loads = self.sites, self.hosts, self.replica_loads
-        used_sites, used_hosts = (
-            [sites[node] for node in members],
-            [hosts[node] for node in members],
-        )
         return min(
             (node for node in options if node not in members),
-            key=lambda node: (
-                used_sites.count(sites[node]),
-                used_hosts.count(hosts[node]),
-                loads.get(node, 0),
-            ),
+            key=lambda node: (self.count_overlaps(node, members), self.replica_loads.get(node, 0)),
         )
+
+    def count_overlaps(self, node: int, members: Sequence[int]) -> tuple[int, int]:
+        """Return how many of `members` share the site of `node`, and how many its host."""
+        sites, hosts = self.sites, self.hosts
+        site_count = sum(sites[member] == sites[node] for member in members)
+        return site_count, site_count and sum(hosts[member] == hosts[node] for member in members)
+
+    def separate_replicas(self, members: list[int], weight: int) -> None:
+        """Replace members by any other nodes, but only where that improves the spread."""
+        for index, member in reversed(list(enumerate(members))):
+            others = [node for node in members if node != member]
+            if any(overlaps := self.count_overlaps(member, others)):
+                node = self.choose_node(sorted(self.sites), others)
+                if self.count_overlaps(node, others) < overlaps:
+                    members[index] = node
+                    self.replica_loads.update({member: -weight, node: weight})
 
     def move_replicas(self, members: list[int], weight: int, new_nodes: list[int]) -> None:
         """Replace members by `new_nodes` where that improves the spread, or else the balance."""
@@ -139,6 +146,7 @@ def adapt_placement(
         sites = dict(enumerate(head_sites))
         for group, weight in weights.items():
             balancer.move_replicas(members[group], weight, new_nodes)
+            balancer.separate_replicas(members[group], weight)
             balancer.head_loads[members[group][0]] += weight
         for group, weight in [*weights.items()] * 2:  # the second pass corrects the first's order
             balancer.move_head(members[group], weight, sites.get(group))
