@@ -5,6 +5,7 @@ import pytest
 
 from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.forecast import LoadForecast
@@ -14,6 +15,7 @@ from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES, separate_metered_power
@@ -29,17 +31,22 @@ def tiers(tmp_path_factory):
     return import_script(tmp_path_factory.mktemp("grid"), format_streets(SCHOOL, SHOP))
 
 
-def sample_reserved_w(tiers, unread_names):
-    """Return each home's unknown load beyond its share of the load bound."""
+def sample_readings(tiers, unread_names):
     grid, register = tiers.grid, get_register(tiers.grid)
     devices_w = register.battery_w, register.ev_charger_w, register.solar_w
     telemetry = TelemetryStore(build_device_table(grid.lv.connection_start, *devices_w), {})
     is_unread = np.isin(np.arange(grid.home_count), [find_home(tiers, n) for n in unread_names])
     telemetry.status[~is_unread], telemetry.has_load_reading[~is_unread] = LEASED, True
+    telemetry.net_export_w[~is_unread] = 0
     telemetry.reading_age_ms[:], limits_w = 0, np.zeros((2, grid.home_count), np.int32)
     sampler = ReadingSampler(tiers, register, telemetry, Timing())
-    readings = sampler.sample_readings(np.zeros(grid.home_count, np.float32), limits_w, limits_w)
-    return readings.unknown_load_w - tiers.planned_load_w * is_unread
+    return sampler.sample_readings(np.zeros(grid.home_count, np.float32), limits_w, limits_w)
+
+
+def sample_reserved_w(tiers, unread_names):
+    """Return each home's unknown load beyond its share of the load bound."""
+    readings = sample_readings(tiers, unread_names)
+    return readings.unknown_load_w - tiers.planned_load_w * ~readings.has_load
 
 
 @pytest.mark.parametrize("unread_names", [["school"], ["school", "shop", "a0"], ["shop", "a0"]])
@@ -58,6 +65,32 @@ def test_model_without_owners_reserves_the_load_once_on_each_phase(tiers, unread
 
     port_w = tiers.sum_ports(np.stack([reserved_w] * 2))[0]
     np.testing.assert_allclose(np.sort(port_w), [0] * 6 + [SCHOOL_W / 3] * 3, atol=1)
+
+
+def test_unread_reactive_customer_reserves_its_apparent_power(tmp_path):
+    tiers = import_script(tmp_path, format_streets(SCHOOL.replace("0.95", "0.8")))
+
+    reserved_w = sample_reserved_w(tiers, ["school"]).sum()
+
+    assert reserved_w / 0.95 == pytest.approx(SCHOOL_W / 0.8, rel=1e-3)
+
+
+def test_unread_customer_that_generates_takes_room_for_export(tmp_path):
+    tiers = import_script(tmp_path, format_streets(SCHOOL.replace("90", "-90")))
+    samples = (
+        sample_readings(tiers, []),
+        sample_readings(tiers, ["school"]),
+        Readings.from_load(tiers, np.zeros(tiers.grid.home_count, np.int32)),
+    )
+
+    read_w, unread_w, forecast_w = (
+        estimate_state(tiers, readings).cells.flow_w[tiers.cells.trees.bus_start[:-1]].sum((0, 1))
+        for readings in samples
+    )
+
+    assert abs(read_w[EXPORT]) < 100
+    for flow_w in unread_w, forecast_w:
+        assert flow_w[EXPORT] > 0.95 * SCHOOL_W and flow_w[IMPORT] >= 0
 
 
 def test_model_tables_keep_the_owner(tiers):

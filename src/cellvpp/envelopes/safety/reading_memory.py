@@ -17,7 +17,7 @@ from cellvpp.numerics.compiler import kernel, noalias_kernel
 from cellvpp.numerics.vectorisation import get_span
 
 # A reading is frozen if it has not changed while the model of its voltage has moved this far.
-_FROZEN_MOVEMENT_PU: Final = np.float32(0.006)
+FROZEN_MOVEMENT_PU: Final = np.float32(0.006)
 _NO_RESIDUAL: Final = np.float32(np.nan)
 
 
@@ -86,7 +86,7 @@ def update_memory(
         is_polled_again = is_stale & (read_s > old_s + READ_TIME_ERROR_S)
         is_new = is_read & ((voltage_pu != old_pu) | is_polled_again)
         has_changed = is_new & (not np.isnan(old_pu))  # a first reading may be frozen
-        has_moved = abs(residual_pu - first_pu) > _FROZEN_MOVEMENT_PU
+        has_moved = abs(residual_pu - first_pu) > FROZEN_MOVEMENT_PU
         is_frozen = (memory.is_frozen[home] | has_moved) & (not is_new)
         # A meter that is frozen beyond a limit may be saturated, so it cannot show any relief.
         is_outside = (voltage_pu > limits_pu[EXPORT]) | (voltage_pu - spread_pu < limits_pu[IMPORT])

@@ -75,7 +75,7 @@ class Tiers:
         share_w = planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
         self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
         self.has_device: BoolArray = np.any(grid.homes, axis=0)
-        self.reserved_loads = ReservedLoads(grid)
+        self.reserved_loads = ReservedLoads(grid, planning.reactive_ratio)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
         self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)
         self.mixes_phases = self._mark_mixing_branches()

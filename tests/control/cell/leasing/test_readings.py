@@ -17,6 +17,7 @@ from cellvpp.model.register import get_register
 from cellvpp.numerics.arrays import EXPORT
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.timing import Timing
+from tests.envelopes.safety.test_estimation import HOME_COUNT, Shard
 
 
 def test_offline_home_counts_with_its_load_beyond_the_planning_bound():
@@ -83,3 +84,15 @@ def test_last_load_stays_reserved_until_the_next_reading(status):
         readings = sampler.sample_readings(np.zeros(100, np.float32), limits_w, limits_w)
 
     assert readings.unknown_load_w[0] == 4500
+
+
+def test_polled_import_beyond_the_devices_ratings_is_reserved_as_load():
+    shard = Shard(polled_homes=[0], solar_w=[5000] * HOME_COUNT)
+    shard.measure_homes(added_load_w=8500)
+    telemetry, limits_w = shard.telemetry, shard.no_power_w
+    telemetry.has_load_reading[0], telemetry.load_w[0] = False, 0
+    sampler = ReadingSampler(shard.tiers, get_register(shard.grid), telemetry, Timing())
+
+    readings = sampler.sample_readings(np.zeros(HOME_COUNT, np.float32), limits_w, limits_w)
+
+    assert readings.unknown_load_w[0] == 9000

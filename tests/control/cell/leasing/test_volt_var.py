@@ -24,6 +24,7 @@ from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.control.cell.test_validation import alter_frames
 from tests.envelopes.cable import CABLE_SCRIPT
 from tests.envelopes.curves.opendss import solve_opendss_voltages_pu
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages, start_cluster
 
 FIXED_RESPONSE = FieldSettings(volt_var=True)
@@ -186,6 +187,14 @@ def test_audit_reports_a_fixed_response_that_breaks_another_phase(tmp_path, monk
 
     assert "voltage" in {violation.kind for violation in list_violations(plant)}
     assert any("can neither disable nor de-energise" in alarm for alarm in list_alarms(plant))
+
+
+@mark_known_issue("no lease acts on a curve that can be neither disabled nor de-energised")
+def test_curve_that_cannot_be_switched_keeps_the_band(tmp_path, monkeypatch):
+    monkeypatch.setattr("cellvpp.simulator.fleet.gateway_group.ENERGISATION_CONTROL", 0)
+    plant = start_plant(tmp_path, monkeypatch, FIXED_RESPONSE, *ONE_PHASE_STREET)
+
+    assert plant.run_for(8) == 0
 
 
 @pytest.mark.parametrize(
