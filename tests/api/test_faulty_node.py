@@ -42,6 +42,20 @@ async def test_command_that_a_node_refuses_without_effect_goes_to_another(fault,
 
 
 @run_async
+async def test_command_runs_on_full_disks_once_the_log_has_its_record(monkeypatch):
+    def raise_full_disk(path, content):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(operation_recorder, "write_file_atomically", raise_full_disk)
+    async with start_fake_cluster() as cluster, Client(cluster.config, timeout_s=30) as client:
+        await client._session.send_once(
+            "POST", "/v1/feeders/0/derate", b'{"factor": 0.5, "rating_version": 0}'
+        )
+
+    assert len(cluster.nodes[0].requests) == 1
+
+
+@run_async
 async def test_command_leaves_a_node_whose_disk_hangs_and_is_logged_as_refused(monkeypatch):
     write_file, is_disk_responsive = operation_recorder.write_file_atomically, threading.Event()
 

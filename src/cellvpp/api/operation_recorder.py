@@ -3,7 +3,8 @@
     store on this node -> commit -> run the request -> store its outcome -> commit -> delete
 
 Whatever is stored but not committed is sent again, also after a restart of this node. If an
-urgent request runs without a commit, other nodes first store its record, and they send it too.
+urgent request runs without a commit, other nodes first store its record, and they send it too. A
+full disk refuses no request that the dispatcher can commit, since the log reuses its files.
 """
 
 import asyncio
@@ -64,20 +65,15 @@ class OperationRecorder:
         )
         is_urgent, is_committed = kind in _URGENT_KINDS, False
         path, copier = self._directory / f"{operation.id}.json", self._backend.operation_copier
-        try:
-            await _store_operation(path, operation)
-        except OSError as error:
-            message = f"cannot store the request's record: {error}"
-            if isinstance(error, TimeoutError):  # the file may still appear, without an outcome
-                refused = replace(operation, outcome="refused", error=message)
-                self._uncommitted.put_nowait((path, refused))
-            raise ApiError("unavailable", message) from error
+        failure = await self._store_first_record(path, operation)
+        is_urgent &= not failure  # only a commit can stand in for the file
         try:
             is_committed = await self._try_commit(
                 operation, _COMMIT_TIMEOUT_S if is_urgent else None
             )
             if not (is_committed or is_urgent):
-                raise ApiError("unavailable", "dispatcher group 0 could not log the request")
+                message = failure or "dispatcher group 0 could not log the request"
+                raise ApiError("unavailable", message)
             # A recovery must run even if only this node is left, with the only copy of its result.
             if not (is_committed or await copier.copy_operation(operation) or kind == "recover"):
                 raise ApiError("unavailable", "too few nodes could store the request's record")
@@ -117,6 +113,20 @@ class OperationRecorder:
             await asyncio.wait_for(self._uncommitted.join(), _FLUSH_TIMEOUT_S)
         except TimeoutError:
             raise ApiError("unavailable", "this node has records that are not logged yet") from None
+
+    async def _store_first_record(self, path: Path, operation: Operation) -> str | None:
+        """Return why the disk has refused it. Raise `ApiError` if the disk does not respond."""
+        try:
+            await _store_operation(path, operation)
+        except OSError as error:
+            message = f"cannot store the request's record: {error}"
+            if not isinstance(error, TimeoutError):
+                return message
+            # The file may still appear, without an outcome.
+            refused = replace(operation, outcome="refused", error=message)
+            self._uncommitted.put_nowait((path, refused))
+            raise ApiError("unavailable", message) from error
+        return None
 
     async def _try_commit(self, operation: Operation, timeout_s: float | None) -> bool:
         with suppress(TimeoutError):
