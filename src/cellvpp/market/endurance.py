@@ -17,7 +17,7 @@ EXTRA_CHARGING_H: Final = 0.5
 # Without it, the whole of an offer that declines at all, however slowly, would last for 0 s.
 HOLD_TOLERANCE: Final = 0.01
 
-# Batteries approach a reserve with this time constant, which is well above a target's validity.
+# Batteries approach a reserve with this time constant, or with twice a target's validity.
 RESERVE_TAPER_S: Final = 60.0
 
 _STEP_S: Final = 100
@@ -110,10 +110,12 @@ def compute_spare_power_w(spare_wh: float, duration_s: ArrayLike) -> Float64Arra
     return np.asarray(3600 * BATTERY_EFFICIENCY * spare_wh / np.asarray(duration_s))
 
 
-def limit_to_reserve(offers: Offers, spare_wh: float) -> tuple[float, Int64Array]:
+def limit_to_reserve(
+    offers: Offers, spare_wh: float, validity_s: float
+) -> tuple[float, Int64Array]:
     """Return what `spare_wh` allows: a fraction of the batteries' offers, and `sustained_w`."""
     up_w, battery_w = offers.available_w[:, UP].sum(), offers.available_w[:, UP, BATTERY].sum()
-    spare_w = compute_spare_power_w(spare_wh, (RESERVE_TAPER_S, *HORIZONS_S))
+    spare_w = compute_spare_power_w(spare_wh, (max(RESERVE_TAPER_S, 2 * validity_s), *HORIZONS_S))
     sustained_w = offers.sustained_w.copy()
     factors = (up_w - battery_w + spare_w[1:]) / sustained_w[:, UP].sum(axis=0).clip(1)
     sustained_w[:, UP] = sustained_w[:, UP] * factors.clip(max=1)

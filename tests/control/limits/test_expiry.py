@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.control.dispatcher.limit_expiry import LOG_PERIOD_S
 from cellvpp.model.topology import DISPATCHER_GROUP
+from tests.control.dispatcher.schedule.support import skew_wall_clocks
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
 
 
@@ -83,4 +84,17 @@ def test_limit_runs_for_its_whole_duration_through_a_restart_of_every_node(outag
 
     assert list_limits(cluster).limits
     cluster.run_for(LOG_PERIOD_S + 5)
+    assert not list_limits(cluster).limits
+
+
+def test_slow_clock_of_the_head_does_not_lengthen_a_limit():
+    cluster = start_cluster()
+    offsets_s = skew_wall_clocks(cluster)
+    offsets_s[cluster.find_head_node(DISPATCHER_GROUP)] = -600
+    cluster.run_for(5)
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=15)
+    set_limit(cluster, cells=(0,), export_limit_mw=0, expires_at=expires_at)
+    cluster.run_for((expires_at - cluster.read_wall_clock()).total_seconds() - 1)
+    assert list_limits(cluster).limits
+    cluster.run_for(3)
     assert not list_limits(cluster).limits

@@ -50,8 +50,9 @@ from cellvpp.protocol.requests import (
     Refusal,
     ResourceRequest,
     ScheduleRequest,
+    SetSchedule,
 )
-from cellvpp.protocol.schedule import ALL_RESOURCES
+from cellvpp.protocol.schedule import ALL_RESOURCES, DEFAULT_RESOURCE
 from cellvpp.protocol.views import Capacity, Report, ReportPage, View
 
 _BEACON_PERIOD_S: Final = 0.5
@@ -73,7 +74,7 @@ class DispatcherHead:
         whole = Region(ALL_RESOURCES, feeders, context.topology.index)
         self._whole_market = Market(context, self.market, whole)  # only for reads
         self.changes = ChangeCoordinator(context, state, self.market)
-        self._limits = LimitCoordinator(context, state)
+        self._limits = LimitCoordinator(context, state, self._schedules.read_time)
         # Until every shard has had the time to send its offers.
         self._deferred_reads: list[Callable[[], None]] = []
         self._is_starting = True
@@ -160,10 +161,13 @@ class DispatcherHead:
     def _handle_schedule_request(self, request: ScheduleRequest, respond: Respond) -> None:
         """The router repeats a request that arrives while the resource's feeders change."""
         resources, name = self.resources, request.resource
-        if not resources.has_resource(name):
+        has_blocks = isinstance(request, SetSchedule) and request.blocks
+        if not resources.has_resource(name) or (has_blocks and name not in resources.dispatchers):
             refusal = resources.describe_absence(name)
             self.context.confirm_leadership(lambda: respond(refusal))
-        elif name != resources.changing_name:
+        elif resources.changing_name is None or (
+            name != resources.changing_name and not (has_blocks and name == DEFAULT_RESOURCE)
+        ):
             self._schedules.handle_request(request, respond)
 
     def _handle_new_schedule(self, resource: str) -> None:

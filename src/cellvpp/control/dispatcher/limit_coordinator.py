@@ -9,6 +9,7 @@ answers too late keeps its table until the dispatcher has merged the limits that
 """
 
 from collections.abc import Callable
+from datetime import datetime
 
 import numpy as np
 from msgspec.structs import asdict, replace
@@ -40,12 +41,14 @@ from cellvpp.protocol.requests import DeleteLimit, LimitRequest, ListLimits, Ref
 class LimitCoordinator:
     """Runs in the dispatcher's head."""
 
-    def __init__(self, context: HeadContext, state: DispatcherState) -> None:
+    def __init__(
+        self, context: HeadContext, state: DispatcherState, read_time: Callable[[], datetime]
+    ) -> None:
         self._context, self._state = context, state
         self._proposed = state.limit_table  # the newest, which may not have committed yet
         self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
         self._divisions: dict[int, Division] = {}  # by the version of each limit
-        self._expiry = LimitExpiry(context, state.limit_timers)
+        self._expiry = LimitExpiry(context, state.limit_timers, read_time)
         self._next_usage = NextLimitUsage(context, state)
         self._comparison_deadline_s = context.now_s + context.timing.renewal_s
         self._uncompared_ids: set[int] = set()  # of the shards that may have a newer table

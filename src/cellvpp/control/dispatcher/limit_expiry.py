@@ -7,6 +7,7 @@ After a restart of every replica, an outage cannot be told from a step of every 
 then continue from their last logged values, so a limit ends late by the outage, and never early.
 """
 
+from collections.abc import Callable
 from datetime import datetime
 from typing import Final
 
@@ -18,10 +19,13 @@ LOG_PERIOD_S: Final = 10.0  # of the timers, while one runs
 
 
 class LimitExpiry:
-    """Asks for the other nodes' clocks only while a limit is due by this node's."""
+    """Asks for the other nodes' clocks only while a limit's duration has passed."""
 
-    def __init__(self, context: HeadContext, timers: LimitTimers | None) -> None:
-        self._context = context
+    def __init__(
+        self, context: HeadContext, timers: LimitTimers | None, read_time: Callable[[], datetime]
+    ) -> None:
+        """`read_time` returns the median of the replicas' wall clocks."""
+        self._context, self._read_time = context, read_time
         self._deadlines_s: dict[int, float] = {}  # monotonic, by the version of each limit
         self._readings: dict[int, datetime] = {}  # by node
         self._log_due_s = context.now_s
@@ -34,13 +38,12 @@ class LimitExpiry:
 
     def find_expired_versions(self, table: LimitTable) -> set[int]:
         """Call this periodically, because the other nodes' readings arrive after a call."""
-        context, now = self._context, self._context.settings.read_wall_clock()
-        expiries = _list_expiries(table)
+        context, expiries = self._context, _list_expiries(table)
         self.update_timers(table)
         due = {
             key: expires_at
             for key, expires_at in expiries.items()
-            if expires_at <= now and self._deadlines_s[key] <= context.now_s
+            if self._deadlines_s[key] <= context.now_s
         }
         if not due:
             self._readings.clear()
@@ -57,7 +60,7 @@ class LimitExpiry:
     def update_timers(self, table: LimitTable) -> None:
         """Start a timer for each new limit of `table`, and log the timers if that is due."""
         context, now_s = self._context, self._context.now_s
-        now, expiries = context.settings.read_wall_clock(), _list_expiries(table)
+        now, expiries = self._read_time(), _list_expiries(table)
         is_due = now_s >= self._log_due_s or not expiries.keys() <= self._deadlines_s.keys()
         self._deadlines_s = {
             key: self._deadlines_s.get(key, now_s + (expires_at - now).total_seconds())

@@ -58,7 +58,7 @@ class Market:
             region.shards,
             region.feeders,
         )
-        self.offers = RegionOffers(plant.offers, region, reserve)
+        self.offers = RegionOffers(plant.offers, region, reserve, context.timing.target_validity_s)
         self.trend = OfferTrend(len(self.offers.cell_counts), context.timing.renewal_s)
         self._feeder_bounds = np.array([0, len(self.offers.cell_counts)], np.int32)
         # By shard, with the arrival time.

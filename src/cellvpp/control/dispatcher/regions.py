@@ -105,7 +105,11 @@ class RegionOffers:
     Unreachable feeders of other resources are not estimated, so they cost no time.
     """
 
-    def __init__(self, table: OfferTable, region: Region, reserve: Reserve) -> None:
+    def __init__(
+        self, table: OfferTable, region: Region, reserve: Reserve, validity_s: float
+    ) -> None:
+        """`validity_s` is the time for which a plan's setpoints can draw on the reserve."""
+        self._validity_s = validity_s
         self._table, self._region, self._rows = table, region, region.rows
         self._get_reserve_wh, self._compute_commitment_s = reserve
         self._spare = _SpareEnergy(0.0, 0.0, -np.inf)
@@ -177,7 +181,7 @@ class RegionOffers:
         spare_wh = (
             self._spare.spare_wh if is_held else self._compute_spare_wh(offers, reserve_wh, now_s)
         )
-        return limit_to_reserve(offers, spare_wh)
+        return limit_to_reserve(offers, spare_wh, self._validity_s)
 
     def _compute_spare_wh(self, offers: Offers, reserve_wh: float, now_s: float) -> float:
         """Return the energy above the reserve, less that of the terms that polled homes hold."""

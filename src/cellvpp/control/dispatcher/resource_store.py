@@ -187,6 +187,13 @@ class ResourceStore:
                 )
         if change.feeder_ids is None and self._schedules.has_blocks(name):
             return Refusal("conflict", f"resource {name!r} has blocks; clear its schedule first")
+        changes = self._state.resource_changes | {name: change}
+        if (
+            self._schedules.has_blocks(DEFAULT_RESOURCE)
+            and not mark_members(DEFAULT_RESOURCE, changes, self._context.topology.index).any()
+        ):
+            message = f"resource {DEFAULT_RESOURCE!r} would have no feeder for its blocks"
+            return Refusal("conflict", f"{message}; clear its schedule first")
         return None
 
     def _replace_dispatchers(self, names: Iterable[str]) -> None:

@@ -72,6 +72,15 @@ def test_name_selects_its_own_feeder_beside_one_that_differs_only_in_case(cluste
     assert "differs only in case" in set_resource(cluster, "south", "HILL-1A").message
 
 
+def test_resource_without_a_feeder_has_no_block(cluster):
+    block = create_block(cluster, 3600, export_change_mw=-0.1)
+    set_schedule(cluster, "default", block)
+    assert "no feeder for its blocks" in set_resource(cluster, "south", 1, 2, 4, 5).message
+    set_schedule(cluster, "default")
+    assert set_resource(cluster, "south", 1, 2, 4, 5).feeders == [1, 2, 4, 5]
+    assert "has no feeder" in set_schedule(cluster, "default", block).message
+
+
 def test_delayed_copy_neither_fails_nor_undoes_a_later_change(cluster):
     name = cluster.topology.index.feeder_names[1]
     request = SetResource("south", (name.upper(),), list_resources(cluster).version, "first")

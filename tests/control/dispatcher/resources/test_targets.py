@@ -10,6 +10,7 @@ from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.messages import Outcome, Summary
 from cellvpp.protocol.requests import GetCapacity
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Capacity, Report
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.meters import Meters
@@ -172,6 +173,14 @@ def test_report_holds_while_the_sun_charges_batteries_above_the_reserve():
         report = hold_targets(cluster, 1, default=capacity.up_mw)["default"]
         assert measure_change_mw(cluster, "default") == pytest.approx(report.expected_mw, abs=0.01)
         assert report.shortfall_by_cause_mw.reserve > capacity.up_mw / 2
+
+
+def test_target_with_a_long_validity_stays_above_the_reserve():
+    cluster = start_cluster(timing=Timing(target_validity_s=180), start_time="21:00")
+    capacity = cluster.send_request(GetCapacity(), Capacity)
+    set_schedule(cluster, "default", minimum_stored_mwh=capacity.stored_mwh - 0.005)
+    planned_mw = post_targets(cluster, default=capacity.up_mw)["default"].planned_by_kind_mw
+    assert 0 < planned_mw.battery * 180 / 3600 < 0.005
 
 
 def test_discharge_ends_at_the_reserve():
