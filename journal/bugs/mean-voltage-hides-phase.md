@@ -9,6 +9,8 @@
 **Fix.** Such a reading reaches each phase as if across a branch, whose distance is what unbalanced unread power can put between that phase and the mean.
 So it also weighs less than a single-phase reading. Silent three-phase homes are balanced, and add nothing to that distance.
 
+**Failed attempt.** The first form also counted an imbalance between the halves of a centre-tapped winding, which are one MV phase. That raised curtailment on the two American feeders from 12.5 and 8.3% to 37.7 and 19.8%.
+
 **Cost.** With only means, balanced and unbalanced single-phase silent load look the same, so both count at about their bound.
 
 **Tests.** The tests of a mean voltage in `tests/envelopes/safety/test_unread_power.py`.

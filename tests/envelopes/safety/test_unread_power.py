@@ -7,10 +7,12 @@ import pytest
 from scipy.optimize import brentq
 
 from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_pu
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unread_power import UnreadPower
 from cellvpp.grid.model import Homes
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -18,6 +20,7 @@ from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.numerics.arrays import EXPORT, IMPORT, UNKNOWN
 from checks.workloads.american_feeders import format_script
 from tests.envelopes.safety.test_voltage_band import REACTIVE_RATIO, plan_device_power_w
+from tests.grid.importers.test_american_supplies import FEEDER, SPLIT_PHASE
 
 LOAD_W = 500
 SOURCE = """
@@ -230,3 +233,17 @@ def test_mean_voltage_narrows_the_bound_on_balanced_silent_load(tmp_path):
     lost_pu = estimate_mean_voltage_loss_pu(tmp_path, ["1.2.3"], 400)
 
     assert lost_pu.min() >= 0 and lost_pu[-1, :, IMPORT].max() < 0.01
+
+
+def test_mean_of_a_centre_tapped_winding_bounds_both_halves(tmp_path):
+    poles = (
+        SPLIT_PHASE.replace("pole", f"pole{index}")
+        + f"new load.home{index} phases=2 bus1=pole{index}.1.2 kv=0.208 kw=1\n"
+        for index in range(3)
+    )
+    capacitor = "new capacitor.bank bus1=tee kv=12.47 kvar=600"
+    tiers = import_script(tmp_path, FEEDER + "".join(poles) + capacitor)
+
+    bound_pu = UnreadPower(tiers).bound_corrections(np.zeros(3, np.float32)).cell_pu
+
+    np.testing.assert_allclose(bound_pu[:, :2], METER_ERROR_PU, atol=1e-4)

@@ -50,7 +50,11 @@ class UnreadPower:
         self.cell_distance_pu, self.cell_path_pu = tiers.cells.unmetered_pu, tiers.cell_unmetered_pu
         self._has_unmetered = bool(tiers.feeders.unmetered_pu.any() or self.cell_distance_pu.any())
         phase_counts = np.bitwise_count(tiers.cells.forest.connection_phases)
-        self._is_unbalanced = phase_counts < tiers.cells.trees.phase_count
+        # Both halves of a centre-tapped winding are on one MV phase, and balance each other.
+        self._has_one_phase = (tiers.port_nodes[1] == tiers.port_nodes[1][:, :1]).all(axis=1)
+        has_one_phase = tiers.cells.trees.expand_to_connections(self._has_one_phase)
+        self._unbalances_cell = phase_counts + has_one_phase < 3
+        self._unbalances_feeder = has_one_phase | (phase_counts < 3)
         self._has_mean_readings = tiers.cells.trees.phase_count > 1 and (phase_counts > 1).any()
         self._imbalance = Imbalance(np.zeros_like(tiers.ratio), tiers.cell_unmetered_pu)
         self._update_feeders()
@@ -140,7 +144,7 @@ class UnreadPower:
         trees, unmetered_pu = self._tiers.cells.trees, self._tiers.cell_unmetered_pu
         if self._imbalance.path_pu is unmetered_pu:
             self._imbalance = self._imbalance._replace(path_pu=unmetered_pu.copy())
-        load_w = self._silent_load_w * self._is_unbalanced
+        load_w = self._silent_load_w * self._unbalances_cell
         added_pu = bound_load_effect(trees, load_w, False, cells)[VOLTAGE]
         buses, _ = list_members(trees.bus_start, cells.astype(np.int64))
         self._imbalance.path_pu[buses] = unmetered_pu[buses] + added_pu[buses]
@@ -148,7 +152,7 @@ class UnreadPower:
     def _update_feeders(self) -> None:
         tiers, feeders, load_w = self._tiers, self._tiers.feeders, self._silent_load_w
         port_w, unbalanced_w, _ = sum_port_loads(
-            tiers.cells.trees, (load_w, load_w * self._is_unbalanced, load_w)
+            tiers.cells.trees, (load_w, load_w * self._unbalances_feeder, load_w)
         )
         added_pu, flow_w = bound_load_effect(feeders.trees, port_w, False)
         distance_pu, path_pu = compute_increments(feeders.trees, added_pu)
@@ -166,8 +170,8 @@ class UnreadPower:
         self._settled_prior_pu, self._phase_difference_pu = apply_bands(path_pu)
         if self._has_mean_readings:
             unbalanced_pu = bound_load_effect(feeders.trees, unbalanced_w, False)[VOLTAGE]
-            difference_pu = apply_bands(unbalanced_pu)[1]
-            self._imbalance.source_pu[:] = difference_pu[tiers.port_buses] * tiers.ratio
+            difference_pu = apply_bands(unbalanced_pu)[1][tiers.port_buses]
+            self._imbalance.source_pu[:] = difference_pu * tiers.ratio * ~self._has_one_phase
 
 
 def compile_evidence_kernels(tiers: Tiers) -> None:
