@@ -8,6 +8,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [One envelope contract](one-envelope-contract.md)
 - [Leases from the measured state](measured-state.md)
 - [One load reserve](one-load-reserve.md)
+- [Readings that refute a row](refuted-rows.md)
 - [Allocating envelopes by prices on the tree](envelope-solver.md)
 - [Where the room goes, and one plan per feeder](joint-plans.md)
 - [Margins that make the whole box safe in AC](ac-margins.md)
