@@ -5,6 +5,7 @@ from typing import get_args
 
 import numpy as np
 
+from cellvpp.audit.network.branches import reduce_subtrees, sum_paths
 from cellvpp.audit.network.curves import settle_curves
 from cellvpp.audit.recorder import Recorder
 from cellvpp.envelopes.planning import Planning
@@ -100,3 +101,5 @@ def compile_model_kernels(
     load_alone, feeder = network.history.present.load_alone, network.get_feeder(0)
     feeder.measure_constraints(load_alone)
     settle_curves(ratings_va, lambda _: load_alone, feeder.solve_home_voltages_pu, 0 * ratings_va)
+    values = np.zeros(len(feeder.parent))
+    sum_paths(feeder.parent, reduce_subtrees(feeder.parent, values, False))
