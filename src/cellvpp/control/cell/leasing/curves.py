@@ -118,6 +118,8 @@ class CurveTracker:
         is_uncontrolled = yield from self._screen_leases(
             solver, unread_w, rating_va, can_switch & is_online, now_s
         )
+        if self._model.bounded_state:  # no reading may energise what the planning bounds forbid
+            self.is_off = self.is_off | self._is_default_off
         self._set_alarms(is_uncontrolled & ~can_switch)
 
         desired_w = np.maximum(desired_w, NO_GENERATION_W)
