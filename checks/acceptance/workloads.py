@@ -31,8 +31,7 @@ GOALS = {
     "failovers": {"overstated_percent": Goal(maximum=10)},
     "cloud": {},
     "cuts": {},
-    # Until restarted homes reconnect, no message shows their overshoot. The audit judges the rest.
-    "reboots": {"missed_overshoot_run_s": Goal()},
+    "reboots": {},
     "absolute-cloud": {},
     "absolute-polled-cloud": {},
     "absolute-real": {},

@@ -12,7 +12,6 @@ from checks.promises.promise import INTERVAL_S, ROUNDING_MW, Results, compute_to
 from checks.promises.record import Record
 
 FINAL_DELAY_S, FINAL_DELAY_IN_FAULT_S = 8.0, 14.0  # after the interval's end
-MAX_UNCOVERED_FRACTION = 0.01
 MAX_MEDIAN_RELATIVE_WIDTH = 0.5
 MIN_COMPARED_MW_PER_HOME = 100e-6
 
@@ -41,18 +40,13 @@ def check_final_values_arrive(record: Record) -> Results:
 
 
 def check_final_ranges(record: Record) -> Results:
-    """`final_range_mw` holds the true mean change in 99% of the intervals, through every fault."""
-    means = list(iterate_true_means(record))
-    misses = [
-        f"report {report['sequence']}: {report['final_range_mw']} for {low_mw:.4f} to {high_mw:.4f}"
-        for report, low_mw, high_mw in means
-        if report["final_range_mw"][0] > high_mw + ROUNDING_MW
-        or report["final_range_mw"][1] < low_mw - ROUNDING_MW
-    ]
-    yield (
-        len(misses) <= MAX_UNCOVERED_FRACTION * len(means),
-        f"{len(misses)} of {len(means)}: {'; '.join(misses)}",
-    )
+    """`final_range_mw` holds the true mean change of every interval, through every fault."""
+    for report, low_mw, high_mw in iterate_true_means(record):
+        range_mw = report["final_range_mw"]
+        yield (
+            range_mw[0] <= high_mw + ROUNDING_MW and range_mw[1] >= low_mw - ROUNDING_MW,
+            f"report {report['sequence']}: {range_mw} for {low_mw:.4f} to {high_mw:.4f}",
+        )
 
 
 def check_final_accuracy(record: Record) -> Results:

@@ -35,29 +35,28 @@ PERIOD_S = 300
 MAX_STEP_S = 2.0  # a longer gap between two samples is a restart of the fleet
 SAMPLE_S = 10  # of settlement
 MAX_UNMEASURED_S = 60  # polled homes have no estimate while the gateway or all nodes restart
-MAX_ENERGY_ERROR = 0.02  # of a partial row, which has no range
+MAX_ENERGY_ERROR = 0.01
 
 
 def compare_energy(rows, samples_mwh):
     """Compare the sum of `rows` with the bounds of the true energy of each sample, (samples, 2).
 
+    It must be within 1%, and the range of final rows must hold the true energy.
     A partial row does not say which samples it omits, so it may omit the highest or the lowest.
     """
     lows_mwh, highs_mwh = np.sort(samples_mwh, axis=0).T
+    counts = [round(row.measured_s / SAMPLE_S) for row in rows]
+    if min(counts) * SAMPLE_S < PERIOD_S - MAX_UNMEASURED_S:
+        return f"only {min(counts) * SAMPLE_S} s are measured", False
+    true_low_mwh = min(lows_mwh[:count].sum() for count in counts)
+    true_high_mwh = max(highs_mwh[-count:].sum() for count in counts)
+    measured_mwh = sum(row.measured_mwh for row in rows)
+    ranges_mwh = [measured_mwh + MAX_ENERGY_ERROR * abs(measured_mwh) * np.array([-1, 1])]
     if all(row.status == "final" for row in rows):
-        low_mwh, high_mwh = np.sum([(row.final_low_mwh, row.final_high_mwh) for row in rows], 0)
-        true_low_mwh, true_high_mwh = lows_mwh.sum(), highs_mwh.sum()
-    else:
-        counts = [round(row.measured_s / SAMPLE_S) for row in rows]
-        if min(counts) * SAMPLE_S < PERIOD_S - MAX_UNMEASURED_S:
-            return f"only {min(counts) * SAMPLE_S} s are measured", False
-        measured_mwh = sum(row.measured_mwh for row in rows)
-        low_mwh, high_mwh = measured_mwh + MAX_ENERGY_ERROR * abs(measured_mwh) * np.array([-1, 1])
-        true_low_mwh = min(lows_mwh[:count].sum() for count in counts)
-        true_high_mwh = max(highs_mwh[-count:].sum() for count in counts)
+        ranges_mwh.append(np.sum([(row.final_low_mwh, row.final_high_mwh) for row in rows], 0))
     return (
-        f"{low_mwh:.5f} to {high_mwh:.5f} MWh, for {true_low_mwh:.5f} to {true_high_mwh:.5f}",
-        low_mwh <= true_high_mwh and true_low_mwh <= high_mwh,
+        f"{np.round(ranges_mwh, 5).tolist()} MWh, for {true_low_mwh:.5f} to {true_high_mwh:.5f}",
+        all(low <= true_high_mwh and true_low_mwh <= high for low, high in ranges_mwh),
     )
 
 

@@ -27,7 +27,7 @@ from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
-from cellvpp.protocol.views import Report, ShortfallByCause
+from cellvpp.protocol.views import METERED_FIELDS, Report, ShortfallByCause
 from cellvpp.simulator.tracking_summary import (
     Deviations,
     ReportAccuracy,
@@ -70,6 +70,7 @@ def create_post(index):
         issued_at=datetime.fromtimestamp(0, UTC),
         shortfall_by_cause_mw=ShortfallByCause(),
         expected_range_mw=(-1.0, -1.0),
+        **dict.fromkeys(METERED_FIELDS),
         **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw", "expected_mw"), -1.0),
     )
     return DeskRecord(index, 4.0 * index, 4.0 * index + 0.02, -1.0, report)
@@ -273,6 +274,16 @@ def test_report_that_the_cluster_forgot_is_lost(run):
 def test_report_that_the_cluster_changed_is_lost(run):
     run.stored_reports[3] = replace(run.stored_reports[3], delivered_mw=-0.9)
     assert count_violations(run) == {"lost_dispatch": 1}
+
+
+@pytest.mark.parametrize(
+    ("final_mw", "expected"),
+    [(-0.9, {}), (-0.8, {"lost_dispatch": 1}), (None, {"lost_dispatch": 1})],
+)
+def test_final_value_that_changes_is_lost(run, final_mw, expected):
+    reread = replace(run.stored_reports[3], final_mw=-0.9)
+    run.stored_reports[3] = replace(reread, final_mw=final_mw)
+    assert count_violations(dataclasses.replace(run, reread_reports=[reread])) == expected
 
 
 def test_accepted_power_must_be_logged(run):

@@ -16,6 +16,7 @@ def find_lost_dispatches(records: RunRecords) -> Iterator[Finding]:
     details: list[str] = []
     for own in map(records.select_resource, records.list_resources()):
         details += [*_find_lost_reports(own), *_find_unlogged_power(own)]
+    details += _find_changed_values(records)
     for shard in records.topology.shards:
         details += _find_lost_shares(records, shard)
     return (Finding("lost_dispatch", detail) for detail in details)
@@ -45,6 +46,21 @@ def _find_lost_reports(records: RunRecords) -> Iterator[str]:
             yield f"report {report.sequence} reached the desk, but the cluster no longer has it"
         elif stored[report.sequence] != remove_metering(report):
             yield f"stored report {report.sequence} differs from the one that the desk received"
+
+
+def _find_changed_values(records: RunRecords) -> Iterator[str]:
+    """Metered power and the final value are each added once, so every read of one must agree."""
+    stored = {report.sequence: report for report in records.stored_reports or ()}
+    received = (post.report for post in (*records.desk, *records.other_desks) if post.report)
+    changes = {
+        report.sequence: f"{name} of report {report.sequence} changed from {value} to {last}"
+        for report in (*received, *records.reread_reports)
+        if report.sequence in stored
+        for name in METERED_FIELDS
+        if (value := getattr(report, name))
+        not in (None, last := getattr(stored[report.sequence], name))
+    }
+    yield from changes.values()
 
 
 def _find_unlogged_power(records: RunRecords) -> Iterator[str]:

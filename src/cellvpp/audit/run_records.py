@@ -117,6 +117,7 @@ class RunRecords:
     field: Sequence[tuple[float, FieldRecord]]
     headroom: Sequence[tuple[float, HeadroomRecord]]
     replica_logs: Sequence[ReplicaLog]
+    reread_reports: Sequence[Report] = ()  # during the run, with the values added by then
     outages: Sequence[NodeOutage] = ()
     derate_delays: Sequence[DerateDelay] = ()  # a derate that is not listed counts at once
     limit_periods: Sequence[LimitPeriod] = ()

@@ -37,16 +37,28 @@ def run_command(
     resources: Annotated[
         bool, typer.Option("--resources", help="Split each grid of two feeders into two resources.")
     ] = False,
+    variants: Annotated[
+        bool,
+        typer.Option(
+            "--variants",
+            help="Also draw imported networks, measured_state = false and changes of timing.",
+        ),
+    ] = False,
 ) -> None:
     """Check the four promises under random faults in virtual time. A seed replays exactly."""
     if trace and count != 1:
         raise InputError(f"--trace needs --count 1, not {count}")
     start_s = time.perf_counter()
     run_trial = partial(
-        run_seed, is_basic=basic, has_reserve=reserve, has_blocks=blocks, has_resources=resources
+        run_seed,
+        is_basic=basic,
+        has_reserve=reserve,
+        has_blocks=blocks,
+        has_resources=resources,
+        has_variants=variants,
     )
     flag = " --basic" * basic + " --no-reserve" * (not reserve) + " --no-blocks" * (not blocks)
-    flag += " --resources" * resources
+    flag += " --resources" * resources + " --variants" * variants
     # The first seed runs here, so that the workers find most kernels compiled.
     results = [run_trial(first, write_trace=typer.echo if trace else None)]
     _print_failures(results[0])

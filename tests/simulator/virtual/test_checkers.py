@@ -189,6 +189,36 @@ def test_overstated_or_changed_report_breaks_p4():
         checker.check_report(DeskRecord(0, 0, 1, -0.01, report))
 
 
+def test_polled_power_beyond_the_sent_terms_breaks_p4():
+    field = FieldSettings(polled_fraction=1, polled_battery_fraction=1, poll_interval_s=8)
+    block = ScenarioBlock(at_s=0, duration_s=28, export_change_mw=-0.01)
+    desk = DeskTable(targets=(Target(0, 0),), blocks=(block,))
+    cluster = VirtualCluster(Scenario(grid=GRID, field=field, desk=desk, duration_s=48))
+    checker = watch_promises(cluster)
+    posts = VirtualRun(cluster).play_to_end().desk
+
+    def check_claim(index, polled_mw):
+        report = replace(posts[index].report, request_id=f"{index} {polled_mw}")
+        report = replace(report, polled_mw=polled_mw, delivered_mw=polled_mw)
+        checker.check_report(replace(posts[index], report=report))
+
+    assert posts[6].report.polled_mw < -0.002
+    check_claim(6, posts[6].report.polled_mw)
+    for index, polled_mw in ((6, -0.5), (6, 0.001), (-1, -0.001)):
+        with pytest.raises(SafetyError, match="but homes had block terms for"):
+            check_claim(index, polled_mw)
+
+
+def test_final_value_that_changes_after_a_read_in_the_run_breaks_p3():
+    run = VirtualRun(VirtualCluster(Scenario(grid=GRID, duration_s=20)))
+    records = run.play_to_end()
+    assert audit_run(records).findings == []
+
+    records.stored_reports[0] = replace(records.stored_reports[0], final_mw=1.0)
+
+    assert [finding.counter for finding in audit_run(records).findings] == ["lost_dispatch"]
+
+
 def test_cluster_without_a_majority_has_not_recovered():
     events = (KillNode(at_s=1, node=[0, 1]),)
     cluster = VirtualCluster(Scenario(grid=GRID, duration_s=16, events=events))

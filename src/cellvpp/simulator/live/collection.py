@@ -25,7 +25,13 @@ from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 from cellvpp.runtime.records import RecordReader, list_record_names
 from cellvpp.runtime.wal.store import LogStore
-from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports
+from cellvpp.simulator.live.desk import (
+    DESK_RECORD_NAME,
+    DeskEntry,
+    RereadReport,
+    RunStart,
+    StoredReports,
+)
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S
 from cellvpp.simulator.scenario import Scenario
@@ -59,6 +65,7 @@ def collect_records(
         desk=[post for post in entries[DeskRecord] if post.resource == DEFAULT_RESOURCE],
         other_desks=[post for post in entries[DeskRecord] if post.resource != DEFAULT_RESOURCE],
         stored_reports=entries[StoredReports][0].reports if entries[StoredReports] else None,
+        reread_reports=[entry.report for entry in entries[RereadReport]],
         field=read_field_records(directories, origin_s),
         headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),
         replica_logs=list(_read_replica_logs(directories, config)),

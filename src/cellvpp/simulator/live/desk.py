@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -22,6 +23,7 @@ from cellvpp.simulator.targets import Target
 
 DESK_RECORD_NAME: Final = "desk"
 METERING_DELAY_S: Final = 0.2  # for the last interval's meter readings to be logged
+_REREAD_DELAY_S: Final = 10.0
 
 
 class RunStart(msgspec.Struct, frozen=True, tag=True):
@@ -36,7 +38,15 @@ class StoredReports(msgspec.Struct, frozen=True, tag=True):
     reports: list[Report]
 
 
-DeskEntry = RunStart | DeskRecord | StoredReports | DerateDelay | LimitPeriod | NodeOutage
+class RereadReport(msgspec.Struct, frozen=True, tag=True):
+    """A report as the cluster returned it during the run, when it should have its final value."""
+
+    report: Report
+
+
+DeskEntry = (
+    RunStart | DeskRecord | RereadReport | StoredReports | DerateDelay | LimitPeriod | NodeOutage
+)
 
 
 async def define_resources(client: Client, scenario: Scenario) -> None:
@@ -53,6 +63,7 @@ class Desk:
         self._writer = writer
         self._on_dispatch = on_dispatch  # only for the default resource
         self._resources = [DEFAULT_RESOURCE]
+        self._unread: deque[tuple[float, int]] = deque()  # the time and sequence of each report
 
     async def play_targets(self, scenario: Scenario, origin_s: float) -> None:
         """Return at the end of the last interval. A slow report never delays the next post."""
@@ -141,3 +152,13 @@ class Desk:
         self._writer.append([record])
         if resource == DEFAULT_RESOURCE:
             self._on_dispatch(record)
+            if report:
+                self._unread.append((completed_s, report.sequence))
+            await self._reread_report()
+
+    async def _reread_report(self) -> None:
+        """Read at most one report for each post, so that the audit can see a value that changes."""
+        if self._unread and self._unread[0][0] + _REREAD_DELAY_S <= self._writer.clock.read_s():
+            with contextlib.suppress(ApiError):
+                report = await self._client.get_report(self._unread.popleft()[1])
+                self._writer.append([RereadReport(report)])

@@ -11,11 +11,13 @@ from cellvpp.api.failover import TIMEOUT_S
 from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.sharding import choose_shard_count
+from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.requests import ListReports, Refusal, SetResource
 from cellvpp.protocol.resources import ResourceView
 from cellvpp.protocol.views import Report, ReportPage
@@ -32,6 +34,7 @@ from cellvpp.simulator.virtual.model_player import ModelPlayer
 MAX_DETAILED_DURATION_S: Final = 3600.0
 _MAX_STUDY_STEP_S: Final = {"ideal": 4.0, "realistic": FleetSettings.physics_step_s}
 _READ_ATTEMPT_COUNT: Final = 15
+_REREAD_COUNT: Final = 6  # of the newest reports, which spans the delay of a final value
 
 
 class VirtualRun:
@@ -58,6 +61,8 @@ class VirtualRun:
         ]
         for desk in (self.desk, *self.other_desks):
             desk.schedule_targets()
+        self._reread_reports: list[Report] = []
+        self.desk.observers.append(self._reread_report)
         self.faults.schedule_events()
         self.models.schedule_events()
 
@@ -84,6 +89,7 @@ class VirtualRun:
             desk=self.desk.records,
             other_desks=[post for desk in self.other_desks for post in desk.records],
             stored_reports=self._read_stored_reports(),
+            reread_reports=self._reread_reports,
             field=field,
             headroom=headroom,
             replica_logs=[
@@ -96,6 +102,15 @@ class VirtualRun:
             limit_periods=[player.period for player in self._limit_players],
             are_homes_reachable=scenario.keeps_homes_reachable,
         )
+
+    def _reread_report(self, _post: DeskRecord) -> None:
+        """Keep the newest final values of the newest head. A request would change a seed's run."""
+        cluster, query = self.cluster, ListReports(_REREAD_COUNT, descending=True)
+        for head in cluster.list_heads(DISPATCHER_GROUP)[-1:]:
+            state = cluster.get_replicated_state(head.context.settings.node_id, DISPATCHER_GROUP)
+            for resource in state.resources.values() if isinstance(state, DispatcherState) else ():
+                reports = resource.archive.list_page(query).dispatches
+                self._reread_reports += [each for each in reports if each.final_mw is not None]
 
     def _read_stored_reports(self) -> list[Report] | None:
         """Return None if the cluster stays unavailable."""

@@ -9,6 +9,7 @@ from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.errors import SafetyError
 from cellvpp.leases.terms import Token
+from cellvpp.model.index import load_index
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
@@ -17,8 +18,9 @@ from cellvpp.protocol.gateway_frames import (
     Setpoints,
 )
 from cellvpp.protocol.requests import PostTarget, Request
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report
-from cellvpp.simulator.virtual.checkers.claims import find_false_claims
+from cellvpp.simulator.virtual.checkers.claims import SentTerms, find_false_claims
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
@@ -31,6 +33,8 @@ class ShortfallChecker:
         self._posted_at_s: dict[str, float] = {}  # when a node last took the request
         self._request_ids: dict[int, str] = {}  # by sequence
         self._planned_s: dict[int, float] = {}  # likewise
+        self.timings: dict[int, Timing] = {}  # likewise; of the model in which it was planned
+        self._sent_terms = SentTerms(cluster)
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
         self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
@@ -48,12 +52,15 @@ class ShortfallChecker:
         report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
-        validity_s = self._cluster.fleet.machine.index.timing.target_validity_s
+        validity_s = max(timing.target_validity_s for timing in self.timings.values())
         planned_s = self._planned_s[report.sequence]
         is_closed_loop = any(planned_s < end_s + validity_s for end_s in self._open_loop_s.values())
         requested_w = None if is_closed_loop else self._requested_w[report.sequence]
-        powers_w = self._confirmed_w[report.sequence], requested_w
-        if error := next(find_false_claims(report, *powers_w), None):
+        confirmed_w, polled_w = (
+            self._confirmed_w[report.sequence],
+            self._sent_terms.list_powers_w(planned_s),
+        )
+        if error := next(find_false_claims(report, confirmed_w, requested_w, polled_w), None):
             raise SafetyError(f"P4: report {report.sequence} has {error}")
 
     def _record_poll(self, packet: Packet) -> None:
@@ -69,8 +76,11 @@ class ShortfallChecker:
 
     def _record_plan(self, address: int, _output: object) -> None:
         state = self._cluster.get_replicated_state(address, DISPATCHER_GROUP)
-        resources = state.resources.values() if isinstance(state, DispatcherState) else ()
-        for plan in (each.open_plan for each in resources if each.open_plan):
+        if not isinstance(state, DispatcherState):
+            return
+        for plan in (each.open_plan for each in state.resources.values() if each.open_plan):
+            if plan.sequence not in self.timings:
+                self.timings[plan.sequence] = self._load_timing(state.model.active.digest)
             request_id = plan.request.request_id
             self._planned_s.setdefault(plan.sequence, self._cluster.loop.now_s)
             if (origin := plan.get_origin()).is_scheduled:  # it expires with the post in it
@@ -82,6 +92,12 @@ class ShortfallChecker:
                 raise SafetyError(f"P4: request {request_id} was dispatched twice")
             if self._request_ids.setdefault(plan.sequence, request_id) != request_id:
                 raise SafetyError(f"P4: sequence {plan.sequence} was given to two requests")
+
+    def _load_timing(self, digest: str) -> Timing:
+        cluster = self._cluster
+        return (
+            load_index(cluster.settings.store, digest) if digest else cluster.topology.index
+        ).timing
 
     def _record_confirmation(self, packet: Packet) -> None:
         frame: Acknowledgement = packet.message
@@ -101,7 +117,7 @@ class ShortfallChecker:
         return self._posted_at_s[self._request_ids[sequence]]
 
     def _check_duration(self, name: str, sequence: int, token: Token, duration_s: float) -> None:
-        timing = self._cluster.fleet.machine.index.timing
+        timing = self.timings[sequence]
         slowest_rate = 1 - timing.margins.clock_drift
         target_end_s = self._get_post_time_s(sequence) + timing.target_validity_s / slowest_rate
         excess_s = token.time_s + duration_s / slowest_rate - target_end_s

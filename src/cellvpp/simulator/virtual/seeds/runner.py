@@ -1,9 +1,11 @@
 """Runs one seed: faults with every promise checked, then repair, and then a check of recovery."""
 
 import dataclasses
+import tempfile
 import traceback
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -33,6 +35,7 @@ from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
 from cellvpp.simulator.virtual.seeds.model_changes import find_unfinished_changes
 from cellvpp.simulator.virtual.seeds.resources import add_resource
 from cellvpp.simulator.virtual.seeds.scenarios import draw_basic_trial, draw_trial
+from cellvpp.simulator.virtual.seeds.variants import add_variants
 
 _PHYSICS_STEP_S = 1.0
 
@@ -51,6 +54,7 @@ def run_seed(
     has_reserve: bool = True,
     has_blocks: bool = False,
     has_resources: bool = False,
+    has_variants: bool = False,
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
     trial = draw_basic_trial(seed) if is_basic else draw_trial(seed)
@@ -62,19 +66,22 @@ def run_seed(
         scenario = add_block(scenario, repair_at_s)
     if has_resources:
         scenario = add_resource(scenario, repair_at_s)
-    try:
-        cluster = VirtualCluster(
-            scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count, not is_basic
-        )
-    except InputError as error:
-        return SeedResult(seed, [f"its grid was refused: {error}"], Counter())
-    if write_trace:
-        write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
-        _trace_cluster(cluster, write_trace)
-    try:
-        failures = _play_trial(cluster, repair_at_s)
-    except Exception:
-        failures = [f"at {cluster.loop.now_s:.4f} s: {traceback.format_exc()}"]
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            if has_variants:
+                scenario = add_variants(scenario, repair_at_s, Path(directory))
+            cluster = VirtualCluster(
+                scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count, not is_basic
+            )
+        except InputError as error:
+            return SeedResult(seed, [f"its grid was refused: {error}"], Counter())
+        if write_trace:
+            write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
+            _trace_cluster(cluster, write_trace)
+        try:
+            failures = _play_trial(cluster, repair_at_s)
+        except Exception:
+            failures = [f"at {cluster.loop.now_s:.4f} s: {traceback.format_exc()}"]
     return SeedResult(seed, failures, +cluster.environment.counters)
 
 
@@ -104,7 +111,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
         *allowances.failures,
-        *find_false_final_values(records, origin_unix_s),
+        *find_false_final_values(records, origin_unix_s, shortfall_checker.timings),
         *find_recovery_failures(
             records,
             result.scores,

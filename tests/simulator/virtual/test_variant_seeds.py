@@ -1,0 +1,48 @@
+"""Seeds with an imported network, leases without measured state, or a change of timing."""
+
+import pytest
+
+from cellvpp.grid.source import open_grid
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
+from cellvpp.simulator.virtual.seeds.variants import add_variants
+
+
+def run_variant(seed):
+    return run_seed(seed, has_blocks=True, has_resources=seed % 2 == 0, has_variants=True)
+
+
+def test_imported_network_has_what_no_generated_grid_has(tmp_path):
+    trial = draw_trial(96200016)
+    counts = trial.scenario.grid.resolve_counts()
+
+    grid = open_grid(add_variants(trial.scenario, trial.repair_at_s, tmp_path).grid).grid
+
+    assert grid.regulators.delay_s.max() >= 5
+    assert grid.lv.metered_power.any()
+    assert {1, 7} <= set(grid.lv.connection_phases)
+    assert (grid.feeder_count, grid.cell_count) == (counts.feeders, counts.cells)
+    assert (grid.homes.solar_w > 0).sum() == counts.solar_systems
+
+
+def test_network_with_a_regulator_and_a_large_customer_keeps_every_promise():
+    assert run_variant(96200011).failures == []
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(96200014, id="shorter target_validity_s"),
+        pytest.param(96200000, id="shorter dispatch_interval_s"),
+    ],
+)
+def test_change_of_timing_keeps_every_promise(seed):
+    result = run_variant(seed)
+
+    assert result.failures == []
+    assert result.counters["model change active"]
+
+
+@pytest.mark.parametrize("seed", [96200043, 96200082, 96200101])
+def test_leases_without_measured_state_energise_no_curve_that_the_bounds_forbid(seed):
+    assert [each for each in run_variant(seed).failures if "planning bounds" in each] == []
