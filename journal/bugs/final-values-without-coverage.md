@@ -13,6 +13,10 @@
 **Cost,** as the review measured it. Of the 19 seeds, 5 still fail. Over 260 fresh seeds, the median width stays at 16.5 kW, and the 90th percentile goes from 112 to 196.
 A healthy plant keeps its 21 W a home. With a failover every 8 s it goes from 23 to 38. With polled homes, an interval across a failover has up to ±650 kW on 33 homes.
 
+**Narrowed later.** In the 12 s before a head's first round, a polled home that has held one lease without a block throughout adds no swing. On 600 homes with a third polled,
+the widest range across a failover went from 752 kW to 258 at polls of 60 s, and to 97 at 300 s. It is 57 without a fault, and stays 752 at polls of 10 s.
+Of 89 seeds with polls of 32 or 64 s, one misses by 0.3 kW, as it does without this rule.
+
 **Rejected.** A hard bound for every home that changes its link between two rounds took a healthy plant from 21 to 32 W a home.
 
 **Tests.** The four `test_final_*` of `tests/simulator/virtual/test_seed_reports.py`, and `test_range_has_the_installed_swing_between_rounds_that_a_pause_separates`.

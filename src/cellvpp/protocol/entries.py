@@ -242,6 +242,8 @@ class Membership(NamedTuple):
     start_s: float  # Unix time
     model_version: int
     shards: tuple[ShardMembers, ...]  # none without a feeder
+    first_sequence: int = 0  # of the head that logged it; earlier plans may be of another model
+    interval_s: float = 4.0  # the `dispatch_interval_s` of `model_version`
 
     @property
     def home_count(self) -> int:

@@ -20,6 +20,7 @@ from cellvpp.protocol.views import Report, ReportPage
 from tests.control.dispatcher.resources import support
 from tests.control.model_change.support import (
     apply_change,
+    compile_change,
     compile_tables,
     start_change,
     wait_for_stage,
@@ -200,6 +201,21 @@ def test_energies_of_the_resources_sum_to_that_of_the_plant(seed):
     run.check_rows(tolerance_wh=30)
 
     assert sum(run.true_wh.values()) < -2000
+
+
+def test_inherited_interval_keeps_its_length_after_a_change_of_the_dispatch_interval():
+    run = AccountRun()
+    index = compile_change(run.cluster, timing={"dispatch_interval_s": 8.0})
+    start_change(run.cluster, index, activation="on_confirmation")
+    wait_for_stage(run.cluster, "prepared")
+    support.post_targets(run.cluster, default=-0.1)
+    start_change(run.cluster, index, activation="at_once")
+    run.cluster.run_for(4.5)
+    run.set_feeders("north", *range(6))  # which a longer interval would include
+    run.cluster.run_for(20)
+
+    [report] = run.list_reports("default")
+    assert report.final_mw == pytest.approx(-0.1, abs=0.005)
 
 
 @pytest.mark.parametrize("trigger", ["failover", "resource"])

@@ -55,7 +55,7 @@ class Accounts:
     ) -> None:
         self._context, self._state, self._clock = context, state, clock
         self._dispatchers = dispatchers
-        self._store = SeriesStore(context)
+        self._store, self._first_sequence = SeriesStore(context), state.last_sequence + 1
         self._accounts: dict[str, _Account] = {}  # by resource; none before the clocks are read
         self._proposed: list[MembershipChange] = []  # and not yet committed
         self._readers: dict[SeriesKey, set[str]] = {}  # the resources that need each series
@@ -131,6 +131,7 @@ class Accounts:
         starts_s = (each[-1].start_s for each in logged.values() if each)
         now_s, pairs = max([self._clock.read_unix_s(), *starts_s]), []
         version = self._context.topology.index.version
+        interval = self._first_sequence, self._context.timing.dispatch_interval_s
         for name, memberships in logged.items():
             dispatcher = self._dispatchers.get(name)
             shards = dispatcher.region.list_shard_members() if dispatcher else ()
@@ -138,9 +139,11 @@ class Accounts:
             if last and last.shards == shards and (last.model_version == version or not shards):
                 continue
             if not (last or is_first):
-                pairs.append((name, Membership(now_s // PERIOD_S * PERIOD_S, version, ())))
+                pairs.append(
+                    (name, Membership(now_s // PERIOD_S * PERIOD_S, version, (), *interval))
+                )
             start_s = now_s - CHANGE_SERIES_S if is_first and shards else now_s
-            pairs.append((name, Membership(start_s, version, shards)))
+            pairs.append((name, Membership(start_s, version, shards, *interval)))
         return pairs
 
     def _create_account(self, name: str) -> _Account:

@@ -149,7 +149,7 @@ class SettlementSampler:
         issued_s = np.array([each.issued_at.timestamp() for each in reports])
         replaced_s = np.minimum.accumulate(np.append(issued_s, math.inf)[::-1])[::-1][1:]
 
-        def compute_overlaps_s(durations_s: list[float] | float) -> Float64Array:
+        def compute_overlaps_s(durations_s: list[float]) -> Float64Array:
             ends_s = np.minimum(issued_s + durations_s, replaced_s).clip(issued_s)
             return np.diff(edges_s[:, None].clip(issued_s, ends_s), axis=0)  # (samples, reports)
 
@@ -164,7 +164,8 @@ class SettlementSampler:
 
         has_final = list(map(self._has_measured_final, reports, home_counts))
         finals_mw = [(each.final_mw or 0, *(each.final_range_mw or (0, 0))) for each in reports]
-        tiled_s = compute_overlaps_s(timing.dispatch_interval_s) * has_final
+        intervals_s = [self._change.find_interval_s(each.sequence) for each in reports]
+        tiled_s = compute_overlaps_s(intervals_s) * has_final
         for sample, time_s, weights_s in zip(columns.T, edges_s, tiled_s, strict=False):
             final_mw = self._measure_sample_mw(time_s + offset_s)
             if final_mw is None and weights_s.sum() >= _MIN_TILED_FRACTION * SAMPLE_INTERVAL_S:
@@ -201,7 +202,7 @@ class SettlementSampler:
             return 1, 0, 0
         home_tolerance_mw = HOME_TOLERANCE_W * home_count / 1e6
         tolerance_mw = max(RELATIVE_TOLERANCE * abs(report.target_mw), home_tolerance_mw)
-        is_timely = report.latency_ms <= 1000 * self._context.timing.dispatch_interval_s
+        is_timely = report.latency_ms <= 1000 * self._change.find_interval_s(report.sequence)
         return 1, 1, is_timely and abs(report.final_end_mw - report.target_mw) <= tolerance_mw
 
     def _sum_baselines(
