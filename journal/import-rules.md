@@ -58,6 +58,7 @@ and tables that a power flow does not read, such as SimBench's profiles, are ign
 | ratings | the least of both windings and any switch, after `df` and a `max_loading_percent` under 100 |
 | line temperature | applies if `user_pf_options` sets `consider_line_temperature` |
 | the limits of a controllable element; a `ConstControl` series of `p_mw` or `q_mvar` | every value in that range |
+| `scaling`; `min_p_mw` and `max_p_mw` of any generator or storage unit | every value that they can give, with and without the scaling |
 | a voltage-dependent load | its size at 1.2 pu |
 | reactive power of a generator or storage unit; unequal power on an element's phases | uncontrolled power, even at a home |
 | any other controller, a characteristic table or curve, `tdpf`, a star-point impedance in a three-phase model, a line between unequal `vn_kv`, an option that changes the physics | refused by name |

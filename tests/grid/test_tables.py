@@ -25,7 +25,7 @@ def read_text(tmp_path, text, encoding="utf-8"):
         "name,power_kw,energy_kwh\nZoë,-1250.5,\n007,0.125,3\n",
         "sep=;\r\nname;power_kw;energy_kwh\r\nZoë;-1.250,5;\r\n007;0,125;3\r\n;;\r\n",
         "Export of 3 May\n\n\tPower (kW)\tName\tEnergy kWh\n"
-        "\t\u22121 250.5\tZoë\tN/A\n\t1.25E-01\t007\t3",
+        "\t\u22121 250.5\tZoë\tNone\n\t1.25E-01\t007\t3",
         '"name", "power_kw", "energy_kwh",\r" Zoë ", "-1,250.50"\r# note\r\r007, .125, +3,\r',
     ],
 )
@@ -51,6 +51,8 @@ def test_line_numbers_and_unknown_columns_are_reported(tmp_path):
         ("name,power_kw\na,", "line 2: no value for power_kw"),
         ("name,power_kw\na,1,5", "line 2: 3 values for 2 columns"),
         ("name,power_kw\na,1\nb,nan", "line 3: power_kw = 'nan' is not a finite number"),
+        ("name,power_kw,energy_kwh\na,1,N/A", "line 2: energy_kwh = 'N/A' could mean none or unk"),
+        ("name,power_kw,energy_kwh\na,1,NULL", "line 2: energy_kwh = 'NULL' could mean none or"),
         ("name,power_kw\na,1e999", "is not a finite number"),
         ("name;power_kw\na;1.250", "'1.250' is ambiguous"),
         ('name,power_kw\na,"1,250"', "'1,250' is ambiguous"),

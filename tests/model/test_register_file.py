@@ -36,6 +36,12 @@ def import_register(network, content):
     return get_register(open_grid(prepare_network(network, register=str(path))[0]).build(range(1)))
 
 
+@pytest.mark.parametrize("text", ["n/a", "NA"])
+def test_unknown_rating_in_a_register_is_refused(network, text):
+    with pytest.raises(InputError, match=f"line 2: solar_kw = '{text}' could mean none or unknown"):
+        import_register(network, f"name,solar_kw\nAsh,{text}\n".encode())
+
+
 @pytest.mark.parametrize(
     "content",
     [

@@ -13,7 +13,7 @@ from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.series import read_series
 from cellvpp.grid.series.cells import MAX_CELL_COUNT
-from cellvpp.grid.series.gaps import insert_gaps, mark_replaced_times
+from cellvpp.grid.series.gaps import insert_gaps, mark_other_tariff_times, mark_replaced_times
 from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
 from cellvpp.grid.series.readings import (
     DAY_S,
@@ -90,6 +90,9 @@ def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
             _check_range(path, series, file.findings)
         parts_w = np.array([_sample_series(each, times_s, file.is_sampled) for each in channels])
         may_replace = channels[1:] and channels[0].name not in file.incomplete_meters
+        if may_replace and (is_idle := mark_other_tariff_times(times_s, parts_w)).any():
+            file.findings.add("assumed: its channels are tariffs that alternate", channels[0].title)
+            parts_w[is_idle] = 0
         if may_replace and (is_replaced := mark_replaced_times(times_s, parts_w)).any():
             file.findings.add("assumed: one channel replaces another", channels[0].title)
             parts_w[is_replaced] = 0

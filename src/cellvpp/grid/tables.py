@@ -29,7 +29,7 @@ MISSING_NUMBERS: Final = frozenset({"", "-", "na", "n/a", "#n/a", "null", "none"
 _MAX_USUAL_CAP_KW: Final = 100
 _MAX_CAP_PER_DEVICE_KW: Final = 20
 _LOOKUP_ERROR: Final = "#n/a"
-_NOT_AVAILABLE: Final = "na", "n/a"
+_NOT_AVAILABLE: Final = "na", "n/a", "null"
 _TOTAL_LABELS: Final = frozenset({"total", "totals", "grand_total", "sum"})
 _UNIT: Final = re.compile("[km]?(wh?|var?|v|ohms?)|pu")
 _LIMIT_SUFFIXES: Final = ("limit_kw", "rating_kva")  # of columns in which a blank means no limit
@@ -82,11 +82,10 @@ def read_table(
     for name in columns:
         if header.count(name) > 1:
             raise InputError(f"{path}: column {name} appears more than once")
-    zero_names = {field.name for field in fields if field.name in numeric and field.default == 0}
     texts = {}  # by line number
     for record in _omit_summary_rows(path, records, header, columns, numeric, required):
         try:
-            _check_ambiguous_cells(path, record, columns, numeric, zero_names)
+            _check_ambiguous_cells(path, record, columns, numeric)
             texts[record.line_number] = _select_cells(
                 path, record, header, columns, numeric, required
             )
@@ -215,16 +214,15 @@ def has_total_label(cells: list[str]) -> bool:
 
 
 def _check_ambiguous_cells(
-    path: Path, record: _Record, columns: dict[str, int], numeric: set[str], zero_names: set[str]
+    path: Path, record: _Record, columns: dict[str, int], numeric: set[str]
 ) -> None:
-    """`zero_names` are the columns in which a blank means 0."""
     for name, index in columns.items():
         text = "".join(record.cells[index : index + 1])
         if text == "-" and name.endswith(_LIMIT_SUFFIXES):
             cause = "could mean 0 or no limit"
         elif name in numeric and text.lower() == _LOOKUP_ERROR:
             cause = "is a spreadsheet's error"
-        elif name in zero_names and text.lower() in _NOT_AVAILABLE:
+        elif name in numeric and text.lower() in _NOT_AVAILABLE:
             cause = "could mean none or unknown"
         else:
             continue

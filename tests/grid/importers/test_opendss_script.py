@@ -164,3 +164,32 @@ def test_allowlist_has_only_names_that_the_engine_defines():
     assert set(names.options) >= allowlist.ACCEPTED_OPTIONS | allowlist.IGNORED_OPTIONS
     for element_class, properties in allowlist.ACCEPTED_PROPERTIES.items():
         assert properties - set(list_properties(element_class)) == set(), element_class
+
+
+@pytest.mark.parametrize("state", ["closed", "open"])
+@pytest.mark.parametrize(
+    "device",
+    [
+        "recloser.p monitoredobj=line.spur phasetrip=200 groundtrip=100",
+        "fuse.p monitoredobj=line.spur fusecurve=amperes",
+        "relay.p monitoredobj=line.spur phasecurve=amperes",
+    ],
+)
+def test_solve_leaves_protection_in_its_position(tmp_path, device, state):
+    states = f"[{state} {state} {state}]" if device.startswith("fuse") else state
+    commands = f"""new line.spur bus1=source bus2=shop length=0.1
+        new load.shop bus1=shop kv=0.4 kw=15
+        new swtcontrol.main switchedobj=line.main
+        new tcc_curve.amperes npts=2 c_array=[200 2000] t_array=[10 0.1]
+        new {device} state={states}
+        solve"""
+    path, engine = write_script(tmp_path, commands), create_engine()
+    engine.Text.Command(f'redirect "{path}"')
+    engine.Circuit.SetActiveElement("line.spur")
+    assert engine.CktElement.IsOpen(1, 0) == (state == "open")
+
+    network = read_network(path)
+
+    assert ("Line.spur" in [branch.name for branch in network.branches]) == (state == "closed")
+    assert not network.defects
+    assert "disabled, so left out" not in network.assumptions.names_by_statement

@@ -93,8 +93,34 @@ def test_medium_voltage_elements_become_fixed_power(net, tmp_path):
     imported = import_file(save(net, tmp_path))
 
     fixed_power = imported.source.grid.mv.fixed_power.sum(axis=(1, 2))
-    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.4e6, 1e6])
+    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.5e6, 1e6])
     assert imported.notes[-1].endswith("factory, wind")
+
+
+@pytest.mark.parametrize("scaling", [0, 0.1, 2, -0.5])
+@pytest.mark.parametrize("is_asymmetric", [False, True])
+def test_power_is_reserved_with_and_without_its_scaling(net, tmp_path, scaling, is_asymmetric):
+    if is_asymmetric:
+        pp.create_asymmetric_load(net, MV, 0.1, 0.1, 0.1, scaling=scaling)
+        pp.create_asymmetric_sgen(net, MV, 0.2, 0.2, 0.2, scaling=scaling)
+    else:
+        pp.create_load(net, MV, 0.3, scaling=scaling)
+        pp.create_sgen(net, MV, 0.6, scaling=scaling)
+
+    fixed_power = import_file(save(net, tmp_path)).source.grid.mv.fixed_power.sum(axis=(1, 2))
+
+    sizes_w = np.array([0.3e6, 0.6e6])
+    expected_w = max(scaling, 1) * sizes_w - min(scaling, 0) * sizes_w[::-1]
+    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx(expected_w)
+
+
+def test_idle_devices_are_reserved_at_their_stated_limits(net, tmp_path):
+    pp.create_storage(net, MV, 0, 1, min_p_mw=-0.2, max_p_mw=0.2, controllable=False)
+    pp.create_sgen(net, MV, 0, max_p_mw=0.5, controllable=False)
+
+    fixed_power = import_file(save(net, tmp_path)).source.grid.mv.fixed_power.sum(axis=(1, 2))
+
+    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.2e6, 0.7e6])
 
 
 def test_large_load_is_flagged_and_reserved(net, tmp_path):

@@ -13,7 +13,7 @@ from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid
 from cellvpp.grid.profiles import Profiles
-from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Int32Array
+from cellvpp.numerics.arrays import EXPORT, UNKNOWN, Float32Array, Int32Array
 
 
 def compute_caps_w(tiers: Tiers, load_w: Int32Array | int = UNKNOWN) -> Int32Array:
@@ -61,14 +61,19 @@ class LoadForecast:
         power_w[list(self._profiles.net_columns)] = np.nan
         return np.asarray(np.nan_to_num(np.rint(power_w[self._columns]), nan=UNKNOWN), np.int32)
 
-    def estimate_load_w(self, row: int, tiers: Tiers) -> Int32Array:
-        """Return `get_load_w`, with a meter's lower bound where that exceeds the home's reserve."""
-        load_w = self.get_load_w(row)
-        # A net meter's import, or that of some channels, is the least that the load can be.
-        metered_w = np.append(self._profiles.power_w[row], np.nan)
+    def get_minimum_load_w(self, row: int) -> Float32Array:
+        """Return the least that each home's load can be in one row, or NaN without a reading.
+
+        That is a net meter's import, or the sum of the channels that have no gap.
+        """
+        metered_w = np.append(self._profiles.power_w[row], np.float32(np.nan))
         for column, partial_w in self._profiles.partial_sums_w:
             metered_w[column] = partial_w[row]
-        metered_w = metered_w[self._columns]
+        return metered_w[self._columns]
+
+    def estimate_load_w(self, row: int, tiers: Tiers) -> Int32Array:
+        """Return `get_load_w`, with a meter's lower bound where that exceeds the home's reserve."""
+        load_w, metered_w = self.get_load_w(row), self.get_minimum_load_w(row)
         is_above_share = metered_w > tiers.planned_load_w + tiers.reserved_loads.largest_w
         load_w[is_above_share] = np.rint(metered_w[is_above_share])
         return load_w

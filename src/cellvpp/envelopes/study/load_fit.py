@@ -1,7 +1,8 @@
 """Fits the load bound to observed loads.
 
 Invariant: the bound covers every observation plus one appliance, for the observed homes below each
-LV and MV branch and on each set of its phases.
+LV and MV branch and on each set of its phases. A reading that is only a lower bound on a home's
+load is covered too, but never stands for the homes that have no reading.
 """
 
 from collections.abc import Collection, Iterable, Iterator
@@ -19,9 +20,10 @@ from cellvpp.envelopes.study import DEFAULT_PLANNING
 from cellvpp.envelopes.study.forecast import LoadForecast
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
-from cellvpp.grid.importers.network import ImportOptions, Network
+from cellvpp.grid.importers.network import Findings, ImportOptions, Network
+from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.profile_matching import HomeKeys, match_profiles
-from cellvpp.grid.profiles import read_csv_profiles
+from cellvpp.grid.profiles import Profiles, read_csv_profiles
 from cellvpp.grid.series.options import NO_OPTIONS, TableOptions
 from cellvpp.model.build.network_import import ImportedGrid, import_network
 from cellvpp.numerics.arrays import UNKNOWN, Float32Array, Float64Array
@@ -55,43 +57,67 @@ def fit_network_load(
         network, planning, ImportOptions(skip_invalid_cells, may_withhold=True)
     )
     grid, notes = imported.source.grid, list[str]()
+    minima_w: Iterable[Float32Array] = ()
     if loads_path is None:
         observations_w = _iterate_file_loads(network, imported)
     else:
         homes = HomeKeys(grid.list_names("homes"))
         profiles = read_csv_profiles(Path(loads_path), homes, table_options)
         profiles = match_profiles(Path(loads_path), profiles, homes, table_options.assign_in_turn)
-        rows_w = map(LoadForecast(profiles, grid).get_load_w, range(len(profiles.times_s)))
+        forecast, rows = LoadForecast(profiles, grid), range(len(profiles.times_s))
+        rows_w = map(forecast.get_load_w, rows)
         observations_w = (
             np.where(row_w == UNKNOWN, np.nan, row_w).astype("f4") for row_w in rows_w
         )
-        notes += profiles.notes
-        if profiles.net_columns:
-            notes.append(
-                f"warning: {len(profiles.net_columns):,} meters are left out of the fit, because "
-                "solar power or an absent channel hides their load"
-            )
+        if profiles.net_columns or profiles.partial_sums_w:
+            minima_w = map(forecast.get_minimum_load_w, rows)
+        notes += [*profiles.notes, *_list_omission_notes(profiles)]
     omitted_w = np.where(imported.is_too_large, np.float32(np.nan), np.float32(0))
-    bound = fit_load_bound(Tiers(grid, planning), (row_w + omitted_w for row_w in observations_w))
+    bound = fit_load_bound(
+        Tiers(grid, planning),
+        (row_w + omitted_w for row_w in observations_w),
+        (row_w + omitted_w for row_w in minima_w),
+    )
     values = ", ".join(f"{name} = {getattr(bound, name):g}" for name in _FITTED_NAMES)
     return LoadFit(bound, [*notes, f"fitted, for the [planning] table: {values}"])
 
 
-def fit_load_bound(tiers: Tiers, observations_w: Iterable[Float32Array]) -> Planning:
+def _list_omission_notes(profiles: Profiles) -> list[str]:
+    findings = Findings()
+    for column in np.flatnonzero(np.isnan(profiles.power_w).any(axis=0)).tolist():
+        statement = "warning: the fit does not cover the load in its gaps"
+        findings.add(statement, profiles.titles[column])
+    for column in profiles.net_columns:
+        statement = (
+            "warning: solar power or an absent channel hides its load, so the fit covers only its "
+            "import"
+        )
+        findings.add(statement, profiles.titles[column])
+    return findings.format_lines(MAX_NAME_COUNT)
+
+
+def fit_load_bound(
+    tiers: Tiers, observations_w: Iterable[Float32Array], minima_w: Iterable[Float32Array] = ()
+) -> Planning:
     """Return the planning values with the bound that is nearest to the observed peaks.
 
-    Each observation has shape (homes,), with NaN for a home that it omits.
+    Each observation has shape (homes,), with NaN for a home that it omits. `minima_w` are
+    observations in which some values are only lower bounds.
     """
     counts, peaks_kw = _find_peaks(tiers, observations_w)
     if not len(counts):
         raise InputError("no home has a known load, so there is nothing to fit")
+    # Homes with no observation may be any number, so each gets the largest group's mean.
+    mean_kw = peaks_kw[-1] / counts[-1]
+    minimum_counts, minimum_peaks_kw = _find_peaks(tiers, minima_w)
+    mean_kw = (minimum_peaks_kw[-1:] / minimum_counts[-1:]).max(initial=mean_kw)
+    counts, peaks_kw = np.append(counts, minimum_counts), np.append(peaks_kw, minimum_peaks_kw)
     largest_kw = (peaks_kw / np.sqrt(counts)).max()
     diversity_kw = np.arange(0, largest_kw + _DIVERSITY_STEP_KW, _DIVERSITY_STEP_KW)[:, None]
     load_kw = ((peaks_kw - diversity_kw * np.sqrt(counts)) / counts).max(axis=1)
-    # Homes with no observation may be any number, so each gets the largest group's mean.
-    load_kw = load_kw.clip(peaks_kw[-1] / counts[-1])
+    load_kw = load_kw.clip(mean_kw)
     # Each doubling of the number of homes weighs the same.
-    sizes = np.geomspace(counts[0], counts[-1], 32)
+    sizes = np.geomspace(counts.min(), counts.max(), 32)
     best = np.log(load_kw[:, None] * sizes + diversity_kw * np.sqrt(sizes) + 1e-3).sum(1).argmin()
     return replace(
         tiers.planning,

@@ -1,7 +1,8 @@
 """The reader of time series of power: meter data, forecasts and targets.
 
 `cells` splits a table, `columns` names its columns, `header` checks them, `times` parses its time
-column, `layouts` divides it into series, and `nem12` reads AEMO's meter data format.
+column, `layouts` divides it into series, `intervals` converts those to power, and `nem12` reads
+AEMO's meter data format.
 """
 
 from collections.abc import Collection, Container

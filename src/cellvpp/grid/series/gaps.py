@@ -1,5 +1,6 @@
 """Where a series with uneven steps, or one channel of a meter, lacks readings."""
 
+from itertools import combinations
 from pathlib import Path
 from typing import Final
 
@@ -32,11 +33,7 @@ def insert_gaps(path: Path, series: Series) -> Series:
         before_s = after_s = np.full(len(steps_s), np.median(steps_s))
     is_gap = steps_s > _MIN_GAP_RATIO * np.maximum(before_s, after_s)
     counts = np.append(np.where(is_gap, np.rint(steps_s / before_s), 1), 1).astype(np.int64)
-    if counts.sum() > MAX_CELL_COUNT:
-        raise InputError(
-            f"{path}: {series.title} spans {counts.sum():,} intervals, which is more than the "
-            f"limit of {MAX_CELL_COUNT:,} readings"
-        )
+    check_interval_count(path, series, counts.sum())
     rows = np.arange(len(counts)).repeat(counts)
     offsets = np.arange(len(rows)) - (counts.cumsum() - counts)[rows]
     filled = series.select_rows(rows)
@@ -44,6 +41,40 @@ def insert_gaps(path: Path, series: Series) -> Series:
         times_s=(filled.times_s + offsets * np.append(before_s, 0)[rows]).round(6),
         power_w=np.where(offsets > 0, np.nan, filled.power_w),
     )
+
+
+def check_interval_count(path: Path, series: Series, interval_count: int) -> None:
+    if interval_count > MAX_CELL_COUNT:
+        raise InputError(
+            f"{path}: {series.title} spans {interval_count:,} intervals, which is more than the "
+            f"limit of {MAX_CELL_COUNT:,} readings"
+        )
+
+
+def are_alternating(times_s: Float64Array, other_times_s: Float64Array) -> bool:
+    """Return whether two channels with readings at these sorted times are tariffs of one circuit.
+
+    They never have a reading at the same time, and neither ends before the other starts.
+    """
+    return bool(
+        len(times_s)
+        and len(other_times_s)
+        and max(times_s[0], other_times_s[0]) < min(times_s[-1], other_times_s[-1])
+        and not np.isin(times_s, other_times_s).any()
+    )
+
+
+def mark_other_tariff_times(times_s: Float64Array, power_w: Float64Array) -> BoolArray:
+    """Mark where a channel has no reading because another tariff of its circuit has one.
+
+    `power_w` has shape (channels, times).
+    """
+    is_known, is_idle = ~np.isnan(power_w), np.zeros(power_w.shape, np.bool_)
+    for first, second in combinations(range(len(power_w)), 2):
+        if are_alternating(times_s[is_known[first]], times_s[is_known[second]]):
+            is_idle[first] |= is_known[second]
+            is_idle[second] |= is_known[first]
+    return is_idle
 
 
 def mark_replaced_times(times_s: Float64Array, power_w: Float64Array) -> BoolArray:

@@ -5,6 +5,7 @@ has a column for each time of day, and is read as the long table of its cells.
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
 from typing import Final, NamedTuple
@@ -23,6 +24,7 @@ from cellvpp.grid.series.columns import (
     build_key,
     find_column,
 )
+from cellvpp.grid.series.intervals import Readings, convert_to_power
 from cellvpp.grid.series.options import MissingOptionsError, TableOptions
 from cellvpp.grid.series.readings import (
     DAY_S,
@@ -35,7 +37,14 @@ from cellvpp.grid.series.readings import (
     infer_interval_s,
     sort_readings,
 )
-from cellvpp.grid.series.times import CLOCK, move_final_midnights, parse_clock, parse_clock_times
+from cellvpp.grid.series.times import (
+    CLOCK,
+    move_final_midnights,
+    parse_clock,
+    parse_clock_times,
+    parse_lengths_s,
+    round_last_minutes,
+)
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 
 IGNORED_CHANNEL: Final = "ignore"
@@ -45,7 +54,6 @@ _USABLE_QUALITY: Final = re.compile(
     r"([aefs]\d*|actual|estimated?|final|(final )?substituted?|measured|good|ok|valid(ated)?)?"
 )
 _MISSING_QUALITY: Final = re.compile("n|null|missing|no data|bad|invalid|error")
-_MIN_REGISTER_STEP_COUNT: Final = 23
 
 
 class _Group(NamedTuple):
@@ -63,6 +71,7 @@ class _Axis(NamedTuple):
     is_naive: bool = False  # local dates and times with no offset
     is_utc: bool = False
     has_dates: bool = False
+    lengths_s: Float64Array | None = None  # (rows,) if the table has both starts and ends
 
 
 def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) -> SeriesFile:
@@ -72,8 +81,12 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
         cells = _stack_daily_table(cells, clocks)
     (time_column,) = filter(None, [find_column(cells.columns, *TIME_ROLES)])
     has_clock_times = time_column.role != Role.ELAPSED
+    has_lengths = time_column.role == Role.START and not is_relative
+    end_column = find_column(cells.columns, Role.END) if has_lengths else None
     for column in cells.columns:
-        is_read = column == time_column or (has_clock_times and column.role == Role.DATE)
+        is_read = column in (time_column, end_column) or (
+            has_clock_times and column.role == Role.DATE
+        )
         if column.role == Role.IGNORED or (column.role in TIME_ROLES and not is_read):
             findings.add("assumed: not needed, so ignored", column.title)
     meter_column = find_column(cells.columns, Role.METER)
@@ -83,6 +96,8 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
     groups = list(_group_rows(cells))
     if has_clock_times:
         axis = _read_clock_axis(cells, time_column, groups, options, findings, is_relative)
+        if end_column:
+            axis = axis._replace(lengths_s=parse_lengths_s(cells, time_column, end_column))
         values = cells.parse_columns(columns)
     else:
         numbers = cells.parse_columns([time_column, *columns])
@@ -91,7 +106,8 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
     _check_times(cells, time_column, axis.times_s, not (is_sampled or groups[1:]))
     _apply_quality_flags(cells, columns, values)
     groups = _select_groups(groups, values, is_sampled, findings)
-    quantity_by_channel, series = _map_channels(cells, groups, options), []
+    quantity_by_channel, all_readings = _map_channels(cells, groups, options), []
+    parts_by_quantity: dict[tuple[str, str], list[Series]] = defaultdict(list)
     for column, column_values in zip(columns, values, strict=True):
         for meter, channel, unit, rows in groups:
             quantity = quantity_by_channel.get(channel, column.quantity)
@@ -104,7 +120,7 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
                     "name that column value, kw or kwh"
                 )
             is_part = channel and build_key(channel) != quantity
-            readings = Series(
+            series = Series(
                 name=meter or column.name,
                 title=meter or column.title,
                 quantity=quantity,
@@ -113,10 +129,16 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
                 line_numbers=cells.line_numbers[rows],
                 register=" ".join([channel] * bool(is_part) + [column.title] * column.is_mapped),
             )
-            readings = sort_readings(cells.path, readings, findings, axis.is_naive)
-            unit = _resolve_unit(cells, column, unit, options)
-            series.append(_convert_to_power(cells, readings, unit, axis.is_interval_end, options))
-    return SeriesFile(series, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
+            series = sort_readings(
+                cells.path, series, findings, axis.is_naive, axis.is_interval_end
+            )
+            unit, lengths_s = _resolve_unit(cells, column, unit, options), None
+            if axis.lengths_s is not None and (is_sampled or unit.endswith("h")):
+                lengths_s = axis.lengths_s[cells.line_numbers.searchsorted(series.line_numbers)]
+            (parts := parts_by_quantity[series.name.casefold(), quantity]).append(series)
+            all_readings.append(Readings(series, unit, axis.is_interval_end, lengths_s, parts))
+    powers = [convert_to_power(cells.path, each, options.interval_min) for each in all_readings]
+    return SeriesFile(powers, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
 
 
 def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:
@@ -159,14 +181,16 @@ def _read_clock_axis(
     if (moved_s := move_final_midnights(times_s, [group.rows for group in groups])) is not None:
         times_s = moved_s
     if column.role not in (Role.START, Role.END):
-        lacks_first_midnight = times_s.min() == infer_interval_s(times_s)
-        ends_at_midnight = moved_s is not None or not times_s.max() % DAY_S
-        is_interval_end = lacks_first_midnight and ends_at_midnight
         units = [options.unit or "", *(group.unit for group in groups)]
         units += [other.unit for other in cells.columns]
         has_energy = any(build_key(unit).endswith("wh") for unit in units)
         # Undated steps of power that are longer than any meter's interval hold until the next.
         is_step_profile = not (has_dates or has_energy) and times_s.min() > HOUR_S
+        # The interval may change within the table, so the first one is that of its first steps.
+        first_steps_s = [] if is_step_profile else np.diff(np.unique(times_s)[:4]).tolist()
+        lacks_first_midnight = times_s.min() in (infer_interval_s(times_s), *first_steps_s)
+        ends_at_midnight = moved_s is not None or not round_last_minutes(times_s).max() % DAY_S
+        is_interval_end = lacks_first_midnight and ends_at_midnight
         if is_interval_end:
             findings.add("assumed: times are the ends of intervals, since the last is a midnight")
         elif lacks_first_midnight and not (is_relative or is_step_profile):
@@ -176,6 +200,8 @@ def _read_clock_axis(
                 "NAME is interval_start or interval_end.",
                 TableOptions(columns={column.title: "NAME"}),
             )
+    if is_interval_end:
+        times_s = round_last_minutes(times_s)
     return _Axis(times_s, is_interval_end, has_dates and not origin.tzinfo, is_utc, has_dates)
 
 
@@ -286,43 +312,3 @@ def _resolve_unit(cells: Cells, column: Column, row_unit: str, options: TableOpt
             f"{cells.path}: {column.title} has the units {' and '.join(sorted(units))}"
         )
     return min(units)
-
-
-def _convert_to_power(
-    cells: Cells, series: Series, unit: str, is_interval_end: bool, options: TableOptions
-) -> Series:
-    """`series` has the file's own values, in `unit`."""
-    times_s, power_w = series.times_s, series.power_w * WATTS_BY_UNIT[unit]
-    if not (unit.endswith("h") or is_interval_end):
-        return series._replace(power_w=power_w)
-    interval_s, valid_times_s = infer_interval_s(times_s), times_s[~np.isnan(power_w)]
-    if options.interval_min:
-        interval_s = 60 * options.interval_min
-        if (np.diff(times_s) % interval_s).any():
-            raise InputError(
-                f"{cells.path}: the steps of {series.title} are not multiples of the stated "
-                f"interval of {options.interval_min:g} minutes"
-            )
-    elif 3 < len(valid_times_s) < len(times_s) and infer_interval_s(valid_times_s) != interval_s:
-        interval_s = None
-    if interval_s is None:
-        raise MissingOptionsError(
-            f"{cells.path}: the length of the intervals of {series.title} is unknown, because it "
-            "has one reading or uneven steps. State it in minutes, such as 30.",
-            TableOptions(interval_min=30),
-        )
-    if unit.endswith("h"):
-        _check_interval_energy(cells, series)
-        power_w *= HOUR_S / interval_s
-    return series._replace(times_s=times_s - is_interval_end * interval_s, power_w=power_w)
-
-
-def _check_interval_energy(cells: Cells, series: Series) -> None:
-    """A home's energy per interval falls at some time of each day, and a register never does."""
-    steps = np.diff(series.power_w[~np.isnan(series.power_w)])
-    if len(steps) >= _MIN_REGISTER_STEP_COUNT and steps.min() >= 0 and np.mean(steps > 0) > 0.25:
-        raise InputError(
-            f"{cells.path}: {series.title} never falls, so it seems to be a cumulative register; "
-            "give the energy of each interval, which is the difference of two readings, or its "
-            "mean power in kW"
-        )

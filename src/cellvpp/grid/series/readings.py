@@ -16,7 +16,7 @@ WATTS_BY_UNIT: Final = {"w": 1.0, "kw": 1e3, "mw": 1e6, "wh": 1.0, "kwh": 1e3, "
 METER_QUANTITIES: Final = ("load", "import", "export", "solar")
 QUANTITY_BY_NMI_PREFIX: Final = {"e": "import", "b": "export"}
 _REPEATED_HOUR: Final = "assumed: daylight saving repeats an hour, which takes its larger readings"
-_LATEST_CLOCK_CHANGE_S: Final = 4 * HOUR_S  # after midnight
+_CLOCK_CHANGE_HOURS: Final = 23, 0, 1, 2, 3  # the hours of the day that some zone repeats
 
 
 class Series(NamedTuple):
@@ -52,22 +52,20 @@ class SeriesFile(NamedTuple):
         return _REPEATED_HOUR in self.findings.names_by_statement
 
 
-def sort_readings(path: Path, series: Series, findings: Findings, is_naive: bool) -> Series:
+def sort_readings(
+    path: Path, series: Series, findings: Findings, is_naive: bool, is_interval_end: bool
+) -> Series:
     """Refuse a repeated time, unless `is_naive` local times repeat one whole hour of a night."""
     if (np.diff(series.times_s) > 0).all():
         return series
     series = series.select_rows(np.argsort(series.times_s, kind="stable"))
     times_s, steps_s = series.times_s, np.diff(series.times_s)
     repeats = np.flatnonzero(steps_s == 0)
-    hours, interval_s = times_s[repeats] // HOUR_S, steps_s[steps_s > 0].min(initial=np.inf)
-    for row, hour in zip(repeats, hours, strict=True):
-        if not (
-            is_naive
-            and times_s[row] % DAY_S < _LATEST_CLOCK_CHANGE_S
-            and np.count_nonzero(hours // 24 == hour // 24) * interval_s == HOUR_S
-            and len(set(times_s[repeats[hours == hour]])) * interval_s == HOUR_S
-        ):
-            first, second = series.line_numbers[row : row + 2]
+    nights = (times_s[repeats] + DAY_S / 2) // DAY_S
+    for night in np.unique(nights):
+        rows = repeats[nights == night]
+        if not (is_naive and _is_repeated_hour(times_s, rows, is_interval_end)):
+            first, second = series.line_numbers[rows[0] : rows[0] + 2]
             raise InputError(
                 f"{path}, line {second}: {series.title} already has a reading at this time, "
                 f"in line {first}"
@@ -78,14 +76,36 @@ def sort_readings(path: Path, series: Series, findings: Findings, is_naive: bool
     return series.select_rows(rows)._replace(power_w=np.fmax.reduceat(series.power_w, rows))
 
 
+def _is_repeated_hour(times_s: Float64Array, rows: Int64Array, is_interval_end: bool) -> bool:
+    """Return whether the repeated `rows` of the sorted `times_s` are all intervals of one hour.
+
+    The last end of that hour may be on the clock before the change, or on the one after it.
+    """
+    steps_s = np.diff(np.unique(times_s[max(rows[0] - 1, 0) : rows[-1] + 3]))
+    interval_s = HOUR_S / len(rows)
+    if not (len(steps_s) and steps_s.min() == interval_s):
+        return False
+    return any(
+        start_s % DAY_S / HOUR_S in _CLOCK_CHANGE_HOURS
+        and np.array_equal(np.diff(times_s[rows]), np.full(len(rows) - 1, interval_s))
+        for start_s in (times_s[rows[0]], times_s[rows[0]] - is_interval_end * interval_s)
+    )
+
+
+def has_longer_intervals(times_s: Float64Array, interval_s: float) -> bool:
+    """Three equal gaps in a row are readings of an interval that is longer than `interval_s`."""
+    multiples = (np.diff(times_s) / interval_s).round(6)
+    is_equal = np.diff(multiples) == 0
+    return bool(((multiples[2:] > 1) & is_equal[1:] & is_equal[:-1]).any())
+
+
 def infer_interval_s(times_s: Float64Array) -> float | None:
     """Return the step of readings that are evenly spaced apart from gaps, or else None."""
-    steps_s = np.diff(np.unique(times_s)).round(6)
+    times_s = np.unique(times_s)
+    steps_s = np.diff(times_s).round(6)
     if not len(steps_s):
         return None
     multiples = (steps_s / steps_s.min()).round(6)
-    # Three equal gaps in a row are readings of a longer interval.
-    is_longer = (multiples[2:] > 1) & (np.diff(multiples)[1:] == 0) & (np.diff(multiples)[:-1] == 0)
-    if (multiples % 1).any() or is_longer.any() or np.mean(multiples == 1) <= 0.5:
+    if (multiples % 1).any() or np.mean(multiples == 1) <= 0.5:
         return None
-    return float(steps_s.min())
+    return None if has_longer_intervals(times_s, steps_s.min()) else float(steps_s.min())

@@ -26,6 +26,8 @@ _DATE_FORMATS: Final = (
     *("%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y", ""),
 )
 _MIN_LAST_START_S: Final = DAY_S * 2 / 3  # a day's last interval starts after this
+_MINUTE_S: Final = 60
+_METER_STEP_S: Final = 300  # longer intervals of meters are multiples of this
 _MAX_OFFSET_COUNT: Final = 2  # standard time and daylight saving time
 
 
@@ -85,6 +87,31 @@ def parse_clock_times(cells: Cells, column: Column, time_zone: str | None) -> Cl
     times_s = np.array([(stamp - origin).total_seconds() for stamp in stamps])
     is_utc = zone is None and all(stamp.tzinfo == UTC for stamp in stamps)
     return ClockTimes(times_s[indices], origin, any(days), is_utc)
+
+
+def parse_lengths_s(cells: Cells, start_column: Column, end_column: Column) -> Float64Array:
+    """Return the time from each row's start to its end, which is positive.
+
+    An end may name the interval's last second or minute, as 00:29:59 and 00:29 do.
+    """
+    starts, ends = (parse_clock_times(cells, column, None) for column in (start_column, end_column))
+    if (starts.origin.tzinfo is None) != (ends.origin.tzinfo is None):
+        raise InputError(
+            f"{cells.path}: only one of {start_column.title} and {end_column.title} has UTC offsets"
+        )
+    lengths_s = ends.times_s - starts.times_s + (ends.origin - starts.origin).total_seconds()
+    is_time_of_day = (lengths_s <= 0) | (starts.has_dates != ends.has_dates)
+    lengths_s = np.where(is_time_of_day, DAY_S - -lengths_s % DAY_S, lengths_s)
+    missing_s = -lengths_s % _METER_STEP_S
+    return np.asarray(np.where(missing_s <= _MINUTE_S, lengths_s + missing_s, lengths_s).round(6))
+
+
+def round_last_minutes(times_s: Float64Array) -> Float64Array:
+    """Make 23:59 a midnight, if all other times are multiples of 5 minutes and no midnights."""
+    is_last_minute = times_s % DAY_S >= DAY_S - _MINUTE_S
+    if (times_s[~is_last_minute] % _METER_STEP_S).any() or not (times_s % DAY_S).all():
+        return times_s
+    return np.where(is_last_minute, np.ceil(times_s / DAY_S) * DAY_S, times_s)
 
 
 def _is_west(offset: tzinfo | None) -> bool:

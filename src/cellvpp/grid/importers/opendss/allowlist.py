@@ -43,6 +43,7 @@ IGNORED_OPTIONS: Final = _split_names(
     "switchmarkercode transmarkercode transmarkersize",
 )
 
+PROTECTION_CLASSES: Final = ("fuse", "recloser", "relay")
 DEVICE_CONTROL_CLASSES: Final = _split_names("expcontrol invcontrol storagecontroller")
 # With the assumption to report, if any.
 IGNORED_CLASSES: Final = {
@@ -197,5 +198,5 @@ IGNORED_PROPERTIES_BY_CLASS: Final = {
     ),
     "loadshape": _split_names("mean memorymapping stddev"),
     "swtcontrol": _split_names("delay"),
-    **dict.fromkeys(("fuse", "recloser", "relay"), _split_names(_TRIP_SETTINGS)),
+    **dict.fromkeys(PROTECTION_CLASSES, _split_names(_TRIP_SETTINGS)),
 }

@@ -223,8 +223,22 @@ class ScriptRunner:
         # A solution changes the circuit only by moving taps and switches.
         if is_solve and (self.engine.RegControls.Count() or self.engine.SwtControls.Count()):
             self.check_objects()
-            self.engine.Text.Command("solve")
+            self._solve_without_protection()
             self.solved_taps.record_solution()
+
+    def _solve_without_protection(self) -> None:
+        """The engine lacks the trip settings, and its default pickup of 1 A trips on any load."""
+        circuit, element, names = self.engine.Circuit, self.engine.CktElement, []
+        for name in circuit.AllElementNames():
+            if name.partition(".")[0].lower() in allowlist.PROTECTION_CLASSES:
+                circuit.SetActiveElement(name)
+                if element.Enabled():
+                    element.Enabled(False)
+                    names.append(name)
+        self.engine.Text.Command("solve")
+        for name in names:
+            circuit.SetActiveElement(name)
+            element.Enabled(True)
 
     def _select_object(self, target: str) -> str:
         """Make `target` the active object, and return its class."""

@@ -108,20 +108,24 @@ class InjectionReader:
         self._add_fixed_load(row, complex(max(power_va.real, 0), power_va.imag), phases)
 
     def _get_range(self, table: str, row: Row, column: str) -> tuple[float, float]:
-        """Return the least and the greatest watts or var. The range includes zero."""
+        """Return the least and the greatest watts or var. The range includes zero.
+
+        `scaling` selects one study case, so the range covers the values with and without it.
+        """
         values = [row.get_number(column) if column == "p_mw" else row.get_number(column, 0)]
         values += self._series_extremes.get((table, row.index, column), ())
-        limits = []
         is_clipped = table == "sgen" and self._options.get(_LIMIT_OPTION_BY_COLUMN[column])
-        if is_clipped or row.get_number("controllable", 0):
-            limits = [row.get_number(f"{end}_{column}", 0) for end in ("min", "max")]
+        is_rating = table in ("sgen", "storage") and column == "p_mw"
+        if is_clipped or is_rating or row.get_number("controllable", 0):
+            values += [row.get_number(f"{end}_{column}", 0) for end in ("min", "max")]
         scaling = row.get_number("scaling", 1)
-        values = [*(scaling * value for value in values + limits), *limits, 0]
+        values = [*(scaling * value for value in values), *values, 0]
         return 1e6 * min(values), 1e6 * max(values)
 
     def _balance_phases(self, row: Row, sign: int) -> tuple[complex, int]:
         """Return the total consumed power and its phases. Fix each phase's offset from the mean."""
-        scale = sign * 1e6 * row.get_number("scaling", 1)
+        scaling = row.get_number("scaling", 1)
+        scale = sign * 1e6 * max(scaling, 1)
         powers_mva = [
             complex(row.get_number(f"p_{phase}_mw"), row.get_number(f"q_{phase}_mvar", 0))
             for phase in "abc"
@@ -136,6 +140,8 @@ class InjectionReader:
             mean_mva = sum(powers_mva) / phases.bit_count()
             for phase in list_phases(phases):
                 self._add_fixed_load(row, scale * (powers_mva[phase] - mean_mva), 1 << phase)
+        for phase in list_phases(phases):
+            self._add_fixed_load(row, sign * 1e6 * min(scaling, 0) * powers_mva[phase], 1 << phase)
         return scale * sum(powers_mva), phases
 
     def _add_device(self, row: Row, kind: int, power_w: float, phases: int = ALL_PHASES) -> None:
