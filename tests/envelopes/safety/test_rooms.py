@@ -55,11 +55,11 @@ def test_cell_flow_room_and_loaded_buses(phase_count):
     trees, flow = sampler.trees, (sampler.draw_rows(-5e3, 9e3), sampler.draw_rows(0, 8e3))
     ratings = rooms.Ratings(
         sampler.draw_values(5e3, 15e3, sampler.bus_count),
-        sampler.draw_rows(0.9, 1.1, sampler.tree_count),
+        sampler.draw_rows(0.9, 1.1),
         sampler.draw_values(1, 1.2, sampler.bus_count),
     )
     rating_va = ratings.rating_va[:, None, None]
-    expected_w = compute_flow_room(rating_va * trees.expand_to_buses(ratings.voltage_pu), *flow)
+    expected_w = compute_flow_room(rating_va * ratings.voltage_pu, *flow)
     expected_w[..., EXPORT] /= ratings.export_va_per_w[:, None]
     np.testing.assert_array_equal(rooms.compute_flow_room(trees, *flow, ratings), expected_w)
     expected = np.flatnonzero((np.hypot(*flow) > rating_va).any(axis=(1, 2)))

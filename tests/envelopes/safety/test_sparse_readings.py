@@ -9,6 +9,7 @@ from cellvpp.audit.power_flow import Injections, PowerFlow, compute_mv_voltages_
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.regulation import Regulation
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -96,7 +97,9 @@ def test_no_import_is_safe_beside_a_cell_whose_voltages_span_the_upper_limit(pha
         assert (solve_lv_voltages_pu(truth, LIGHT_LOAD_W, planned_w) <= allowed_pu).all()
 
 
-def test_estimate_of_unread_mv_phases_encloses_their_ac_voltages(tmp_path):
+def test_estimate_of_unread_mv_phases_encloses_their_ac_voltages(tmp_path, monkeypatch):
+    # The rooms would also have the taps' possible moves, which only widen the estimate.
+    monkeypatch.setattr(Regulation, "compute_room_loss", lambda *_: 0 * tiers.feeder_prior_pu)
     (path := tmp_path / "feeder.dss").write_text(format_script("ieee-34"))
     spec, planning = prepare_grid(GridSpec(network=str(path)), Planning(), tmp_path)
     grid = open_grid(spec).grid

@@ -21,7 +21,7 @@ from cellvpp.envelopes.safety.grants import (
     Grant,
     add_leased_rows,
 )
-from cellvpp.envelopes.safety.rows import FeederRows
+from cellvpp.envelopes.safety.rows import FeederRows, bound_feeders
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Round
 from cellvpp.market.offers import sum_by_parent
@@ -86,6 +86,7 @@ class GrantLoop:
             floor,
             default_total_w,
             request.demand.base_w,
+            bound_feeders(self._model.tiers, state, request.demand.cap_w),
         )
 
     def compute_fitting_totals(

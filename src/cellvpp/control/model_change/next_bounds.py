@@ -223,4 +223,6 @@ class MeasuredBounds:
     ) -> FeederRows:
         rows, floor = self._rows, self._rows.compute_least_grant(floors_w)
         state, base_w = rows.state.feeders, rows.sum_unabsorbed_export(limits_w)
-        return FeederRows(rows.tiers, state, rating_factor, floor, floor.total_w, base_w)
+        return FeederRows(
+            rows.tiers, state, rating_factor, floor, floor.total_w, base_w, rows.feeders
+        )

@@ -11,7 +11,14 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.safety.network import Record
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, add_vector, create_bus_zeros
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    add_vector,
+    create_bus_zeros,
+    has_regulator,
+)
+from cellvpp.envelopes.safety.tap_rows import compute_tap_effect, price_tap_effect
 from cellvpp.envelopes.safety.trees import ABSORBING, COLUMN_COUNT, EITHER, Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
 from cellvpp.numerics.compiler import inline_kernel, inner_kernel
@@ -230,6 +237,11 @@ def _sweep_usage(
             box_pu += load_vector(usage, (parent, VOLTAGE), zeros)
             step_pu += load_vector(usage, (parent, STEP), zeros)
             dispatched_pu += load_vector(usage, (parent, DISPATCHED), zeros)
+        if has_regulator(trees, first_bus + bus):
+            regulator = trees.regulators[np.uint64(first_bus + bus)]
+            tap_pu = compute_tap_effect(regulator, box_pu, load_vector(usage, (bus, FLOW), zeros))
+            box_pu, step_pu = box_pu * regulator.gain + tap_pu, step_pu * regulator.gain + tap_pu
+            dispatched_pu = dispatched_pu * regulator.gain + tap_pu
         store_vector(usage, (bus, VOLTAGE), box_pu)
         store_vector(usage, (bus, STEP), step_pu)
         store_vector(usage, (bus, DISPATCHED), dispatched_pu)
@@ -275,6 +287,14 @@ def sweep_prices(trees: Trees, tree: int, prices: Float32Array, slot_prices: Flo
     first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
     for bus in range(trees.bus_start[tree + 1] - first_bus - 1, 0, -1):
         parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
+        if has_regulator(trees, first_bus + bus):
+            regulator = trees.regulators[np.uint64(first_bus + bus)]
+            voltage = load_vector(prices, (bus, VOLTAGE), zeros)
+            step = load_vector(prices, (bus, STEP), zeros)
+            by_input, by_flow = price_tap_effect(regulator, voltage + step)
+            store_vector(prices, (bus, VOLTAGE), voltage * regulator.gain + by_input)
+            store_vector(prices, (bus, STEP), step * regulator.gain)
+            add_vector(prices, (bus, FLOW), by_flow)
         add_vector(prices, (parent, VOLTAGE), load_vector(prices, (bus, VOLTAGE), zeros))
         add_vector(prices, (parent, STEP), load_vector(prices, (bus, STEP), zeros))
     for index in range(trees.slot_start[tree + 1] - first_slot):

@@ -55,7 +55,9 @@ def converge_limits(
         list(cells.plan_cells(rows, requests, cells.limits_w))
         cell_demand = cells.describe_demand(rows, requests)
         floor = cell_demand.get_floor()
-        feeder_rows = FeederRows(tiers, state.feeders, rating_factor, floor, floor.total_w)
+        feeder_rows = FeederRows(
+            tiers, state.feeders, rating_factor, floor, floor.total_w, bounds=rows.feeders
+        )
         grant = feeder_rows.reduce_grant(create_grant(feeder_rows, cell_demand))
         rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
     limits_w = rows.reduce_limits(grant, [defaults_w, lowest_w], cells.limits_w)

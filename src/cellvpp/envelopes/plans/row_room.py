@@ -11,8 +11,7 @@ from cellvpp.envelopes.plans.joint_sweeps import DISPATCHED, STEP
 from cellvpp.envelopes.plans.requests import Requests
 from cellvpp.envelopes.safety.estimation import State
 from cellvpp.envelopes.safety.grants import Grant
-from cellvpp.envelopes.safety.joint_trees import Selection
-from cellvpp.envelopes.safety.load_effects import bound_load_effect
+from cellvpp.envelopes.safety.joint_trees import JointTrees, Selection
 from cellvpp.envelopes.safety.load_steps import APPLIANCE_W, bound_single_load_pu
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows, FeederRows
@@ -46,10 +45,9 @@ class LoadSteps(NamedTuple):
         """Return the steps of a load that starts, which no reading changes."""
         step_w = 1000 * tiers.planning.direct_change.load_step_kw
         sizes_w = step_w, min(step_w, APPLIANCE_W)
+        trees = JointTrees(tiers.cells.trees, tiers.feeders.trees, tiers.port_nodes, tiers.ratio)
         steps_pu = {
-            size_w: np.concatenate(
-                bound_single_load_pu(tiers, np.full_like(tiers.planned_load_w, size_w))
-            )
+            size_w: bound_single_load_pu(trees, np.full_like(tiers.planned_load_w, size_w))
             for size_w in set(sizes_w)
         }
         return cls(*(steps_pu[size_w] for size_w in sizes_w))
@@ -116,7 +114,9 @@ def compute_box_room(
     tiers, defaults_w = cells.tiers, requests.defaults_w
     budget_w = np.ceil(tiers.sum_ports(defaults_w, cells.reach))
     floor = Grant(cells.sum_limits(defaults_w), budget_w, 0 * extra_pu)
-    feeders = FeederRows(tiers, cells.state.feeders, rating_factor, floor, floor.total_w)
+    feeders = FeederRows(
+        tiers, cells.state.feeders, rating_factor, floor, floor.total_w, bounds=cells.feeders
+    )
     room = np.hstack([cells.compute_room(0 * extra_pu), feeders.compute_room(UNLIMITED)])
     if extra_pu.any():
         room[VOLTAGE] += rows.expand_terminals(extra_pu)
@@ -164,16 +164,26 @@ def select_room(
     )
     ratings = FLOW, slice(bus_count, None)
     np.maximum(change[ratings], (SPARE_RATIO - 1) * box[ratings], out=change[ratings])
-    step_w = np.float32(1000 * planning.direct_change.load_step_kw)
-    load_w = np.minimum(rows.reach.load_w[EXPORT], step_w)
-    ended_pu = bound_load_effect(rows.trees.cells, load_w, True)[VOLTAGE]
+    ended_pu = _bound_ended_load_pu(rows, selection, state, planning)
     steps = LoadSteps(*map(selection.rows.gather, shard_room[2]))
     for step_pu in steps:
-        for side in EXPORT, IMPORT:
-            own_pu = step_pu[:bus_count, :, side]
-            np.maximum(own_pu, ended_pu[..., 1 - side], out=own_pu)
         np.minimum(step_pu, change[VOLTAGE], out=step_pu)  # zero at the planning bounds
+        np.maximum(step_pu, ended_pu, out=step_pu)
     return Room(box, margin_pu, change, steps)
+
+
+def _bound_ended_load_pu(
+    rows: JointRows, selection: Selection, state: State, planning: Planning
+) -> Float32Array:
+    """Return what the end of up to `load_step_kw` of one home's load adds to each voltage row."""
+    step_w = np.float32(1000 * planning.direct_change.load_step_kw)
+    started_pu = bound_single_load_pu(rows.trees, np.minimum(rows.reach.load_w[EXPORT], step_w))
+    if (unread := state.unread_load) is not None:
+        load_w = np.minimum(selection.homes.gather(unread.load_w), step_w)
+        hidden_pu = selection.gather_tiers(unread.cell_pu, unread.feeder_pu)[..., ::-1]
+        unread_pu = np.minimum(bound_single_load_pu(rows.trees, load_w), hidden_pu)
+        np.maximum(started_pu, unread_pu, out=started_pu)
+    return np.stack([started_pu[..., IMPORT], started_pu[..., EXPORT]], axis=-1)
 
 
 def compute_default_room(room: Room, defaults: Usage, previous_pu: Float32Array) -> Float32Array:

@@ -38,13 +38,13 @@ _TOLERANCE_PU: Final = 2e-6  # for the rounding of float32 sums
 class ImportCeilings:
     """The ceilings of one state. Arrays of rows have all LV buses, and then all MV buses."""
 
-    def __init__(self, tiers: Tiers, state: State, reach: Reach, gains: Float32Array) -> None:
+    def __init__(
+        self, tiers: Tiers, state: State, reach: Reach, gains: Float32Array, feeders: Trees
+    ) -> None:
         """`gains`, the ratio of AC to linear effect in the cells' rows, may change in place."""
-        self._trees = JointTrees(
-            tiers.cells.trees, tiers.feeders.trees, tiers.port_nodes, tiers.ratio
-        )
+        self._trees = JointTrees(tiers.cells.trees, feeders, tiers.port_nodes, tiers.ratio)
         self._reach, self._gains = reach, gains
-        bus_count, feeders = len(gains), tiers.feeders.trees
+        bus_count = len(gains)
         self._ceiling_pu = np.full(
             (bus_count + len(feeders.branches), *gains.shape[1:]), np.inf, np.float32
         )

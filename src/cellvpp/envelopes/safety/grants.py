@@ -61,6 +61,7 @@ class CellDemand(NamedTuple):
     spare_w: Float32Array  # for requests yet to come, if that is free
     tolerance_pu: Float32Array  # (cells, P, 2) the largest allowance that suits the plan
     base_w: Float32Array  # (ports,) the export with no sure absorption
+    cap_w: Float32Array | None = None  # as in `FeederBounds`
 
     def get_floor(self) -> Grant:
         return Grant(self.default_total_w, np.ceil(self.floor_w), self.tolerance_pu)

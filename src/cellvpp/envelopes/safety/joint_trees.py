@@ -146,6 +146,7 @@ def _copy_trees(trees: Trees, edges: NDArray[Any]) -> Trees:
         slots.gather_records(trees.slots),
         connections.gather(trees.base_column),
         connections.gather(trees.base_w),
+        buses.gather_records(trees.regulators),
     )
     buses.renumber_indices(copy.branches["parent"], buses)
     buses.renumber_indices(copy.slots["bus"], slots)

@@ -4,10 +4,9 @@ import numpy as np
 
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.extremes import compute_extremes
-from cellvpp.envelopes.safety.network import Network, get_connection_buses, sum_subtrees
+from cellvpp.envelopes.safety.network import Network, get_connection_buses
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import COLUMN_COUNT, SIDE_SIGNS, Tier
-from cellvpp.envelopes.safety.zones import compute_swing_per_w
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array
 
@@ -40,27 +39,6 @@ def restrict_state(bounded: State, measured: State) -> State:
         for tier, other in zip(bounded[:2], measured[:2], strict=True)
     )
     return bounded._replace(cells=cells, feeders=feeders, possible_rooms_pu=())
-
-
-def cover_tap_changes(tiers: Tiers, mv: Network) -> None:
-    """Make the feeder rows hold through tap changes, which a cluster sees in its readings instead.
-
-    A regulator follows one end of the box, and the power reverses before the tap moves back.
-    """
-    trees, per_w = tiers.feeders.trees, np.zeros((len(tiers.feeder_prior_pu), COLUMN_COUNT, 2))
-    compensation_per_w = np.zeros_like(per_w)
-    for bus in np.flatnonzero(mv.zones["is_regulated"]):
-        zone, is_above = mv.zones[bus], (np.arange(len(mv.zones)) == bus).astype(np.float32)
-        sum_subtrees(mv.bus_start, tiers.grid.mv.parent, is_above.reshape(1, -1, 1))
-        for above in np.flatnonzero(is_above):
-            swing_per_w = compute_swing_per_w(mv.branches[above], zone) / 2
-            per_w[tiers.mv_buses[above]] = per_w[tiers.mv_buses[above]].clip(swing_per_w)
-        by_side = zone["compensation_per_w"] / 2
-        compensation_per_w[tiers.mv_buses[bus]] = by_side.T[[EXPORT, IMPORT, EXPORT, EXPORT]]
-    buses, effect = trees.slots["bus"], trees.slots["effect"]
-    np.maximum(effect, per_w[buses, :, None], out=effect, where=per_w[buses, :, None] > 0)
-    effect += compensation_per_w[buses, :, None]
-    trees.slots["is_harmful"] |= effect > 0
 
 
 def _bound_trees(network: Network, no_load_pu: Float64Array) -> Float64Array:

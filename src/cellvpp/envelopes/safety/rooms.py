@@ -30,10 +30,10 @@ _IMPORT_VA_PER_W: Final = np.float32(abs(IMPORT_VA_PER_W))
 
 
 class Ratings(NamedTuple):
-    """The power that each branch carries is `rating_va` times its tree's `voltage_pu`."""
+    """The power that each branch carries is `rating_va` times its `voltage_pu`."""
 
     rating_va: Float32Array  # (buses,)
-    voltage_pu: Float32Array  # (trees, P, 2)
+    voltage_pu: Float32Array  # compact
     export_va_per_w: Float32Array  # (buses,)
 
 
@@ -92,13 +92,37 @@ def compute_flow_room(
 ) -> Float32Array:
     """Return the room of the cells' flow rows. Export's is divided by its VA per watt."""
     room_w, zeros = np.empty_like(flow_w), create_bus_zeros(trees)
-    for tree in range(len(trees.bus_start) - 1):
-        voltage_pu = load_vector(ratings.voltage_pu, (tree,), zeros)
-        for bus in get_span(trees.bus_start, tree):
-            rating_va = voltage_pu * ratings.rating_va[bus]
-            own_w = _subtract_flow(rating_va, flow_w, flow_var, bus)
-            store_vector(room_w, (bus,), blend_pairs(own_w / ratings.export_va_per_w[bus], own_w))
+    for bus in range(np.uint64(0), np.uint64(len(room_w))):
+        rating_va = _load_compact(ratings.voltage_pu, bus, zeros) * ratings.rating_va[bus]
+        own_w = _subtract_flow(rating_va, flow_w, flow_var, bus)
+        store_vector(room_w, (bus,), blend_pairs(own_w / ratings.export_va_per_w[bus], own_w))
     return room_w
+
+
+@kernel
+def bound_rated_voltages(
+    trees: Trees,
+    room_pu: Float32Array,
+    shift_pu: Float32Array,
+    above_limit_pu: Float32Array,
+    constants: tuple[float, float],
+) -> Float32Array:
+    """Return the least voltage of each bus while its branch carries its rating, by direction.
+
+    Import has the lower limit. Export has its own rise above what other homes' import leaves, up to
+    its tree's `above_limit_pu`. `shift_pu` is `Tiers.cell_export_shift_pu`, and `constants` has the
+    lower limit and the source's step.
+    """
+    voltage_pu, zeros = np.empty_like(room_pu), create_bus_zeros(trees)
+    for tree in range(len(trees.bus_start) - 1):
+        ceiling_pu = load_vector(above_limit_pu, (tree,), zeros)
+        for bus in get_span(trees.bus_start, tree):
+            lower_pu = swap_pairs(load_vector(room_pu, (bus,), zeros)) - constants[1]
+            rise_pu = load_vector(shift_pu, (bus,), zeros)
+            unused_pu = select_smaller(select_larger(lower_pu - swap_pairs(rise_pu), 0), lower_pu)
+            own_pu = select_smaller(select_larger(unused_pu + rise_pu, 0), ceiling_pu)
+            store_vector(voltage_pu, (bus,), own_pu + constants[0])
+    return voltage_pu
 
 
 @kernel

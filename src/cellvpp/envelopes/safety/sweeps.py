@@ -9,6 +9,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.envelopes.safety.tap_rows import compute_tap_effect, minimise_over_tap
 from cellvpp.envelopes.safety.trees import (
     ABSORBING,
     ALIGNED,
@@ -91,6 +92,11 @@ def add_vector(array: NDArray[Any], index: tuple[int, ...], vector: Vector) -> N
     store_vector(array, index, load_vector(array, index, vector) + vector)
 
 
+@inline_kernel
+def has_regulator(trees: Trees, bus: Any) -> bool:
+    return bool(len(trees.regulators) and trees.regulators[np.uint64(bus)].gain)
+
+
 @inner_kernel
 def count_largest_span(starts: Int32Array, selected: Int32Array) -> int:
     largest = 0
@@ -145,6 +151,14 @@ def _sweep_slots(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32
         parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
         for kind in range(THROUGH if parent != bus else 0):
             add_vector(effects, (kind, bus), load_vector(effects, (kind, parent), zeros))
+        if has_regulator(trees, first_bus + bus):
+            regulator = trees.regulators[np.uint64(first_bus + bus)]
+            aligned = load_vector(effects, (ALIGNED, bus), zeros)
+            opposed = load_vector(effects, (OPPOSED, bus), zeros)
+            through = load_vector(effects, (THROUGH, bus), zeros)
+            tap_pu = compute_tap_effect(regulator, aligned + opposed, through)
+            store_vector(effects, (ALIGNED, bus), aligned * regulator.gain)
+            store_vector(effects, (OPPOSED, bus), opposed * regulator.gain + tap_pu)
 
 
 @inline_kernel
@@ -266,6 +280,9 @@ def minimise_slots(trees: Trees, tree: int, scratch: Scratch) -> None:
             load_vector(values, (VOLTAGE, parent), zeros),
             load_vector(values, (VOLTAGE, bus), zeros),
         )
+        if has_regulator(trees, first_bus + bus):
+            own = minimise_over_tap(trees.regulators[np.uint64(first_bus + bus)], own)
+            store_vector(values, (VOLTAGE, bus), own)
         store_vector(values, (VOLTAGE, parent), select_smaller(own, above))
     ones = create_vector(_ONES)
     for index in range(trees.slot_start[tree + 1] - first_slot):

@@ -5,6 +5,7 @@ from typing import Any, Final
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.feeder_losses import FeederLosses
 from cellvpp.envelopes.safety.load_effects import bound_load_effect
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
@@ -25,6 +26,7 @@ from cellvpp.envelopes.safety.sweeps import (
     require_box,
 )
 from cellvpp.envelopes.safety.trees import (
+    ABSORBED_VAR_PER_W,
     EITHER,
     Trees,
     accumulate_paths,
@@ -78,6 +80,7 @@ class Tiers:
         self.reserved_loads = ReservedLoads(grid, planning.reactive_ratio)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
         self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)
+        self.feeders = self.feeders._replace(trees=self.regulation.trees)
         self.mixes_phases = self._mark_mixing_branches()
         self.charging_pu = self._compute_charging_imbalance_pu()
         self._set_source_bands()
@@ -85,6 +88,7 @@ class Tiers:
         self._set_voltage_margins()
         self._set_change_bounds()
         self._choose_absorbing_cells()
+        self._set_loss_bounds()
 
     def bound_unread_load_w(self, is_unread: BoolArray) -> Float32Array:
         """Return the load of the marked homes, if nothing is known about it."""
@@ -211,7 +215,8 @@ class Tiers:
         rating_va[ports] = exits.cell_rating_va[:, None, None]
         derating = np.resize(grid.substations.reverse_derating, len(self.mv_buses))
         rating_va[self.mv_buses, :, EXPORT] *= 1 - derating[:, None]
-        rating_va[..., EXPORT] *= trees.expand_to_buses(self._lowest_pu.clip(max=1))[:, None]
+        self.rated_export_pu = trees.expand_to_buses(self._lowest_pu.clip(max=1))[:, None]
+        rating_va[..., EXPORT] *= self.rated_export_pu
         rating_va[..., IMPORT] *= planning.voltage_min_pu
         self._exit_buses = np.append(self.mv_buses[exits.buses], ports)
         self._exit_feeders = np.append(exits.bus_feeders, exits.cell_feeders)
@@ -224,7 +229,7 @@ class Tiers:
         self._cable_rating_va = cable_va * np.float32(planning.voltage_min_pu)
 
     def _set_change_bounds(self) -> None:
-        """A tap's step counts too. `unread_power` adds the change of unmetered MV power."""
+        """`unread_power` adds the change of unmetered MV power."""
         change, cells, feeders = self.planning.direct_change, self.cells.trees, self.feeders.trees
         step_w, drift_w = (
             np.full_like(self.planned_load_w, 1000 * power_kw)
@@ -233,10 +238,7 @@ class Tiers:
         port_step_w, port_drift_w = self.sum_ports(np.stack([step_w, drift_w]))
         self.feeder_change = bound_load_effect(feeders, port_drift_w, False)
         self.feeder_change += bound_load_effect(feeders, port_step_w.clip(max=step_w[0]), True)
-        source_step_pu = self.regulation.list_tap_steps_pu().clip(change.source_step_pu)[
-            :, None, None
-        ]
-        self.feeder_change[VOLTAGE] += source_step_pu
+        self.feeder_change[VOLTAGE] += np.float32(change.source_step_pu)
         self.cell_change = bound_load_effect(cells, drift_w, False)
         # Load can drift down as well.
         self.cell_change[FLOW, ..., EXPORT] = self.cell_change[FLOW, ..., IMPORT] / 4
@@ -272,6 +274,38 @@ class Tiers:
             & (trees.phase_count > 1)
         )
         self.derate_export(self.is_absorbing)
+
+    def _set_loss_bounds(self) -> None:
+        """Both depend on the devices' ratings, because no limit admits more."""
+        homes, trees, planning = self.grid.homes, self.cells.trees, self.planning
+        rated_w = np.stack([homes.solar_w, homes.ev_charger_w]) + homes.battery_w
+        installed_w = rated_w.astype(np.float32)
+        rating_va = np.full(len(self.source_error_pu), np.ravel(self.feeder_current_rating_va))
+        cell_va = np.full(len(trees.branches), np.ravel(self.cell_rating_va), np.float32)
+        rating_va[self.port_buses] = cell_va[trees.bus_start[:-1]]
+        ports = self.port_buses, self.sum_ports(installed_w)
+        tiers = self.cells, self.feeders
+        self.losses = FeederLosses(tiers, ports, installed_w, rating_va, planning)
+
+        base_w = np.where(trees.expand_to_connections(self.is_absorbing), 0, np.inf)
+        usage = compute_usage(add_absorption(trees, base_w.astype(np.float32)), installed_w)
+        path_pu = trees.branches["impedance_pu"].sum(axis=1)
+        path_pu = accumulate_paths(self.cells.forest, path_pu)
+        others_pu = usage[VOLTAGE, ..., IMPORT] - path_pu.real * usage[FLOW, ..., IMPORT]
+        absorbed_pu = path_pu.imag * trees.expand_to_buses(self.is_absorbing)[:, None]
+        rise_pu = (path_pu.real - ABSORBED_VAR_PER_W * absorbed_pu).clip(0)
+        export_w = cell_va[:, None] * planning.voltage_min_pu / self.cell_export_va_per_w
+        export_w = np.minimum(export_w, usage[FLOW, ..., EXPORT])
+        # How far each LV bus rises while its branch exports its rating, and how far the devices
+        # that do not export through that branch can lower it. The shape is that of rows.
+        self.cell_export_shift_pu: Float32Array = np.stack(
+            [
+                rise_pu * export_w / planning.voltage_max_pu,
+                others_pu.clip(0) / planning.voltage_min_pu**2,
+            ],
+            axis=-1,
+            dtype=np.float32,
+        )
 
     def derate_export(self, is_absorbing: BoolArray) -> None:
         """Make the ratings cover the reactive power of the cells that are marked."""

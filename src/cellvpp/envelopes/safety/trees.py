@@ -28,6 +28,7 @@ from cellvpp.envelopes.safety.sequence_coupling import (
     compute_couplings_pu,
     refer_couplings_pu,
 )
+from cellvpp.envelopes.safety.tap_rows import NO_REGULATORS
 from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
 from cellvpp.grid.port_phases import assign_port_phases, compute_port_turns
 from cellvpp.numerics.arrays import (
@@ -95,6 +96,7 @@ class Trees(NamedTuple):
     # A connection's export is in its `base_column` up to its `base_w`, and ABSORBING above that.
     base_column: UInt8Array
     base_w: Float32Array
+    regulators: RecordArray = NO_REGULATORS  # (buses,) or empty if no tree has one
 
     @property
     def phase_count(self) -> int:

@@ -14,7 +14,7 @@ from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.binding import describe_binding_constraints, describe_full_branches
 from cellvpp.envelopes.plans.offline import Allocation, run_steps
-from cellvpp.envelopes.safety.planned_state import bound_state, cover_tap_changes
+from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.forecast import LoadForecast, compute_caps_w
 from cellvpp.envelopes.study.refinement import allocate_study
@@ -223,7 +223,6 @@ def _import_requests(
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     grid = grid._replace(homes=homes)
     tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning)
-    cover_tap_changes(tiers, models[0].arrays.network)
     return _Requests(imported, planning, tiers, models, request_w)
 
 

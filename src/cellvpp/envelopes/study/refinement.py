@@ -11,14 +11,13 @@ import numpy as np
 from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.plans.offline import Allocation, converge_limits
 from cellvpp.envelopes.safety.estimation import State, TierState
-from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.full_branches import compute_study_room_pu
 from cellvpp.envelopes.safety.grants import Demand
-from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, compute_least_share
-from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, bound_feeders, compute_least_share
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.study.verification import CellVerifier
-from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array, Int32Array
+from cellvpp.numerics.arrays import IMPORT, Float32Array, Int32Array
 
 _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6
@@ -77,17 +76,9 @@ def _measure_rows(allocation: Allocation) -> tuple[Float32Array, Float32Array]:
     """Return the slack of the cells' voltage rows, and the allowance that the limits need."""
     rows = allocation.rows
     power_w = rows.reach.compute_power_w(allocation.limits_w)
-    allowance_pu = allocation.feeder_rows.compute_allowance_pu(rows.tiers.sum_ports(power_w))
-    allowance_pu[..., IMPORT] += _compute_reactive_drop_pu(rows.tiers, power_w[EXPORT])
+    tiers, port_w = rows.tiers, rows.tiers.sum_ports(power_w)
+    cap_w = compute_usage(tiers.feeders.trees, port_w)[FLOW, tiers.port_buses]
+    trees = bound_feeders(tiers, rows.state.feeders, cap_w).trees  # with the losses of this box
+    allowance_pu = compute_usage(trees, port_w)[VOLTAGE][tiers.port_nodes]
     slack = rows.compute_room(allocation.grant.allowance_pu) - compute_usage(rows.trees, power_w)
     return slack[VOLTAGE], allowance_pu
-
-
-def _compute_reactive_drop_pu(tiers: Tiers, export_w: Float32Array) -> Float32Array:
-    """Return how far the cells' reactive losses at full export lower each terminal, (cells, P)."""
-    cells, feeders = tiers.cells.trees, tiers.feeders.trees
-    no_load_pu = feeders.expand_to_buses(tiers.source_pu)
-    _, flow_va = solve_flows(cells, export_w.astype(np.complex64), tiers.refer_to_cells(no_load_pu))
-    loss_va = np.complex64(1j) * flow_va[cells.bus_start[:-1]].imag.ravel()
-    voltage_pu, _ = solve_flows(feeders, loss_va, tiers.source_pu)
-    return np.asarray((no_load_pu - voltage_pu)[tiers.port_nodes].clip(0))
