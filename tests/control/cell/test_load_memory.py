@@ -7,9 +7,13 @@ import pytest
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.protocol.gateway_frames import OFFLINE, Telemetry
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.cell.test_validation import alter_frames, set_values
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 
@@ -30,6 +34,21 @@ def test_new_head_continues_from_the_last_loads_of_offline_homes():
         old_sample.readings.unknown_load_w[old_sample.is_offline],
         atol=100,
     )
+
+
+@mark_known_issue("the log has only the loads of homes that were already offline")
+def test_new_head_reserves_the_last_load_of_a_home_that_went_offline_with_the_old_one(monkeypatch):
+    def set_constant_load(_loads, _time_s, load_w):
+        load_w[:], load_w[0] = 400, 7000
+
+    monkeypatch.setattr(Loads, "compute_power", set_constant_load)
+    cluster = start_cluster()
+
+    alter_frames(cluster, Telemetry, lambda frame: set_values(frame, 0, status=OFFLINE))
+    cluster.kill_node(cluster.find_head_node(CELL_GROUP))
+    cluster.run_for(8)
+
+    assert cluster.list_heads(CELL_GROUP)[-1].envelopes.sample.readings.unknown_load_w[0] >= 7000
 
 
 def measure_export_beside_farm_w(grid, *events):

@@ -177,6 +177,18 @@ def test_overvoltage_that_only_one_working_meter_shows_is_relieved(voltage_ratio
     assert plant.run_for(60, 5.0) <= 30
 
 
+@mark_known_issue("no reading shows a rise that is only in a cell whose meters are all frozen")
+def test_overvoltage_that_no_working_meter_shows_is_relieved():
+    plant = Plant()
+    plant.run_for(4)
+    frozen_mpu = plant.network.measure_home_voltages_mpu()[: plant.grid.lv.connection_start[1]]
+    factor = 1105 / frozen_mpu.max()
+    plant.replace_lv_network(voltage_ratio=plant.grid.lv.voltage_ratio * np.float32([factor, 1, 1]))
+    plant.network.false_readings_mpu = dict(enumerate(frozen_mpu))
+
+    assert plant.run_for(60) <= 30
+
+
 @pytest.fixture(scope="module", params=[(False, 0.935), (True, 0.9)], ids=str)
 def curtailed_undervoltage(request):
     """Return a plant 5 s after an undervoltage met its curtailment, and its baseline."""

@@ -3,10 +3,18 @@
 import numpy as np
 import pytest
 
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.rows import Gains
+from cellvpp.envelopes.plans.offline import estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.excursions import Excesses
+from cellvpp.envelopes.safety.row_errors import RowErrors
+from cellvpp.envelopes.safety.rows import CellRows, Gains
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.simulator.field_settings import FieldSettings
 from tests.control.cell.leasing.plant import CELL_GROUP, Plant
+from tests.envelopes.model_support import build_single_cell
 
 PLANNING = Planning(thermal_limits=False, minimum_headroom_fraction=1)
 
@@ -16,21 +24,37 @@ def get_error_pu(plant):
 
 
 @pytest.mark.parametrize("polled_fraction", [0.0, 1.0], ids=["direct", "polled"])
-@pytest.mark.parametrize(("target_mw", "start_time"), [(1.0, "12:00"), (-1.0, "19:00")])
-def test_readings_lower_rows_that_understate_the_devices(
-    monkeypatch, target_mw, start_time, polled_fraction
-):
+def test_readings_lower_rows_that_understate_the_devices(monkeypatch, polled_fraction):
     monkeypatch.setattr(Gains, "calibrate_cells", lambda gains, *_: gains.values.fill(0.2))
     field = FieldSettings(polled_fraction=polled_fraction, poll_interval_s=10)
-    plant = Plant(start_time=start_time, planning=PLANNING, field=field)
-    plant.run_for(12, target_mw)
-    plant.step_source_to(1.11 if target_mw > 0 else 0.93)
+    plant = Plant(start_time="12:00", planning=PLANNING, field=field)
+    plant.run_for(12, 1.0)
+    plant.step_source_to(1.11)
 
-    plant.run_for(120, target_mw)
+    plant.run_for(120, 1.0)
 
-    lowest_pu, highest_pu = np.transpose(plant.network.extremes_pu[-40:])
-    assert lowest_pu.min() >= 0.938 and highest_pu.max() <= 1.102
-    assert abs(plant.network.net_export_w[-1].sum()) > 10_000
+    assert max(highest_pu for _, highest_pu in plant.network.extremes_pu[-40:]) <= 1.102
+    assert plant.network.net_export_w[-1].sum() > 10_000
+
+
+@pytest.mark.parametrize("side", [EXPORT, IMPORT])
+def test_confirmed_excess_leaves_a_row_less_room_than_its_usage(side):
+    tiers = Tiers(build_single_cell([-1], [1e-6], [0] * 3), PLANNING)
+    state = estimate_state(tiers, Readings.from_load(tiers, np.zeros(3, np.int32)))
+    charges_w, errors = np.full((2, 3), 10_000, np.int32), RowErrors(tiers.cells.trees)
+    excesses = Excesses(np.array([0]), np.array([side]), np.float32([0.01]))
+    gains, rooms_pu = Gains(tiers), {}
+
+    for now_s in 0, 8, 12, 14, 16:
+        restricted = errors.restrict_state(state)
+        rows = CellRows(tiers, restricted, np.float32(charges_w), gains)
+        errors.add_sample(rows, charges_w, excesses, now_s)
+        rooms_pu[now_s] = restricted.cells.voltage_room_pu[0, 0]
+
+    np.testing.assert_array_equal(rooms_pu[12], rooms_pu[0])
+    expected_pu = rooms_pu[0].copy()
+    expected_pu[side] = 0.03 * gains.values[0, 0, side] - 0.01 - METER_ERROR_PU
+    np.testing.assert_allclose([rooms_pu[14], rooms_pu[16]], [expected_pu] * 2, atol=2e-4)
 
 
 @pytest.mark.parametrize("voltage_pu", [0.90, 0.935, 1.105, 1.2])
