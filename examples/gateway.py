@@ -280,14 +280,16 @@ class Register:
         ]
         self.cell_ids = frame["cell_ids"]
         self.lease_classes = frame["lease_class"]
-        self.direct_homes = [
-            home
-            for home, lease_class in zip(self.homes, self.lease_classes, strict=True)
-            if lease_class != POLLED_CLASS
-        ]
         remaining_homes = iter(self.homes)
         self.cells = [list(islice(remaining_homes, count)) for count in frame["home_counts"]]
         self.cell_indices = [index for index, cell in enumerate(self.cells) for _ in cell]
+        feeder_ids = frame.get("feeder_ids") or [0] * len(self.cells)
+        self.direct_homes = {feeder_id: [] for feeder_id in feeder_ids}
+        for home, cell, lease_class in zip(
+            self.homes, self.cell_indices, self.lease_classes, strict=True
+        ):
+            if lease_class != POLLED_CLASS:
+                self.direct_homes[feeder_ids[cell]].append(home)
         self.devices = [
             (home, kind)
             for cell in self.cells
@@ -316,6 +318,7 @@ class Shard:
         self._periodic_reading = None  # its period, and the call that sends it
         self._periodic_sent_s = 0.0
         self._change_series = deque([(read_clock_s(), 0, 0)], CHANGE_POINT_COUNT)
+        self._feeder_series = {}  # by feeder id, also of feeders that have lately left the register
 
     def handle_frame(self, frame, send):
         version = frame["model_version"] or self._polled_version
@@ -345,16 +348,28 @@ class Shard:
             self._add_change_point()
 
     def _add_change_point(self):
-        register, change_ws, home_count = self._registers.get(self._polled_version), 0, 0
-        for home in register.direct_homes if register else ():
-            previous_ws, home.reported_change_ws = (
-                home.reported_change_ws,
-                round(home.energy_ws["change_ws"]),
-            )
-            change_ws += home.reported_change_ws - previous_ws
-            home_count += home.is_online
-        if (now_s := read_clock_s()) > self._change_series[-1][0]:
-            self._change_series.append((now_s, change_ws, home_count))
+        register, total_ws, total_count = self._registers.get(self._polled_version), 0, 0
+        start_s, now_s = self._change_series[-1][0], read_clock_s()
+        for feeder_id, homes in register.direct_homes.items() if register else ():
+            change_ws = -sum(home.reported_change_ws for home in homes)
+            for home in homes:
+                home.reported_change_ws = round(home.energy_ws["change_ws"])
+                change_ws += home.reported_change_ws
+            home_count = sum(home.is_online for home in homes)
+            total_ws, total_count = total_ws + change_ws, total_count + home_count
+            points = self._feeder_series.setdefault(feeder_id, deque(maxlen=CHANGE_POINT_COUNT))
+            if not points or points[-1][0] < start_s:
+                points.append((start_s, 0, 0))
+            points.append((now_s, change_ws, home_count))
+        self._change_series.append((now_s, total_ws, total_count))
+
+    def _list_feeder_series(self):
+        oldest_s = self._change_series[0][0]
+        return [
+            (feeder_id, [each for each in points if each[0] >= oldest_s])
+            for feeder_id, points in self._feeder_series.items()
+            if points[-1][0] > oldest_s
+        ]
 
     def _add_register(self, frame):
         for version in self._registers.keys() - {self._polled_version}:
@@ -400,6 +415,7 @@ class Shard:
             status=encode_array(UINT8, [home.get_status() for home in homes]),
             capabilities=encode_array(UINT8, capabilities),
             change_series=list(self._change_series),
+            feeder_series=self._list_feeder_series() if frame.get("needs_feeder_series") else [],
             stored_wh=register.sum_by_cell(lambda home: home.stored_wh),
             storable_wh=register.sum_by_cell(lambda home: home.storable_wh),
             **{name: encode_readings(values) for name, values in readings.items()},

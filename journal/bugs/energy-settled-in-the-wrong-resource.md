@@ -18,3 +18,6 @@ feeders, and tells each cell head which sets of feeders it needs series for.
 
 **Tests.** `tests/control/dispatcher/test_accounts.py`, whose `test_energies_of_the_resources_sum_to_that_of_the_plant` draws changes, model changes and failovers.
 `test_resource_that_0_6_0_deleted_gets_its_last_final_value_and_row` resumes a log with this bug.
+
+The same change gives measured final values to a resource's first dispatch, and to the intervals that are open at a change. The example gateway now sends `feeder_series`, without which
+the resources that share it had only predictions: `test_gateway_of_two_resources_gives_each_a_measured_final_value`.

@@ -93,6 +93,37 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
         block_until(lambda: "ProtocolError" in cluster.read_log("abc"[head]))
 
 
+def test_gateway_of_two_resources_gives_each_a_measured_final_value(tmp_path):
+    with LiveCluster(tmp_path) as cluster:
+        hosts = [cluster.create_host(name) for name in "abc"]
+        ranges = [{"first_cell": 0, "cell_count": 2}]
+        hosts.append(cluster.create_host("field", nodes=0, gateways=ranges))
+        cluster.initialise_cluster({"grid": {"homes": 80, "cells": 2, "feeders": 2}}, hosts)
+        cluster.start_hosts(*"abc")
+        [manifest] = get_host_directory(cluster.operator, "field").path.glob("gateway-*.json")
+        command = [sys.executable, gateway.__file__, manifest]
+        cluster.callback(cluster.enter_context(subprocess.Popen(command)).kill)
+        cluster.wait_until_ready()
+        cluster.call_api(lambda client: client.set_resource("north", [0]))
+
+        report = cluster.call_api(lambda client: client.post_target(TARGET_MW, resource="north"))
+
+        final = cluster.call_api(lambda client: client.wait_for_final(report.sequence))
+        assert final.final_end_mw == pytest.approx(TARGET_MW, rel=0.05)
+
+
+def test_series_covers_a_minute_of_fast_setpoints(tmp_path, monkeypatch):
+    times_s = [100.0]
+    monkeypatch.setattr(gateway, "read_clock_s", lambda: times_s[-1])
+    head = ScriptedHead(tmp_path, [7])
+    for sequence in range(1, 3000):
+        times_s.append(100 + sequence / 40)
+        lease = {"token": head.replies["token"], "lease_id": [1, sequence], "duration_s": 12.0}
+        head.send_frame("Setpoints", **lease, meter_after_s=3.6, addressed=[1], change_w=[-1000])
+    head.send_frame("Poll")
+    assert head.replies["change_series"][0][0] < times_s[-1] - 59
+
+
 def test_home_refuses_old_leases_and_falls_to_its_stored_default(tmp_path, monkeypatch):
     times_s = [100.0]
     monkeypatch.setattr(gateway, "read_clock_s", lambda: times_s[-1])
