@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.planned_state import bound_state
+from cellvpp.envelopes.safety.planned_state import bound_state, reserve_load_current
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
@@ -55,7 +55,9 @@ def _build_model(shard: Shard, bundle: Bundle, index: ModelIndex) -> ShardModel:
         cells,
         devices,
         tiers,
-        None if index.planning.measured_state else bound_state(tiers, *networks),
+        None
+        if index.planning.measured_state
+        else reserve_load_current(tiers, bound_state(tiers, *networks)),
         compute_possible_load_va(tiers),
         bundle.has_unsafe_curve,
     )

@@ -46,3 +46,7 @@ def test_change_of_timing_keeps_every_promise(seed):
 @pytest.mark.parametrize("seed", [96200043, 96200082, 96200101])
 def test_leases_without_measured_state_energise_no_curve_that_the_bounds_forbid(seed):
     assert [each for each in run_variant(seed).failures if "planning bounds" in each] == []
+
+
+def test_import_without_measured_state_leaves_room_for_the_current_of_the_planned_load():
+    assert [each for each in run_variant(96200136).failures if "planning bounds" in each] == []

@@ -32,6 +32,23 @@ def bound_state(tiers: Tiers, mv: Network, lv: Network, source_squares: Float64A
     )
 
 
+def reserve_load_current(tiers: Tiers, bounded: State) -> State:
+    """Return `bounded` for leases, which no AC solution verifies as it does a study's limits.
+
+    Import that uses a lower room r raises the current of the planned load by up to r / V_min. That
+    load's drop D grows likewise, and D is at most the span between a bus's two bounds.
+    """
+    lowest_pu, highest_pu = tiers.planning.voltage_min_pu, tiers.planning.voltage_max_pu
+
+    def reduce_room(tier: TierState) -> TierState:
+        room_pu = tier.voltage_room_pu.copy()
+        span_pu = (highest_pu - lowest_pu - room_pu.sum(axis=-1)).clip(0, lowest_pu)
+        room_pu[..., IMPORT] -= room_pu[..., IMPORT].clip(min=0) * span_pu / lowest_pu
+        return tier._replace(voltage_room_pu=room_pu)
+
+    return bounded._replace(cells=reduce_room(bounded.cells), feeders=reduce_room(bounded.feeders))
+
+
 def restrict_state(bounded: State, measured: State) -> State:
     """Return `bounded`, with less room wherever the voltage readings in `measured` show less."""
     cells, feeders = (
