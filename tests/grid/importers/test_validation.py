@@ -73,7 +73,8 @@ def test_skipped_cell_remains_as_uncontrolled_power(tmp_path):
         a.sum() - b.sum() for a, b in zip(whole.homes, grid.homes, strict=True)
     )
     added = (grid.mv.fixed_power - whole.mv.fixed_power).sum(axis=(1, 2))
-    assert added[FIXED_LOAD_W] == pytest.approx(12 * 1000 + battery_w + ev_w)
+    loss_w = 2184  # `test_area_losses.py` compares such losses with OpenDSS
+    assert added[FIXED_LOAD_W] == pytest.approx(12 * 1000 + battery_w + ev_w + loss_w, abs=1)
     assert added[FIXED_GENERATION_W] == pytest.approx(solar_w + battery_w)
     assert "hill-transformer (12 connection points)" in imported.notes[-1]
 

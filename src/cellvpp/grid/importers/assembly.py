@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from cellvpp.grid.equipment import Grounding, MeteredLoads, Primaries, SiteRatings
 from cellvpp.grid.ids import create_ids
+from cellvpp.grid.importers.area_losses import compute_area_losses
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
     choose_nominal_voltages_v,
@@ -40,6 +41,8 @@ from cellvpp.grid.importers.voltage_limits import (
     tabulate_margins,
 )
 from cellvpp.grid.model import (
+    FIXED_LOAD_VAR,
+    FIXED_LOAD_W,
     UNRATED_VA,
     Contracts,
     Forest,
@@ -91,6 +94,7 @@ def assemble_grid(
     sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
     traced_buses, zero_pu = _list_table_buses(radial), None
     _move_fixed_power_upstream(table, traced_buses, cell_roots)
+    _reserve_area_losses(table, traced_buses, cell_roots, limits_pu[IMPORT])
     if network.phase_count == 3:
         _amplify_zero_sequence(table, compute_loop_gains(network, radial))
         all_roots = np.r_[cell_roots, connections.uncontrolled_roots].astype(np.int32)
@@ -266,6 +270,22 @@ def _move_fixed_power_upstream(
     nodes = table.parent[roots, None], np.array(phases, np.intp).reshape(-1, 3)
     for power in (*table.fixed_power, *table.unbalanced_power):
         np.add.at(power, nodes, power[buses])
+
+
+def _reserve_area_losses(
+    table: _BusTable, traced_buses: list[TracedBus], cell_roots: Int32Array, min_pu: float
+) -> None:
+    """Add the losses of each cell that is not in `cell_roots` to the bus that supplies it."""
+    powered_roots = table.cell_root[table.fixed_power.any(axis=(0, 2))]
+    for root in np.setdiff1d(powered_roots, np.append(cell_roots, -1)).tolist():
+        buses = np.flatnonzero(table.cell_root == root)
+        phasors = np.array([traced_buses[bus].phasors for bus in buses])
+        losses = compute_area_losses(_select_area(table, root), phasors, min_pu)
+        nodes = table.parent[root], np.array(find_primary_phases(traced_buses, root))
+        is_unbalanced = table.unbalanced_power[:, buses].any()
+        for power in [table.fixed_power] + [table.unbalanced_power] * int(is_unbalanced):
+            for row, loss in zip((FIXED_LOAD_W, FIXED_LOAD_VAR), losses, strict=True):
+                np.add.at(power[row], nodes, loss)
 
 
 def _sum_subtrees(table: _BusTable, values: NDArray[np.number]) -> Float64Array:

@@ -1,7 +1,7 @@
 """Sorting a network's loads and devices into homes and uncontrolled power."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from itertools import product
 from typing import Final
@@ -85,6 +85,8 @@ class Connections:
         self.uncontrolled_roots = self._find_uncontrolled_roots(
             network, {*loads_by_root, *skipped_roots}
         )
+        self.has_skipped_homes = not loads_by_root.keys().isdisjoint(skipped_roots)
+        self.has_uncontrolled_areas = bool(self.uncontrolled_roots or skipped_roots)
         self.loads.sort(key=lambda load: radial.get_bus(load.bus))
         self.home_bus = np.array([radial.get_bus(load.bus) for load in self.loads], np.int32)
         self.metered_load_w = np.zeros(len(self.loads))  # each home's part of `metered_power`
@@ -179,21 +181,22 @@ class Connections:
             self._add_fixed_load(Load("", shunt.bus, MAX_VOLTAGE_PU**2 * power_va, shunt.phases))
 
     def _reserve_skipped_cell(self, root: int, loads: list[Load], load_bound_va: complex) -> None:
+        """Each load stays at its own bus, so that the losses of its cables are reserved too."""
         bus = self._radial.buses[root]
+        loads = [load._replace(phases=load.phases or ALL_PHASES) for load in loads]
         file_load_va = 0j
         for load in loads:
-            at_root = load._replace(bus=bus.name, phases=load.phases or ALL_PHASES)
             if is_too_large(load):
-                self._add_fixed_load(at_root)
+                self._add_fixed_load(load)
                 continue
             drawn_va = complex(max(load.power_va.real, 0), max(load.power_va.imag, 0))
             file_load_va += drawn_va
-            self._add_fixed_load(at_root._replace(power_va=load.power_va - drawn_va))
+            self._add_fixed_load(load._replace(power_va=load.power_va - drawn_va))
         total_va = complex(
             max(load_bound_va.real, file_load_va.real), max(load_bound_va.imag, file_load_va.imag)
         )
-        for phases, count in Counter(load.phases or ALL_PHASES for load in loads).items():
-            self._add_fixed_load(Load("", bus.name, count * total_va / len(loads), phases))
+        for load in loads:
+            self._add_fixed_load(Load("", load.bus, total_va / len(loads), load.phases))
         name = f"{bus.branch.name} ({len(loads)} connection points)"
         self.warnings.add("skipped cells get no envelopes and count as uncontrolled load", name)
 
