@@ -80,7 +80,7 @@ def _check_resumable(
         if keeps_grid
         else open_grid(spec.grid, spec.polled_fraction, spec.polled_battery_fraction).fingerprint
     )
-    planning = spec.planning
+    planning = replace(spec.planning, imported_keys=index.planning.imported_keys)
     if index.planning.ambiguous_tap_factor == 1 > planning.ambiguous_tap_factor:
         # Releases up to 0.4.0 stored the effect of ambiguous taps in the band itself.
         band_pu = index.planning.source_voltage_pu

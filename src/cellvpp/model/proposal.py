@@ -15,6 +15,7 @@ from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.network_import import import_cluster_grid
 from cellvpp.model.bundle import load_bundle, load_grid
 from cellvpp.model.compiler import compile_next_version
+from cellvpp.model.imported_keys import check_imported_keys
 from cellvpp.model.index import GatewayRange, ModelIndex
 from cellvpp.model.parallel import choose_job_mapper
 from cellvpp.model.store import MemoryStore, ModelStore
@@ -42,6 +43,7 @@ class Proposal(NamedTuple):
     settings: ModelSettings
     notes: Sequence[str] = ()  # an import's assumptions and warnings
     is_from_tables: bool = False  # which also hold the unchanged values of the active version
+    is_imported: bool = False  # `source` was converted with `settings`
 
 
 def update_settings(active: ModelIndex, values: dict[str, Any]) -> ModelSettings:
@@ -85,7 +87,7 @@ def read_proposal(
         )
     imported = import_cluster_grid(network, spec, settings.planning)
     settings = msgspec.structs.replace(settings, planning=imported.planning)
-    return Proposal(imported.source, settings, imported.notes)
+    return Proposal(imported.source, settings, imported.notes, is_imported=True)
 
 
 def compile_proposal(
@@ -104,6 +106,9 @@ def compile_proposal(
             f"the network has phase_count = {phase_count}, "
             f"but the cluster was initialised with {active.phase_count}"
         )
+    if not proposal.is_imported:
+        grids = (load_grid(store, shard.bundle_digest) for shard in active.shards)
+        check_imported_keys(active.planning, settings.planning, grids)
     if source and settings.planning.source_voltage_pu == active.planning.source_voltage_pu:
         _check_source_band(active, source, store)
     if source and proposal.is_from_tables:

@@ -31,6 +31,7 @@ from cellvpp.model.build.import_messages import (
     list_withholding_notes,
 )
 from cellvpp.model.build.load_assumptions import LoadAssumption, assume_load, assume_mean_load
+from cellvpp.model.imported_keys import list_imported_keys
 from cellvpp.model.tables.register_file import apply_register
 
 
@@ -40,6 +41,7 @@ class ImportedGrid(NamedTuple):
     is_too_large: list[bool]  # for a home, by connection point
     notes: list[str]  # assumptions, then warnings
     withholding: Withholding
+    imported_keys: tuple[str, ...]  # of `planning`, on which `source` depends
 
 
 class _Candidate(NamedTuple):
@@ -79,7 +81,8 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     grid = split_feeders(grid)
     if spec.register:
         grid = apply_register(grid, Path(spec.register))
-    return imported._replace(source=StoredGrid(grid), notes=notes)
+    planning = replace(imported.planning, imported_keys=imported.imported_keys)
+    return imported._replace(source=StoredGrid(grid), planning=planning, notes=notes)
 
 
 def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:
@@ -91,7 +94,13 @@ def import_network(network: Network, planning: Planning, options: ImportOptions)
     connections, source, withholding = importer.build_grid(load)
     notes = list_notes(network, connections, load, source)
     too_large = list(map(is_too_large, connections.loads))
-    return ImportedGrid(source, load.planning, too_large, notes, withholding)
+    keys = list_imported_keys(
+        has_skipped_homes=connections.has_skipped_homes,
+        has_uncontrolled_areas=connections.has_uncontrolled_areas,
+        has_file_loads=load.covers_file_loads and any(each.power_va for each in connections.loads),
+        has_unbalanced_source=any(each.imbalance_pu > 1e-9 for each in network.sources),
+    )
+    return ImportedGrid(source, load.planning, too_large, notes, withholding, keys)
 
 
 def _compute_ambiguous_tap_factor(network: Network, radial: RadialNetwork) -> float:
