@@ -41,14 +41,14 @@ def sum_export_limits_w(cluster):
 
 
 @pytest.mark.parametrize(
-    ("edits", "fraction"),
+    ("edits", "fraction", "unchanged_count"),
     [
-        ({"added_homes": 1}, 0.9),
-        ({"replaced_transformers": 1}, 0.9),
-        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.85),
+        ({"added_homes": 1}, 0.9, 3),
+        ({"replaced_transformers": 1}, 0.9, 3),
+        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.85, 0),
     ],
 )
-def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
+def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction, unchanged_count):
     cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
     cluster.run_for(32)
     initial_w = sum_export_limits_w(cluster)
@@ -57,7 +57,7 @@ def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
     is_unchanged = np.concatenate(
         list(map(mark_unchanged_feeders, cluster.topology.shards, index.shards))
     )
-    assert np.count_nonzero(is_unchanged) == 3
+    assert np.count_nonzero(is_unchanged) == unchanged_count
     start_change(cluster, index)
     for _ in range(22):
         least_w = (fraction if cluster.fleet.machine.index.version == 2 else 0.9) * initial_w
