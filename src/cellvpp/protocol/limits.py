@@ -52,6 +52,9 @@ class NextUsage(NamedTuple):
     charged_w: Int64Array  # (2,)
     load_w: int
     unread_cell_count: int
+    # The homes that come under an emergency stop, and may still generate.
+    unstopped_home_count: int
+    unstopped_homes: list[UnacknowledgedHome]
 
 
 class LimitView(OperatorLimit, frozen=True, kw_only=True):

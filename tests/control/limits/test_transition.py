@@ -7,10 +7,13 @@ import pytest
 from cellvpp.grid.spec import GridSpec
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.messages import LimitProgress
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
+from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
+from tests.control.limits.test_emergency_stop import STOP, measure_generation_w
 from tests.control.limits.test_enforcement import list_limits, set_limit
 from tests.control.model_change.support import (
     compile_change,
@@ -205,3 +208,60 @@ def test_limit_set_during_a_hold_reserves_only_the_defaults_that_moving_homes_ke
         wait_for_stage(cluster, "active")
         cluster.run_for(30)
         assert list_limits(cluster).limits[0].is_met
+
+
+def test_every_field_of_a_limit_is_known_to_the_transition():
+    """A new constraint needs a case in `cap_entering_homes`, in `NextUsage` and in this file."""
+    scope = {"name", "feeders", "cells", "homes", "expires_at"}
+    constraints = {"export_limit_mw", "import_limit_mw", "stops_inverters"}
+    assert set(OperatorLimit.__struct_fields__) == scope | constraints
+
+
+def list_generating_homes(cluster, is_covered):
+    generation_w = np.concatenate([measure_generation_w(cluster, shard) for shard in range(2)])
+    ids = np.asarray(cluster.fleet.machine.index.ids.homes)
+    return ids[(generation_w > 0) & is_covered[ids]].tolist()
+
+
+@pytest.mark.parametrize("origin", [1, 3], ids=["same shard", "other shard"])
+@pytest.mark.parametrize("is_stop_first", [True, False])
+def test_stop_reaches_the_homes_that_a_held_change_moves_under_it(origin, is_stop_first):
+    cluster = start_cluster(grid=GridSpec(homes=240, cells=8, feeders=4, size_skew=0.0))
+    index, is_covered = compile_move_to_first_feeder(cluster, origin)
+    assert list_generating_homes(cluster, is_covered)
+    if is_stop_first:
+        set_limit(cluster, feeders=(0,), **STOP)
+    start_change(cluster, index, activation="on_confirmation")
+    change = wait_for_stage(cluster, "prepared")
+    if not is_stop_first:
+        set_limit(cluster, feeders=(0,), **STOP)
+        cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 30)
+
+    assert list_generating_homes(cluster, is_covered) == []
+    cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
+    for _ in range(30):
+        cluster.run_for(1)
+        assert list_generating_homes(cluster, is_covered) == []
+    wait_for_stage(cluster, "active")
+    assert list_limits(cluster).limits[0].is_met
+    assert list_generating_homes(cluster, ~is_covered)
+
+
+def test_stop_is_not_met_while_an_offline_home_that_moves_under_it_may_generate():
+    grid = GridSpec(homes=240, cells=8, feeders=4, size_skew=0.0)
+    cluster = start_cluster(FieldLink(at_s=50, duration_s=80, cells=8, offline=0.3), grid=grid)
+    index, is_covered = compile_move_to_first_feeder(cluster, origin=1)
+    set_limit(cluster, "first", feeders=(0,), **STOP)
+    set_limit(cluster, "second", feeders=(1,), export_limit_mw=0)
+    cluster.run_for(60)
+    assert list_limits(cluster).limits[0].is_met
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    cluster.run_for(8)
+
+    view = list_limits(cluster).limits[0]
+    homes = list_generating_homes(cluster, is_covered)
+    assert homes and not view.is_met and view.permitted_export_mw == 0
+    assert {home.id for home in view.unacknowledged_homes} >= set(homes)
+    assert view.unacknowledged_home_count == len(view.unacknowledged_homes)
+    cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 80)

@@ -122,8 +122,15 @@ class LimitEnforcer:
         need_w[EXPORT] -= telemetry.load_w
         reserves_w = {version: part.import_reserve_w for version, part in self._parts.items()}
         charges_w = ledger.compute_charges(self._context.now_s)
-        default_w, estimate_load_w = ledger.default_charges, self.loads.estimate_load_w
-        return ShardHomes(need_w, charges_w, default_w, is_reachable, reserves_w, estimate_load_w)
+        return ShardHomes(
+            need_w,
+            charges_w,
+            ledger.default_charges,
+            is_reachable,
+            reserves_w,
+            self.loads.estimate_load_w,
+            self._compute_stop_ceilings_w,
+        )
 
     def measure_next_usages(self, next_homes: dict[int, Int64Array]) -> None:
         """`next_homes` has the homes under each limit in the next model. `cap_round` reports."""
@@ -131,14 +138,9 @@ class LimitEnforcer:
         if next_homes and (pending := self._state.model.pending):
             charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
             self._next_usages = {
-                version: NextUsage(
-                    pending.change_id,
-                    charges_w[:, homes].clip(0).sum(axis=1, dtype=np.int64),
-                    self.loads.estimate_load_w(homes),
-                    self.loads.count_unread_cells(homes),
-                )
+                version: self._measure_next_usage(pending.change_id, limit, homes, charges_w)
                 for version, homes in next_homes.items()
-                if len(homes)
+                if len(homes) and (limit := self._state.limit_table.limits.get(version))
             }
 
     def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
@@ -172,6 +174,24 @@ class LimitEnforcer:
         if table.version:
             self._send_progress(self._state.limit_table.version, has_usages=True)
         return caps
+
+    def _measure_next_usage(
+        self, change_id: int, limit: OperatorLimit, homes: Int64Array, charges_w: Int32Array
+    ) -> NextUsage:
+        unstopped = homes[:0]
+        if limit.stops_inverters:
+            unstopped = homes[charges_w[EXPORT, homes] > self._compute_stop_ceilings_w(homes)]
+        if len(unstopped):  # the active model's usage counts those that the stop already covers
+            covered = select_homes(limit, self._context.topology.index, self._model.shard)
+            unstopped = unstopped[~np.isin(unstopped, covered)]
+        return NextUsage(
+            change_id,
+            charges_w[:, homes].clip(0).sum(axis=1, dtype=np.int64),
+            self.loads.estimate_load_w(homes),
+            self.loads.count_unread_cells(homes),
+            len(unstopped),
+            [self._describe_home(home) for home in unstopped[:MAX_NAMED_HOME_COUNT].tolist()],
+        )
 
     def _list_covering_versions(self) -> set[int]:
         """Return the versions of the logged limits that cover a home of this shard."""
@@ -248,16 +268,18 @@ class LimitEnforcer:
         )
 
     def _stop_inverters(self, homes: Int64Array, caps: Caps, charges_w: Int32Array) -> BoolArray:
-        """Lower `caps` in place, and mark the `homes` whose every lease and default is that low.
-
-        A home that cannot be de-energised may generate nothing.
-        """
-        can_switch = self._telemetry.capabilities[homes] & ENERGISATION_CONTROL > 0
-        ceiling_w = np.where(can_switch, DE_ENERGISED_W, NO_GENERATION_W)
-        ceiling_w[self._model.register.installed_w[EXPORT, homes] == 0] = NO_CEILING
+        """Lower `caps` in place, and mark the `homes` whose every lease and default is that low."""
+        ceiling_w = self._compute_stop_ceilings_w(homes)
         for array_w in caps:
             array_w[EXPORT, homes] = np.minimum(array_w[EXPORT, homes], ceiling_w)
         return np.asarray(charges_w[EXPORT, homes] <= ceiling_w)
+
+    def _compute_stop_ceilings_w(self, homes: Int64Array) -> Int32Array:
+        """A home that cannot be de-energised may generate nothing."""
+        can_switch = self._telemetry.capabilities[homes] & ENERGISATION_CONTROL > 0
+        ceiling_w = np.where(can_switch, DE_ENERGISED_W, NO_GENERATION_W)
+        ceiling_w[self._model.register.installed_w[EXPORT, homes] == 0] = NO_CEILING
+        return ceiling_w.astype(np.int32)
 
     def _compute_import_reserve_w(
         self, version: int, part: _ShardLimit, load_w: int, charges_w: Int32Array

@@ -269,6 +269,8 @@ class LimitCoordinator:
         pending_count = sum(usage.unacknowledged_home_count for usage in usages)
         is_inside &= not (limit.stops_inverters and pending_count)
         pending_homes = [home for usage in usages for home in usage.unacknowledged_homes]
+        pending_count += next_total.unstopped_home_count
+        pending_homes += next_total.unstopped_homes
         metered_mw = sum(usage.metered_w for usage in usages) / 1e6
         metered_count = sum(usage.metered_home_count for usage in usages)
         unread_count = sum(usage.unread_cell_count for usage in usages)

@@ -12,7 +12,7 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.limits.scope import NextScope, find_next_scope
 from cellvpp.numerics.arrays import EXPORT, IMPORT
-from cellvpp.protocol.limits import OperatorLimit
+from cellvpp.protocol.limits import OperatorLimit, UnacknowledgedHome
 from cellvpp.protocol.messages import LimitProgress
 
 
@@ -24,10 +24,14 @@ class NextTotal(NamedTuple):
     load_w: float = 0.0
     unread_cell_count: int = 0
     unreported_shard_ids: frozenset[int] = frozenset()
+    unstopped_home_count: int = 0  # that come under an emergency stop, and may still generate
+    unstopped_homes: tuple[UnacknowledgedHome, ...] = ()
 
     def fits_limit(self, limit: OperatorLimit) -> bool:
         pairs = (self.export_w, limit.export_limit_mw), (self.import_w, limit.import_limit_mw)
-        return all(limit_mw is None or power_w <= 1e6 * limit_mw for power_w, limit_mw in pairs)
+        return not self.unstopped_home_count and all(
+            limit_mw is None or power_w <= 1e6 * limit_mw for power_w, limit_mw in pairs
+        )
 
 
 class NextLimitUsage:
@@ -65,4 +69,6 @@ class NextLimitUsage:
             load_w,
             sum(usage.unread_cell_count for usage in usages.values()),
             shard_ids.difference(usages),
+            sum(usage.unstopped_home_count for usage in usages.values()),
+            tuple(home for usage in usages.values() for home in usage.unstopped_homes),
         )

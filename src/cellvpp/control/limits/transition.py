@@ -33,6 +33,7 @@ class ShardHomes(NamedTuple):
     is_reachable: BoolArray
     import_reserves_w: Mapping[int, float]  # for all shards' load, by the version of each limit
     estimate_load_w: Callable[[Int64Array], int]  # of the homes at some positions
+    compute_stop_ceilings_w: Callable[[Int64Array], Int32Array]  # their export limits in a stop
 
 
 class _EnteringLoad(NamedTuple):
@@ -105,6 +106,8 @@ class LimitTransition:
         is_arriving = self._next_homes.find_positions(departures.ids) != ABSENT
         for version, limit in limits.items():
             part = self._parts[version]
+            if limit.stops_inverters:
+                fits &= _stop_entering_homes(np.flatnonzero(part.is_entering), caps, homes)
             is_added = is_arriving & mark_covered_ids(limit, self._next_index, departures.ids)
             for row, limit_mw in (EXPORT, limit.export_limit_mw), (IMPORT, limit.import_limit_mw):
                 if limit_mw is None:
@@ -188,6 +191,16 @@ class LimitTransition:
         other_count = np.count_nonzero(positions == ABSENT)
         bound_w = self._next_index.planning.compute_load_bound_w(other_count)
         return _EnteringLoad(positions[positions != ABSENT], float(bound_w))
+
+
+def _stop_entering_homes(entering: Int64Array, caps: Caps, homes: ShardHomes) -> bool:
+    """Lower `caps` in place, and return whether no round and no expiry can stop more homes."""
+    ceiling_w = homes.compute_stop_ceilings_w(entering)
+    for array_w in caps:
+        array_w[EXPORT, entering] = np.minimum(array_w[EXPORT, entering], ceiling_w)
+    default_w = np.maximum(homes.default_charges_w[EXPORT, entering], ceiling_w)
+    lowest_w = np.where(homes.is_reachable[entering], ceiling_w, default_w)
+    return bool((homes.charges_w[EXPORT, entering] <= lowest_w).all())
 
 
 def _compute_reserve_w(load: _EnteringLoad, homes: ShardHomes) -> float:

@@ -10,7 +10,7 @@ from cellvpp.runtime.transport.framing import decode_payload
 from cellvpp.runtime.transport.sockets import Port
 
 GATEWAY_WIRE_VERSION: Final = 2  # between a gateway and a node; docs/gateway-protocol.md
-NODE_WIRE_VERSION: Final = 6  # between two nodes; raise it when a node message changes
+NODE_WIRE_VERSION: Final = 7  # between two nodes; raise it when a node message changes
 MAX_HELLO_BYTES: Final = 4096
 
 PeerKind = Literal["node", "gateway"]
