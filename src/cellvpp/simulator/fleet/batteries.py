@@ -21,7 +21,7 @@ _INITIAL_CHARGE_BY_HOUR: Final = {0: 0.45, 6: 0.25, 8: 0.25, 10: 0.4, 12: 0.6, 1
 
 
 class Batteries(NamedTuple):
-    """Arrays of shape (batteries,)."""
+    """Arrays have shape (batteries,)."""
 
     home: Int32Array
     rating_w: Float32Array
@@ -29,6 +29,7 @@ class Batteries(NamedTuple):
     reserve_wh: Float32Array
     tariff_charge_w: Int32Array
     energy_wh: Float64Array
+    taper_s: float = TAPER_S
 
 
 def create_batteries(
@@ -52,6 +53,7 @@ def step_batteries(
 ) -> None:
     """Integrate the power over `elapsed_s`, then set each battery's range and preferred power."""
     is_low_tariff = _LOW_TARIFF_HOURS[0] <= solar_time_s % DAY_S / HOUR_S < _LOW_TARIFF_HOURS[1]
+    taper_rate = HOUR_S / batteries.taper_s
     for battery in range(len(batteries.home)):
         home = np.uint32(batteries.home[battery])
         power_w = powers.actual_w[BATTERY, home]
@@ -60,8 +62,8 @@ def step_batteries(
         batteries.energy_wh[battery] = energy_wh
         storable_wh = max(batteries.capacity_wh[battery] - energy_wh, 0.0)
         usable_wh = max(energy_wh - batteries.reserve_wh[battery], 0.0) * EFFICIENCY
-        minimum_w = -int(min(batteries.rating_w[battery], storable_wh * (HOUR_S / TAPER_S)))
-        maximum_w = int(min(batteries.rating_w[battery], usable_wh * (HOUR_S / TAPER_S)))
+        minimum_w = -int(min(batteries.rating_w[battery], storable_wh * taper_rate))
+        maximum_w = int(min(batteries.rating_w[battery], usable_wh * taper_rate))
         deficit_w = powers.load_w[home] - powers.preferred_w[SOLAR, home]
         if is_low_tariff and batteries.tariff_charge_w[battery]:
             deficit_w = -batteries.tariff_charge_w[battery]
