@@ -6,7 +6,7 @@ import pytest
 from cellvpp.audit.false_report import list_outcomes
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
-from cellvpp.simulator.field_events import CloudEdge, CutCells
+from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -54,9 +54,15 @@ def test_delivered_power_is_not_overstated_while_the_response_is_learnt(response
     assert outcomes[-1].report.delivered_mw <= 0.6 * outcomes[-1].true_mw
 
 
-def test_zero_target_meters_no_change():
-    """Offline homes have no reading, so the meters show only the homes that offset their lapses."""
+def test_zero_target_offsets_no_usual_lapse():
     scores, reports = play_target(0, 160)
+    report = next(report for report in reversed(reports) if report.metered_mw is not None)
+    assert max(map(abs, (report.fallback_mw, report.metered_mw, scores[-1].true_mw))) <= 2e-6 * 1800
+
+
+def test_zero_target_meters_no_change():
+    """Offline homes have no reading, so the meters show only those that offset an excess lapse."""
+    scores, reports = play_target(0, 160, FieldLink(at_s=20, offline=0.015), model="ideal")
     report = next(report for report in reversed(reports) if report.metered_mw is not None)
     tolerance_mw = 2e-6 * 1800  # the console's 2 W per home
     assert report.fallback_mw < -3 * tolerance_mw

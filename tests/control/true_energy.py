@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.audit.true_state import compute_baseline_w, sum_devices
+from cellvpp.audit.true_state import compute_true_baseline_w, sum_devices
 from cellvpp.numerics.compiler import kernel
 
 
@@ -13,7 +13,7 @@ def sum_true_powers_w(powers, state):
     for home in range(len(powers.load_w)):
         total_w = sum_devices(powers.actual_w, home)
         net_export_w += total_w - powers.load_w[home]
-        change_w += total_w - compute_baseline_w(powers, state, home)
+        change_w += total_w - compute_true_baseline_w(powers, state, home)
     return net_export_w, change_w
 
 

@@ -7,7 +7,7 @@ from cellvpp.audit.true_state import (
     ControllerState,
     HomePowers,
     clamp_total,
-    compute_baseline_w,
+    compute_true_baseline_w,
     sum_devices,
 )
 from cellvpp.numerics.arrays import BATTERY, BoolArray, Int64Array
@@ -78,7 +78,7 @@ class TrackingMeter:
 @inline_kernel
 def _measure_home(powers: HomePowers, state: ControllerState, home: int) -> tuple[int, int, int]:
     """Return the true, lowest and highest change from baseline."""
-    baseline_w = compute_baseline_w(powers, state, home)
+    baseline_w = compute_true_baseline_w(powers, state, home)
     return (
         sum_devices(powers.actual_w, home) - baseline_w,
         clamp_total(powers.minimum_w, state.applied_w, powers.load_w, home) - baseline_w,
@@ -91,7 +91,7 @@ def _sum_true_power(powers: HomePowers, state: ControllerState) -> tuple[int, in
     change_w = net_export_w = 0
     for home in range(len(powers.load_w)):
         total_w = sum_devices(powers.actual_w, home)
-        change_w += total_w - compute_baseline_w(powers, state, home)
+        change_w += total_w - compute_true_baseline_w(powers, state, home)
         net_export_w += total_w - powers.load_w[home]
     return change_w, net_export_w
 
@@ -124,7 +124,7 @@ def _sum_block_ranges(powers: HomePowers, state: ControllerState, homes: Int64Ar
     """
     sums_w = np.zeros(4, np.int64)
     for home in homes:
-        baseline_w = compute_baseline_w(powers, state, home)
+        baseline_w = compute_true_baseline_w(powers, state, home)
         _, minimum_w, maximum_w = _measure_home(powers, state, home)
         others_w = sum_devices(powers.preferred_w, home) - powers.preferred_w[BATTERY, home]
         low_w = min(max(others_w + powers.minimum_w[BATTERY, home] - baseline_w, minimum_w), 0)

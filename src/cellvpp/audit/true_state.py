@@ -41,6 +41,8 @@ class ControllerState(NamedTuple):
     applied_w: Int32Array  # above `held_w` while the devices settle
     remembered_w: Int32Array  # the baseline's envelope: `applied_w`, kept for a while after a lapse
     setpoint_w: Int32Array  # (KIND_COUNT, homes)
+    # (homes,) its lease has ended in an ordinary outage of its link. No controller knows this.
+    has_usual_lapse: BoolArray = np.zeros(0, np.bool_)
 
 
 def create_compact_zeros(shape: tuple[int, ...], bound_w: float) -> NDArray[Any]:
@@ -62,6 +64,15 @@ def clamp_total(power_w: Int32Array, limits_w: Int32Array, load_w: Int32Array, h
 
 @inline_kernel
 def compute_baseline_w(powers: HomePowers, state: ControllerState, home: int) -> int:
-    """Return the sum of device powers that the home would have without a dispatch."""
+    """Return the sum of device powers from which the home's own meter counts its change."""
     total_w = clamp_total(powers.preferred_w, state.remembered_w, powers.load_w, home)
     return narrow_int32(total_w + powers.rounding_w[REMEMBERED, home])
+
+
+@inline_kernel
+def compute_true_baseline_w(powers: HomePowers, state: ControllerState, home: int) -> int:
+    """Return the sum of device powers that the home would have without a dispatch or a fault."""
+    total_w = clamp_total(powers.preferred_w, state.applied_w, powers.load_w, home)
+    lapsed_w = narrow_int32(total_w + powers.rounding_w[APPLIED, home])
+    baseline_w = compute_baseline_w(powers, state, home)
+    return lapsed_w if state.has_usual_lapse[home] else baseline_w

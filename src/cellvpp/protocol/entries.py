@@ -74,6 +74,7 @@ class HomeEvidence(Entry, frozen=True, tag=70):
     home_ids: Int32Array  # of the other homes, if their columns have changed
     home_columns: bytes
     returned_ids: Int32Array | None  # of the homes that leave the table; None for all others
+    observed_churn: tuple[float, float] = (0.0, 0.0)  # `UsualLapses.observed`
 
 
 class ChildEvidence(Entry, frozen=True, tag=71):

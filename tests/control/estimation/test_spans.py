@@ -15,7 +15,7 @@ def create_holders(count, **fields):
     """Each holds +500 W or -800 W until 10 s, and loses 2 kW at a lapse between 20 and 28 s."""
     defaults = Holders(
         *(np.arange(count), 500.0, 10.0, -800.0, 500.0, 10.0, -2000.0, -2000.0, -2000.0),
-        *(20.0, 24.0, 28.0, np.inf, 0.0, False, False, False),
+        *(20.0, 24.0, 28.0, np.inf, 0.0, False, False, False, False),
     )
     return Holders._make(np.full(count, value) for value in defaults._replace(**fields))
 

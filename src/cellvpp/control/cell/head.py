@@ -116,7 +116,7 @@ class CellHead:
             held_limits,
             self._clock,
             self._inspector.create_sampler,
-            self.envelopes.offering.estimator.estimate_homes,
+            self.envelopes.offering,
         )
         self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)

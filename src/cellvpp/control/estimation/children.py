@@ -364,6 +364,7 @@ class OfferTable:
             is_common=zeros == 0,
             may_have_rebooted=zeros != 0,
             is_awaiting_lease=zeros != 0,
+            is_usual=zeros != 0,
         )
         lapsed = _replace_lapse(leased, fallback_w, zeros)._replace(
             lapse_low_w=-lapsed_w[DOWN],
@@ -425,6 +426,7 @@ class OfferTable:
             is_common=zeros == 0,
             may_have_rebooted=zeros != 0,
             is_awaiting_lease=zeros != 0,
+            is_usual=zeros != 0,
         )
         return holders, fractions.sum(axis=1)
 

@@ -2,6 +2,9 @@
 
     its last setpoints --their expiry--> 0 --lease expiry--> the lapse change --300 s--> 0
 
+A *usual* lapse is baseline, so it is expected to change nothing. It may be part of a fault that is
+too small to detect, so its range stays that of any lapse.
+
 Each arrow happens at an uncertain time, so a holder has a *span*: every value that it may have at
 one instant. A lapse is *certain* once the newest lease that was sent has expired, and devices
 follow it at a uniform time within `settle_s`. The functions here are pure.
@@ -45,6 +48,7 @@ class Holders(NamedTuple):
     is_awaiting_lease: (
         BoolArray  # it has asked for a lease, which the next grant or round may bring
     )
+    is_usual: BoolArray  # its lapse is baseline
 
 
 class _Durations(NamedTuple):
@@ -67,6 +71,18 @@ def forecast_holders(
     forecast = create_forecast(row_count, len(times_s))
     _add_forecasts(holders, _get_durations(timing), times_s, forecast)
     return forecast
+
+
+def compute_counted_lapses_w(holders: Holders) -> Float64Array:
+    """Return the lapse changes that are changes from the baseline."""
+    return holders.lapse_change_w * ~holders.is_usual
+
+
+def compute_pending_steps_w(holders: Holders, timing: Timing, time_s: float) -> Float64Array:
+    """Return the part of each usual lapse by which the baseline has yet to move at `time_s`."""
+    elapsed_s = time_s - holders.expected_expiry_s
+    fractions = np.interp(elapsed_s, (0, _get_durations(timing).settle_s), (1, 0))
+    return np.asarray(holders.lapse_change_w * holders.is_usual * fractions)
 
 
 def _get_durations(timing: Timing) -> _Durations:
@@ -94,7 +110,7 @@ def _add_spans(holders: Holders, durations: _Durations, time_s: float, estimate:
         has_setpoints = time_s < min(holders.range_expiry_s[index] + drift_s, latest_s) + settle_s
         may_have_lapsed = time_s > earliest_s or holders.may_have_rebooted[index]
         may_have_lapsed &= time_s < latest_s + memory_s
-        low_w = high_w = holders.lapse_change_w[index] * may_have_lapsed
+        low_w = high_w = _get_counted_lapse_w(holders, index) * may_have_lapsed
         has_settled = latest_s + settle_s < time_s < earliest_s + memory_s
         if not has_settled or holders.return_s[index] < np.inf:
             low_w = min(low_w, holders.low_w[index] * has_setpoints)
@@ -122,7 +138,7 @@ def _add_forecasts(
 ) -> None:
     """A plan is in force for the period around its step, so the range covers both of its ends."""
     for index, row in enumerate(holders.rows):
-        lapse_w, expiry_s = holders.lapse_change_w[index], holders.expected_expiry_s[index]
+        lapse_w, expiry_s = _get_counted_lapse_w(holders, index), holders.expected_expiry_s[index]
         for step, time_s in enumerate(times_s):
             start_s, end_s = time_s - CORRECTION_PERIOD_S / 2, time_s + CORRECTION_PERIOD_S / 2
             if time_s > holders.latest_expiry_s[index]:
@@ -150,13 +166,17 @@ def _add_forecasts(
 
 
 @inline_kernel
+def _get_counted_lapse_w(holders: Holders, index: int) -> float:
+    return 0.0 if holders.is_usual[index] else float(holders.lapse_change_w[index])
+
+
+@inline_kernel
 def _compute_lapsed_w(holders: Holders, index: int, durations: _Durations, time_s: float) -> float:
     """Return the part of the lapse change that is expected to count at `time_s`."""
     elapsed_s = time_s - holders.expected_expiry_s[index]
     if elapsed_s < durations.baseline_memory_s and time_s < holders.return_s[index]:
-        return float(
-            holders.lapse_change_w[index] * _compute_settled_fraction(elapsed_s, durations)
-        )
+        lapse_w = _get_counted_lapse_w(holders, index)
+        return lapse_w * _compute_settled_fraction(elapsed_s, durations)
     return 0.0
 
 

@@ -72,6 +72,7 @@ class HomeLeases:
             applied_w=default_w.copy(),
             remembered_w=default_w.copy(),
             setpoint_w=np.zeros((KIND_COUNT, count), np.int32),
+            has_usual_lapse=np.zeros(count, np.bool_),
         )
         self._timing = timing
         rates = 1 + _DRIFT_SHARE * timing.margins.clock_drift * generator.uniform(-1, 1, count)
@@ -161,7 +162,7 @@ class HomeLeases:
         if self.absorption:
             self.absorption.accept_ratios(frame, is_accepted)
         if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):
-            self.state.is_leased[new_homes] = True
+            self.state.is_leased[new_homes], self.state.has_usual_lapse[new_homes] = True, False
             self._oldest_token_s = min(self._oldest_token_s, self._clocks.token_s[new_homes].min())
         self._settle_devices(None, now_s)
         return is_accepted

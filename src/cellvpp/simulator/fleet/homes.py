@@ -8,7 +8,7 @@ import numpy as np
 
 from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
-from cellvpp.numerics.arrays import BoolArray, Int32Array, Selection
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Int64Array, Selection
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.fleet.actuation import (
     compute_change_range,
@@ -70,7 +70,8 @@ class SimulatedHomes:
             if self.churn:
                 was_offline = self.churn.find_recently_offline() | self.polled.find_unserved_homes()
             self.audit.record_lapses(has_lapsed, was_offline)
-            self._observe_envelope_change(np.flatnonzero(has_lapsed))
+            self._classify_lapses(homes := np.flatnonzero(has_lapsed))
+            self._observe_envelope_change(homes)
 
     def actuate_devices(self, is_step: bool = False) -> None:
         self.expire_leases()
@@ -85,6 +86,7 @@ class SimulatedHomes:
     def reboot_homes(self, homes: Int32Array) -> None:
         self.expire_leases()
         self.counters.record_command(self._scheduler.now_s)
+        self._classify_lapses(homes[self.leases.state.is_leased[homes]].astype(np.int64))
         self.leases.reboot_homes(homes, self._scheduler.now_s)
         self.actuators.reset_homes(homes)
         self.counters.reset_homes(homes)
@@ -148,6 +150,15 @@ class SimulatedHomes:
     def schedule_worst_case_check(self, delay_s: float) -> None:
         """One check after the last delivery covers a whole round of envelopes."""
         self._scheduler.call_at(self._scheduler.now_s + delay_s, None, self._check_worst_case)
+
+    def _classify_lapses(self, homes: Int64Array) -> None:
+        """Mark those of the lapsing `homes` that would also lapse without the scenario's faults."""
+        if churn := self.churn:
+            self.leases.state.has_usual_lapse[homes] = np.where(
+                self.polled.is_polled[homes],
+                churn.find_long_absences(homes, self.polled.interval_s),
+                churn.find_recently_offline()[homes],
+            )
 
     def _get_range_w(self) -> Int32Array:
         if self._is_range_stale:

@@ -21,6 +21,7 @@ class HomeStates(NamedTuple):
     is_offering: BoolArray
     is_polled: BoolArray
     is_failing: BoolArray
+    is_usual: BoolArray
     status: UInt8Array  # in the newest telemetry
     capabilities: UInt8Array
     fetched_s: Float64Array  # read only for polled homes
@@ -30,7 +31,7 @@ class HomeStates(NamedTuple):
 
 def create_holders(rows: Int64Array) -> Holders:
     """Return holders whose other fields are unset."""
-    flags = np.empty((3, len(rows)), np.bool_)
+    flags = np.empty((4, len(rows)), np.bool_)
     values = np.empty((len(Holders._fields) - len(flags) - 1, len(rows)))
     return Holders._make([rows, *values, *flags])
 
@@ -79,6 +80,7 @@ def fill_holders(
         holders.common_weather[index] = 1 if is_dependent else 1 / (1 + observer_count)
         holders.is_common[index] = is_common[home] | is_offering | (observer_count == 0)
         holders.may_have_rebooted[index] = (status == OFFLINE) | is_dependent
+        holders.is_usual[index] = states.is_usual[home]
 
 
 @kernel

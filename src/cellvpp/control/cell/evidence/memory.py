@@ -34,6 +34,7 @@ from cellvpp.protocol.entries import HomeEvidence
 from cellvpp.protocol.gateway_frames import LEASED
 
 _COMPARED_COUNT: Final = 17  # the later columns of a home are readings, which telemetry repeats
+_FLAGS: Final = 15  # the column of `is_common`, with `is_usual` in its second bit
 _TIME_TOLERANCE_S: Final = 0.5  # by which a gateway's ages move a polled home's expiry; below 1 W
 # The columns of a group: three expiries, the lapse change, and its cell's means and restart event.
 _LAPSE_CHANGE: Final = 3
@@ -87,8 +88,10 @@ class EvidenceMemory:
             columns[:HOME_TIME_COUNT] += np.c_[
                 [earliest_s, expected_s, latest_s, expected_s, latest_s]
             ]
-            for values, column in zip(self._list_home_columns(), columns, strict=True):
+            for values, column in zip(views := self._list_home_columns(), columns, strict=True):
                 values[homes] = column
+            record.usual_lapses.is_usual[:], record.evidence.is_common[:] = divmod(views[_FLAGS], 2)
+            record.usual_lapses.observed[:] = table.entry.observed_churn
         self._restore_commands(record.is_offering.copy(), homes)
 
     def commit_round(self, lapse_change_w: Int32Array) -> None:
@@ -133,19 +136,21 @@ class EvidenceMemory:
             self._home_ids.select_ids(new_homes),
             pack_columns(columns),
             returned_ids,
+            (record.usual_lapses.observed.item(0), record.usual_lapses.observed.item(1)),
         )
         self._context.commit(entry, lambda: None)
 
     def _list_home_columns(self) -> list[NDArray[Any]]:
-        """Return views of the record. Their order is a stored format."""
+        """Return views of the record, and a copy as `_FLAGS`. Their order is a stored format."""
         record = self._record
         commands, leases, readings, is_common = record.evidence
+        flags = is_common + np.uint8(2) * record.usual_lapses.is_usual
         return [
             *(leases.earliest_expiry_s, leases.expected_expiry_s, leases.latest_expiry_s),
             *(commands.held_expiry_s, commands.sent_expiry_s),
             *(commands.held_w, commands.low_w, commands.high_w),
             *(*leases.margin_w, *leases.lapse_range_w, *readings.default_w),
-            *(readings.status, is_common, record.is_offering),
+            *(readings.status, flags, record.is_offering),
             *(record.has_reading, readings.load_w, *readings.preferred_w),
             *(*readings.battery_range_w, *readings.weather),
         ]

@@ -2,10 +2,13 @@
 
     take -> date -> confirm leadership -> send to the replicas -> receipts -> log its time
 
-A sample has each home's energy counters, so the head keeps nothing between two samples. It counts
+A sample has each home's energy counters, so the head keeps no energy between two samples. It counts
 for the time since the previous logged one, whichever head or model version that came from.
 The log thereby decides which samples a period consists of. One that was sent but not logged is
 replaced by the next head's first.
+
+A home counts any lapse as a change. After a usual one, which is baseline, its counter of the change
+is left out until a sample has it leased, so that no backfill includes that lapse.
 """
 
 import math
@@ -16,6 +19,7 @@ import numpy as np
 
 from cellvpp.control.cell.history.clock import SampleClock
 from cellvpp.control.cell.history.limits import HeldLimits
+from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
@@ -23,11 +27,10 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.model.gateway_scope import create_selection
-from cellvpp.numerics.arrays import UNKNOWN, BoolArray, Int32Array
+from cellvpp.numerics.arrays import UNKNOWN, Int32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
 from cellvpp.protocol.entries import SampleTime
-from cellvpp.protocol.forecast import Estimate
-from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.history import (
     MIN_SAMPLE_INTERVAL_S,
     Column,
@@ -48,6 +51,7 @@ class _SentSample(NamedTuple):
     entry: SampleTime
     next_due_s: float
     receiver_ids: set[int]
+    returned_homes: Int64Array  # that have a lease again after a usual lapse
 
 
 class HistoryRecorder:
@@ -60,11 +64,13 @@ class HistoryRecorder:
         limits: HeldLimits,
         clock: SampleClock,
         create_sampler: Callable[[], Callable[[range], Int32Array]],
-        estimate_homes: Callable[[BoolArray, float], Estimate],
+        offering: CellOffering,
     ) -> None:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._limits, self._create_sampler = limits, create_sampler
-        self._state, self._clock, self._estimate_homes = state, clock, estimate_homes
+        self._state, self._clock, self._offering = state, clock, offering
+        # Since its last logged sample with a lease, the home has had a lapse that is baseline.
+        self._had_usual_lapse = np.zeros(len(telemetry.status), np.bool_)
         self._task: Task | None = None  # of the sample that is due
         self._sent: _SentSample | None = None  # until it is proposed to the log
         self._due_s = self._round_s = context.now_s  # the former is infinite until it is logged
@@ -73,6 +79,7 @@ class HistoryRecorder:
     def record_round(self) -> None:
         context, telemetry = self._context, self._telemetry
         self._limits.record_round(context.now_s)
+        self._record_usual_lapses()
         # Only a round starts a sample. If rounds are slow, the next one may be too late for it.
         is_shed = context.is_shed(Priority.HISTORY_AND_VIEWS)
         lateness_s = is_shed * max(context.now_s - self._round_s - context.timing.renewal_s, 0)
@@ -94,6 +101,12 @@ class HistoryRecorder:
         if self._sent and self._sent.entry.time_s == receipt.time_s:
             self._record_receipt(self._sent, receipt.node)
 
+    def _record_usual_lapses(self) -> None:
+        record = self._offering.record
+        homes = np.flatnonzero(record.evidence.readings.status == OFFLINE)
+        has_lapsed = record.evidence.leases.earliest_expiry_s[homes] < self._context.now_s
+        self._had_usual_lapse[homes] = has_lapsed & record.usual_lapses.is_usual[homes]
+
     def _is_sample_due(self) -> bool:
         """Sample every round while a period or a model may end, where energy is interpolated."""
         context, state = self._context, self._state
@@ -107,6 +120,7 @@ class HistoryRecorder:
         counters = _select_counters(
             telemetry.counters, telemetry.reading_age_ms, int(homes.start), is_observed
         )
+        counters[CounterColumn.CHANGE_WS, self._had_usual_lapse[homes]] = UNKNOWN
         ages_ms = counters[CounterColumn.AGE_MS]
         for gateway, request in telemetry.list_requests():
             first, stop = gateway.home_indices.searchsorted([homes.start, homes.stop])
@@ -117,7 +131,9 @@ class HistoryRecorder:
     def _publish_sample(self) -> Task:
         context, model, grid = self._context, self._model, self._model.grid
         sample_cells, started_s = self._create_sampler(), context.now_s
-        offline = self._estimate_homes(self._telemetry.status == OFFLINE, started_s)
+        status = self._telemetry.status
+        offline = self._offering.estimator.estimate_homes(status == OFFLINE, started_s)
+        returned_homes = np.flatnonzero(self._had_usual_lapse & (status == LEASED))
         parts, counter_parts = [], []
         limit_names: dict[int, str] = {}
         for cell in range(0, grid.cell_count, _CELLS_PER_SLICE):
@@ -150,12 +166,12 @@ class HistoryRecorder:
             model_since_s=context.catalog.decided_s.get(self._state.model.active),
             offline_change_w=offline.expected_w,
         )
-        context.confirm_leadership(lambda: self._send_sample(sample, entry, due_s))
+        sent = _SentSample(entry, due_s, set(), returned_homes)
+        context.confirm_leadership(lambda: self._send_sample(sample, sent))
 
-    def _send_sample(self, sample: HistorySample, entry: SampleTime, next_due_s: float) -> None:
+    def _send_sample(self, sample: HistorySample, sent: _SentSample) -> None:
         """A log entry overtakes a sample, so it waits until a successor would have the sample."""
-        context = self._context
-        sent = self._sent = _SentSample(entry, next_due_s, set())
+        context, self._sent = self._context, sent
         context.publish(context.group, sample)
         if context.is_closed:
             return
@@ -170,7 +186,7 @@ class HistoryRecorder:
 
     def _log_sample(self, sent: _SentSample) -> None:
         def schedule_next_sample() -> None:
-            self._due_s = sent.next_due_s
+            self._due_s, self._had_usual_lapse[sent.returned_homes] = sent.next_due_s, False
 
         if sent is self._sent:
             self._sent = None

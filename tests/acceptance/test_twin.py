@@ -1,0 +1,40 @@
+"""Settlement and the audit against an undispatched twin. `checks.twin` has the long cases."""
+
+import pytest
+
+from cellvpp.simulator.targets import DeskTable, Target
+from checks.twin.cases import create_scenario
+from checks.twin.comparison import LEAD_S, ROW_S, Case, compare_with_twin
+from tests.known_issues import mark_known_issue
+
+HOME_COUNT = 900
+
+
+def create_case(change_w, charge, model="ideal", row_count=1):
+    desk = DeskTable(targets=(Target(LEAD_S, change_w * HOME_COUNT / 1e6),))
+    field = {"battery_state_of_charge": charge, "model": model}
+    return Case(create_scenario(HOME_COUNT, row_count * ROW_S, desk, **field))
+
+
+def test_idle_plant_with_ordinary_offline_homes_settles_nothing():
+    result = compare_with_twin(create_case(0, 0.3, "realistic")._replace(is_idle=True))
+    assert result.list_failures() == []
+
+
+def test_target_of_zero_leaves_the_net_export_of_a_plant_with_ordinary_offline_homes():
+    """In the first row, the two runs' envelopes converge at different speeds."""
+    result = compare_with_twin(create_case(0, 0.3, "realistic", row_count=4)._replace(first_row=1))
+    assert result.list_failures() == []
+    assert abs(result.twin_w.mean()) <= 2 * HOME_COUNT
+
+
+@pytest.mark.parametrize("change_w", [170, -300])
+def test_half_full_batteries_deliver_what_is_settled(change_w):
+    result = compare_with_twin(create_case(change_w, 0.5))
+    assert result.list_failures() == []
+    assert result.twin_w == pytest.approx(change_w * HOME_COUNT, rel=0.03)
+
+
+@mark_known_issue("a discharged battery's wish to recharge counts as its baseline")
+def test_full_batteries_deliver_the_increase_that_is_settled():
+    assert compare_with_twin(create_case(170, 1.0)).list_failures() == []
