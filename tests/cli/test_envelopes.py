@@ -1,4 +1,6 @@
 import csv
+import errno
+from unittest.mock import Mock
 
 import pytest
 
@@ -103,3 +105,16 @@ def test_load_bound_is_fitted_to_the_loads_of_an_opendss_file(tmp_path, capsys):
     assert run_envelopes("cable.dss", "--fit-load") == 0
     assert "n homes draw up to 0.25 n + 7.4 kW" in capsys.readouterr().out
     assert run_envelopes("cable.dss", "--fit-load --load-kw 1") != 0
+
+
+@pytest.mark.parametrize("options", ["", "--sensitivities other.csv", "--loads loads.csv"])
+def test_failed_write_leaves_the_earlier_outputs_whole(tmp_path, monkeypatch, options):
+    (tmp_path / "loads.csv").write_text("time_h,load_kw\n0,1\n12,2\n")
+    assert run_envelopes(EXAMPLE_DIRECTORY, options) == 0
+    expected = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    full_disk = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr("cellvpp.cli.envelopes.escape_formula", Mock(side_effect=full_disk))
+
+    assert run_envelopes(EXAMPLE_DIRECTORY, options) == 2
+
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == expected

@@ -2,9 +2,11 @@
 
 import json
 from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import pytest
 
+from cellvpp.cli import schedule
 from checks.harness.processes import block_until, run_cli
 from tests.cli.test_limit import call_api
 
@@ -96,3 +98,25 @@ def test_invalid_block_is_refused(running_cluster, changes, expected_text):
     status, body = call_api(running_cluster, "PUT", PATH, {"blocks": [create_block(**changes)]})
     assert status == 422
     assert expected_text in body["message"]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_schedule_file_may_have_a_byte_order_mark(tmp_path, monkeypatch, encoding):
+    (path := tmp_path / "schedule.json").write_text(
+        json.dumps({"blocks": [create_block()]}), encoding
+    )
+    client = Mock()
+    monkeypatch.setattr(schedule, "_run_operation", lambda _, operation, __: operation(client))
+
+    assert run_cli("schedule", "set", path, "--data-dir", tmp_path) == 0
+
+    (block,) = client.set_schedule.call_args.args[0]
+    assert block.export_change_mw == -0.1
+
+
+def test_empty_start_time_is_refused(tmp_path, capsys):
+    options = "--duration", 300, "--net-export-mw", 1, "--data-dir", tmp_path
+
+    assert run_cli("schedule", "add", "--starts-at", "", *options) == 2
+
+    assert "--starts-at '' is not an RFC 3339 timestamp" in capsys.readouterr().err

@@ -9,7 +9,7 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
-from cellvpp.errors import InputError
+from cellvpp.cli.export import stage_output
 from cellvpp.simulator.report.figures import PROMISES, compute_promise_verdict, list_figures
 from cellvpp.simulator.report.page import render_page
 from cellvpp.simulator.report.run import Run, read_run
@@ -25,10 +25,8 @@ def run_command(
     """Set two runs side by side, such as a flaw and its fix."""
     runs = [read_run(first_directory), read_run(second_directory)]
     output_path = output_path or second_directory / "compare.html"
-    try:
-        output_path.write_text(render_page(runs), encoding="utf-8")
-    except OSError as error:
-        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+    with stage_output(output_path) as path:
+        path.write_text(render_page(runs), encoding="utf-8")
     Console(markup=False, emoji=False).print(create_comparison_table(*runs))
     typer.echo(f"Wrote {output_path}")
     typer.echo(f"Next: python3 -m webbrowser {shlex.quote(output_path.resolve().as_uri())}")

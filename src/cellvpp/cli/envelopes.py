@@ -12,6 +12,7 @@ import numpy as np
 import typer
 from rich.console import Console
 
+from cellvpp.cli.export import stage_output
 from cellvpp.cli.network_options import OpenBranches
 from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
@@ -214,11 +215,13 @@ def _convert_table_options(**values: object) -> TableOptions:
 
 def _write_study(study: Study, output: Path, sensitivities: Path | None) -> list[str]:
     """Return the notes and the summary."""
-    if sensitivities:
-        _validate_sensitivity_count(study)
-        header = ("bus", "phase", "connection_point", "voltage_pu_per_kw")
-        _write_table(sensitivities, header, _list_sensitivities(study))
-    _write_table(output, Envelope._fields, study.envelopes)
+    with stage_output(output) as output_draft:
+        _write_table(output_draft, Envelope._fields, study.envelopes)
+        if sensitivities:
+            _validate_sensitivity_count(study)
+            header = ("bus", "phase", "connection_point", "voltage_pu_per_kw")
+            with stage_output(sensitivities, "--sensitivities") as sensitivities_draft:
+                _write_table(sensitivities_draft, header, _list_sensitivities(study))
     return [*study.notes, _summarise_study(study)]
 
 
@@ -233,7 +236,8 @@ def _write_forecast(forecast: Forecast, output: Path) -> list[str]:
             time_value = int(time_s) if time_s.is_integer() else time_s
             yield from ((time_value, *envelope) for envelope in envelopes)
 
-    _write_table(output, ("time_s", *Envelope._fields), iterate_rows())
+    with stage_output(output) as draft:
+        _write_table(draft, ("time_s", *Envelope._fields), iterate_rows())
     return forecast.notes + [
         f"{direction} limits: {min(by_time.values()):,.1f} to {max(by_time.values()):,.1f} kW in "
         f"total, lowest at time_s = {min(by_time, key=by_time.__getitem__):.10g}"
@@ -297,16 +301,13 @@ def _list_sensitivities(study: Study) -> Iterator[tuple[object, ...]]:
 
 
 def _write_table(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    try:
-        with path.open("w", newline="", encoding="utf-8") as file:
-            writer = csv.writer(file)
-            writer.writerow(header)
-            writer.writerows(
-                [escape_formula(value) if isinstance(value, str) else value for value in row]
-                for row in rows
-            )
-    except OSError as error:
-        raise InputError(f"cannot write {path}: {error.strerror}") from error
+    with path.open("w", newline="", encoding="utf-8") as file:
+        writer = csv.writer(file)
+        writer.writerow(header)
+        writer.writerows(
+            [escape_formula(value) if isinstance(value, str) else value for value in row]
+            for row in rows
+        )
 
 
 def _summarise_study(study: Study) -> str:

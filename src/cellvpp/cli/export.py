@@ -30,16 +30,16 @@ Timestamp = Annotated[
 
 
 @contextmanager
-def stage_output(output_path: Path) -> Iterator[Path]:
+def stage_output(output_path: Path, option: str = "--output") -> Iterator[Path]:
     """Yield a temporary path, which replaces `output_path` unless the block raises."""
     if output_path.exists() and not output_path.is_file():
-        raise InputError(f"--output {output_path} is not a regular file")
+        raise InputError(f"{option} {output_path} is not a regular file")
     try:
         with tempfile.TemporaryDirectory(dir=output_path.resolve().parent) as staging_directory:
             yield (staging_path := Path(staging_directory, "output.csv"))
             staging_path.replace(output_path.resolve())
     except OSError as error:
-        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+        raise InputError(f"cannot write {option} {output_path}: {error.strerror}") from error
 
 
 def run_command(

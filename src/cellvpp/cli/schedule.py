@@ -13,6 +13,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.schemas import ScheduleTerms
 from cellvpp.cli.api_client import DataDirectory, Resource, run_with_client
 from cellvpp.errors import InputError
+from cellvpp.grid.tables import read_text
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE, Block
 from cellvpp.protocol.views import ScheduleView
 
@@ -51,7 +52,7 @@ def add_block(
 ) -> None:
     """Add one block to the schedule."""
     try:
-        start = msgspec.convert(starts_at, datetime) if starts_at else datetime.now(UTC)
+        start = datetime.now(UTC) if starts_at is None else msgspec.convert(starts_at, datetime)
     except msgspec.ValidationError:
         raise InputError(f"--starts-at {starts_at!r} is not an RFC 3339 timestamp") from None
     block = Block(start, duration_s, ramp_s, export_change_mw, net_export_mw, minimum_stored_mwh)
@@ -72,9 +73,10 @@ def set_schedule(
     as_json: AsJson = False,
 ) -> None:
     """Replace all blocks by those of a file."""
+    text = read_text(path)
     try:
-        terms = msgspec.json.decode(path.read_bytes(), type=ScheduleTerms)
-    except (OSError, ValueError) as error:
+        terms = msgspec.json.decode(text, type=ScheduleTerms)
+    except ValueError as error:
         raise InputError(f"{path}: {error}") from error
     blocks = [Block(**msgspec.structs.asdict(block)) for block in terms.blocks]
     _run_operation(

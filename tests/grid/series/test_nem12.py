@@ -123,3 +123,13 @@ def test_record_of_another_meter_does_not_turn_a_gap_into_zero(tmp_path):
     profiles = read_records(tmp_path, *(build_day(*day) for day in days))
 
     assert np.isnan(profiles.power_w[48:96]).all()
+
+
+def test_two_meters_may_share_a_suffix_only_on_the_day_of_their_exchange(tmp_path):
+    records = [build_channel("E1", 2), build_channel("E1", 1, updated="20260703030000")]
+    records[1] = records[1].replace("M1", "M2")
+    assert (read_records(tmp_path, *records).power_w == 2000).all()
+
+    records += [record.replace("20260701", "20260702") for record in records]
+    with pytest.raises(InputError, match="meters M1 and M2 of 6001000011 share the suffix E1"):
+        read_records(tmp_path, *records)

@@ -40,6 +40,8 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
     channels: dict[tuple[str, str], dict[float, tuple[datetime, Series]]] = defaultdict(dict)
     configured_days: dict[tuple[str, str], set[float]] = defaultdict(set)
     listing_channels: dict[tuple[str, str], set[str]] = defaultdict(set)  # others that name it
+    serials: dict[tuple[str, str], dict[float, str]] = defaultdict(dict)  # of each day's meter
+    exchange_days: dict[tuple[str, str, frozenset[str]], float] = {}
     for line_number, rows in _iterate_days(path, text, delimiter):
         try:
             updated, day = _parse_day(rows, line_number)
@@ -52,6 +54,16 @@ def read_nem12(path: Path, text: str, delimiter: str) -> SeriesFile:
             configured_days[day.name, suffix].add(day.times_s[0])
             if suffix != day.register:
                 listing_channels[day.name, suffix].add(day.register)
+        start_s, serial = day.times_s[0], rows[0][6]
+        other_serial = serials[day.name, day.register].setdefault(start_s, serial)
+        if len(pair := frozenset({serial, other_serial} - {""})) > 1 and (
+            exchange_days.setdefault((day.name, day.register, pair), start_s) != start_s
+        ):
+            raise InputError(
+                f"{path}, line {line_number}: meters {other_serial} and {serial} of {day.name} "
+                f"share the suffix {day.register.upper()} on several days; give one of them "
+                "another suffix, or delete its days if they are superseded"
+            )
         days = channels[day.name, day.register]
         previous_update, previous = days.setdefault(day.times_s[0], (updated, day))
         if updated > previous_update:
