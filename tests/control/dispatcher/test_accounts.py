@@ -1,6 +1,7 @@
 """Each resource's final values and settlement through changes, against its homes' true power."""
 
 import dataclasses
+import itertools
 import random
 from datetime import UTC, datetime, timedelta
 
@@ -201,6 +202,21 @@ def test_energies_of_the_resources_sum_to_that_of_the_plant(seed):
     run.check_rows(tolerance_wh=30)
 
     assert sum(run.true_wh.values()) < -2000
+
+
+def test_burst_of_changes_gives_a_cell_head_a_bounded_number_of_series(monkeypatch):
+    monkeypatch.setattr("cellvpp.control.dispatcher.accounts._MAX_SET_COUNT", 4)
+    run = AccountRun()
+    run.run_until(250)
+    for feeders in itertools.combinations(range(2, 6), 2):
+        run.set_feeders("north", *feeders)
+    support.hold_targets(run.cluster, 3, north=-0.05)
+    head = run.cluster.list_heads(run.cluster.topology.shards[1].cell_group)[-1]
+    assert len(head._changes._selections) == 4
+
+    run.run_until(350)
+    assert run.get_row("north").measured_mwh < -0.05 * 10 / 3600
+    assert len(head._changes._selections) == 2
 
 
 def test_inherited_interval_keeps_its_length_after_a_change_of_the_dispatch_interval():

@@ -7,6 +7,7 @@ An account outlasts its resource's feeders and deletion. Each cell head is asked
 all memberships that are not settled yet.
 """
 
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -33,6 +34,8 @@ from cellvpp.protocol.messages import ChangeSeries, SeriesRequest
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 _CLOCK_POLL_S: Final = 0.1  # in which all replicas' clocks are usually read
+# Each takes a cell head 0.5 ms a round. Beyond it, the oldest memberships get no further series.
+_MAX_SET_COUNT: Final = 256
 _REVIEW_PERIOD_S: Final = 10.0  # of the requests, which settled memberships leave
 
 
@@ -173,19 +176,25 @@ class Accounts:
         """A series that echoes another digest makes the head repeat its request."""
         readers: defaultdict[SeriesKey, set[str]] = defaultdict(set)
         sets_by_shard: defaultdict[int, set[FeederSet]] = defaultdict(set)
+        tenures = []
         for name in self._accounts:
-            for membership in self._list_memberships(name):
-                for shard_id, feeder_ids, _ in membership.shards:
-                    readers[shard_id, feeder_ids].add(name)
-                    sets_by_shard[shard_id].add(feeder_ids)
+            memberships = self._list_memberships(name)
+            ends_s = [*(each.start_s for each in memberships[1:]), math.inf]
+            tenures += [(s, name, each) for s, each in zip(ends_s, memberships, strict=True)]
+        for end_s, name, membership in sorted(tenures, key=lambda each: -each[0]):
+            for shard_id, feeder_ids, _ in membership.shards:
+                feeder_sets = sets_by_shard[shard_id]
+                if end_s == math.inf or len(feeder_sets) < _MAX_SET_COUNT:
+                    feeder_sets.add(feeder_ids)
+                readers[shard_id, feeder_ids].add(name)
         self._readers = dict(readers)
         self._store.retain_series(self._readers.__contains__)
         for shard in self._context.topology.shards:
-            feeder_sets = tuple(sorted(sets_by_shard[shard.id], key=lambda each: each or ()))
+            sets = tuple(sorted(sets_by_shard[shard.id], key=lambda each: each or ()))
             request = default = SeriesRequest(shard.cell_group)
-            if feeder_sets != default.feeder_sets:
-                digest = 1 + zlib.crc32(repr(feeder_sets).encode())
-                request = SeriesRequest(shard.cell_group, feeder_sets, digest)
+            if sets != default.feeder_sets:
+                digest = 1 + zlib.crc32(repr(sets).encode())
+                request = SeriesRequest(shard.cell_group, sets, digest)
             if request != self._requests.get(shard.id, default):
                 self._context.send_to_head(request)
             self._requests[shard.id] = request

@@ -157,7 +157,7 @@ class SettlementSampler:
         in_force_s = compute_overlaps_s([each.valid_for_s for each in reports])
         columns[SampleColumn.TARGET_S] = in_force_s.sum(axis=1)
         columns[SampleColumn.REQUESTED_MWS] = in_force_s @ [each.target_mw for each in reports]
-        home_counts = [self._change.count_homes(each + offset_s) for each in issued_s]
+        home_counts = self._change.count_homes(issued_s + offset_s)
         is_issued = np.diff(edges_s[:, None] > issued_s, axis=0)
         verdicts = np.reshape([*map(self._judge_report, reports, home_counts)], (-1, 3))
         columns[SampleColumn.REPORT_COUNT :] = (is_issued @ verdicts).T
