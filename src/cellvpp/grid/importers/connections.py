@@ -38,6 +38,7 @@ from cellvpp.numerics.arrays import (
 )
 
 MAX_HOME_LOAD_W: Final = 20_000
+_MAX_HOME_DEVICE_W: Final = 70_000  # what a three-phase service of 100 A carries
 _DEFAULT_BATTERY_HOURS: Final = 2
 _RANGE_PER_RATING: Final = {BATTERY: 2, EV_CHARGER: 1, SOLAR: 1}
 _UNCONTROLLED: Final = "not a home, so uncontrolled, anywhere from 0 to its size in the file"
@@ -72,7 +73,11 @@ class Connections:
         self._controlled_devices: list[tuple[Device, int]] = []  # with the watts under control
         loads_by_root = defaultdict(list)
         for load in map(self._scale_to_max_voltage, network.loads):
-            loads_by_root[radial.find_cell_root(load.bus)].append(load)
+            root = radial.find_cell_root(load.bus)
+            is_aggregate = load.customer_count > 1 and root not in (None, -1)
+            loads_by_root[root].append(
+                self._cover_customers(load, compute_load_bound_va) if is_aggregate else load
+            )
         for load in (*loads_by_root.pop(-1, ()), *network.fixed_loads):
             self.assumptions.add(_UNCONTROLLED, load.name)
             self._add_fixed_load(load)
@@ -153,6 +158,21 @@ class Connections:
             power_va=factor * load.power_va,
             opposite_va=factor * load.opposite_va,
             profile_va=None if load.profile_va is None else factor * load.profile_va,
+        )
+
+    def _cover_customers(self, load: Load, compute_load_bound_va: Callable[[int], complex]) -> Load:
+        """Return `load` with at least the bound of its other customers. The bound is concave."""
+        statement = "several customers, so their load bound is reserved if it exceeds the load"
+        self.assumptions.add(statement, f"{load.name} ({load.customer_count})")
+        others_va = compute_load_bound_va(load.customer_count) - compute_load_bound_va(1)
+        stated_va, opposite_va = load.power_va, load.opposite_va
+        return load._replace(
+            power_va=complex(
+                max(stated_va.real, others_va.real), max(stated_va.imag, others_va.imag)
+            ),
+            opposite_va=complex(
+                min(stated_va.real, opposite_va.real), min(stated_va.imag, opposite_va.imag)
+            ),
         )
 
     def _add_fixed_load(self, load: Load) -> None:
@@ -252,7 +272,7 @@ class Connections:
                 home
                 for home in homes_by_bus[self._radial.find_bus(device.bus)]
                 if self.loads[home].phases == device.phases
-                and device.home in (None, self.loads[home].name)
+                and _may_belong_to(device, self.loads[home])
             ]
             if not candidates:
                 self.assumptions.add(_UNCONTROLLED, device.name)
@@ -304,6 +324,13 @@ class Connections:
             self._add_fixed_load(Load(device.name, device.bus, -power_w, device.phases))
 
 
+def _may_belong_to(device: Device, load: Load) -> bool:
+    """A small load on the bus of a large device is a plant's auxiliary supply, and not its home."""
+    if device.home is not None:
+        return device.home == load.name
+    return device.power_w <= _MAX_HOME_DEVICE_W or is_too_large(load)
+
+
 def _compute_excess_va(loads: list[Load], bounds_va: ComplexArray) -> ComplexArray:
     """Return each load's largest excess in any period. `bounds_va[k]` is for k + 1 homes.
 
@@ -330,4 +357,4 @@ def _compute_leading_var(load: Load, reactive_ratio: float) -> float:
 
 
 def is_too_large(load: Load) -> bool:
-    return abs(load.power_va.real) > MAX_HOME_LOAD_W
+    return abs(load.power_va.real) > MAX_HOME_LOAD_W or load.customer_count > 1

@@ -121,6 +121,7 @@ class Load(NamedTuple):
     profile_va: ComplexArray | None = None
     voltage_response: VoltageResponse | None = None  # None for constant power
     is_line_to_line: bool = False
+    customer_count: int = 1  # that the file has aggregated into this load
 
 
 class Shunt(NamedTuple):

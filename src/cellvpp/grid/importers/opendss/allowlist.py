@@ -106,7 +106,7 @@ ACCEPTED_PROPERTIES: Final = {
         "tapnum tapwinding transformer vreg winding x",
     ),
     "load": _split_names(
-        _INJECTION, "allocationfactor cfactor cvrvars cvrwatts kw kwh kwhdays status xfkva"
+        _INJECTION, "allocationfactor cfactor cvrvars cvrwatts kw kwh kwhdays numcust status xfkva"
     ),
     "generator": _split_names(_INJECTION, "kw mva"),
     "pvsystem": _split_names(_INJECTION, "%pmpp irradiance pmpp"),
@@ -184,7 +184,7 @@ IGNORED_PROPERTIES_BY_CLASS: Final = {
     ),
     "load": _split_names(
         "growth xneut zipv",
-        "%mean %seriesrl %stddev numcust puxharm relweight vlowpu vminemerg vminnorm xrharm",
+        "%mean %seriesrl %stddev puxharm relweight vlowpu vminemerg vminnorm xrharm",
     ),
     "generator": _split_names(
         "%fuel %reserve balanced d dispmode dispvalue dutystart forceon fuelkwh h maxkvar minkvar",

@@ -56,6 +56,7 @@ class InjectionReader:
                 profile_va,
                 response,
                 _is_line_to_line(element),
+                round(element.get_number("NumCust")),
             )
         )
 
