@@ -55,6 +55,7 @@ def check_network(name, arguments):
         label = f"| {name} | {policy} | {thermal}"
         planning = msgspec.structs.replace(
             DEFAULT_PLANNING,
+            source_tolerance_pu=0.0,
             policy=policy,
             thermal_limits=thermal == "on",
             source_voltage_pu=SOURCE_VOLTAGES_PU.get(name),

@@ -4,6 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.study import study_network
 from checks.harness.processes import run_cli
 from tests.envelopes.cable import CABLE_SCRIPT
 from tests.grid.support import EXAMPLE_DIRECTORY, copy_example
@@ -118,3 +120,14 @@ def test_failed_write_leaves_the_earlier_outputs_whole(tmp_path, monkeypatch, op
     assert run_envelopes(EXAMPLE_DIRECTORY, options) == 2
 
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == expected
+
+
+@pytest.mark.parametrize("options", ["", "--planning plan.toml"])
+def test_default_planning_is_that_of_a_cluster(tmp_path, options):
+    (tmp_path / "plan.toml").write_text("[planning]")
+
+    assert run_envelopes(EXAMPLE_DIRECTORY, options) == 0
+
+    study = study_network(EXAMPLE_DIRECTORY, planning=Planning())
+    limits_kw = [float(row["export_limit_kw"]) for row in read_rows(tmp_path / "envelopes.csv")]
+    assert limits_kw == [envelope.export_limit_kw for envelope in study.envelopes]

@@ -108,6 +108,25 @@ def test_target_holds_through_a_long_interval_and_a_later_event_is_not_listed(tm
     assert (summary["on_target_count"], summary["events"]) == (1, [])
 
 
+@pytest.mark.parametrize(
+    ("change", "cause", "options"),
+    [
+        ({"at_s": 0, "network": "."}, "buses.csv", ["--virtual-time"]),
+        ({"at_s": 0, "network": "."}, "buses.csv", []),
+        ({"at_s": 19.9, "added_homes": 1}, "the run ended before", ["--virtual-time"]),
+    ],
+)
+def test_run_whose_model_change_does_not_play_fails(tmp_path, change, cause, options):
+    path = write_scenario(tmp_path, duration_s=20, events=[{"kind": "apply_model", **change}])
+
+    result = run_command("simulate", path, *options, "--output", tmp_path / "output")
+
+    assert result.returncode == 1
+    failure, *_ = json.loads((tmp_path / "output/summary.json").read_text())["failures"]
+    assert "did not play" in failure
+    assert cause in failure
+
+
 def test_interrupt_leaves_no_process(tmp_path):
     command = create_command("simulate", write_scenario(tmp_path), "--output", tmp_path / "output")
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
@@ -136,6 +155,9 @@ def test_interrupt_leaves_no_process(tmp_path):
         (EVENT.format("flood", ""), "flood"),
         (EVENT.format("kill_node", "node = 3"), "node = 3"),
         (EVENT.format("cut_cells", "cells = 151"), "only 150"),
+        (EVENT.format("apply_model", "planning = { voltage_max = 1.06 }"), "voltage_max"),
+        (EVENT.format("apply_model", "timing = { margins = { setle_s = 1 } }"), "setle_s"),
+        (EVENT.format("apply_model", 'network = "absent.dss"'), "absent.dss does not exist"),
     ],
 )
 def test_bad_scenario_gets_one_error_and_changes_nothing(tmp_path, capsys, content, cause):

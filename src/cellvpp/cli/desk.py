@@ -33,6 +33,7 @@ from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk, define_resources
 from cellvpp.simulator.live.limit_player import play_limits
 from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
+from cellvpp.simulator.model_events import list_model_failures
 from cellvpp.simulator.scenario import Scenario, acts_on_nodes, load_scenario
 from cellvpp.simulator.silent_homes import count_silent_homes
 
@@ -53,7 +54,7 @@ def run_command(
     For an audit, give the fleets the same scenario and --start-at. Node events are not played.
     """
     scenario = load_scenario(scenario_name)
-    origin_s = parse_start_time(start_at) if start_at else None
+    origin_s = None if start_at is None else parse_start_time(start_at)
     if origin_s is not None and origin_s < time.time():
         raise InputError(f"--start-at {start_at} is in the past")
     check_output_directory(output)
@@ -95,6 +96,7 @@ async def _play_desk(
     index, store = directory.load_index(), directory.store
     layout = index.layout
     _check_scenario(scenario, layout, index.timing)
+    scenario.check_model_events(index.planning, index.timing)
     async with Client(config) as client:
         try:
             await wait_until_ready(
@@ -112,12 +114,15 @@ async def _play_desk(
         with closing(RecordWriter(output_directory / "records", DESK_RECORD_NAME)) as writer:
             desk = Desk(client, writer, on_dispatch)
             origin_s = origin_s or writer.clock.read_s()
+            errors: list[str] = []
             async with asyncio.TaskGroup() as tasks:
                 derates = tasks.create_task(
                     post_derates(client, writer, scenario, layout, origin_s)
                 )
                 changes = tasks.create_task(
-                    play_model_events(client, store, writer.clock, scenario, origin_s, typer.echo)
+                    play_model_events(
+                        client, store, writer.clock, scenario, origin_s, typer.echo, errors
+                    )
                 )
                 limits = tasks.create_task(play_limits(client, writer, scenario, origin_s))
                 await desk.play_targets(scenario, origin_s)
@@ -126,4 +131,6 @@ async def _play_desk(
                 changes.cancel()
             if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
                 raise RunError(f"cannot read the stored reports within {READ_BACK_TIMEOUT_S:g} s")
+    if failures := list_model_failures(scenario.model_events, errors, scenario.duration_s):
+        raise RunError(f"{'; '.join(failures)}. The records are in {output_directory}")
     return output_directory

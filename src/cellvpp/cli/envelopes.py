@@ -109,7 +109,7 @@ def run_command(
     ] = None,
     source_voltage_pu: Annotated[
         tuple[float, float] | None,
-        typer.Option(metavar="MIN MAX", help="On the source's own base. Default: the file's."),
+        typer.Option(metavar="MIN MAX", help="On its own base. Default: the file's, +-0.005."),
     ] = None,
     nominal_voltage_v: Annotated[
         float | None, typer.Option(help="The line-to-neutral base of the limits. Default: 230.")

@@ -30,7 +30,7 @@ Network = Annotated[
 ]
 SettingsPath = Annotated[
     Path | None,
-    typer.Option("--settings", help="A TOML file with the planning and timing keys to change."),
+    typer.Option("--settings", help="A TOML file with the planning, timing and grid keys."),
 ]
 AllowWithholding = Annotated[
     bool,
@@ -192,8 +192,10 @@ def _compile_model(
 ) -> ModelIndex:
     from cellvpp.model import proposal
 
-    tables_settings_path = proposal.find_settings_file(network)
     settings = proposal.update_settings(active, proposal.read_settings_file(settings_path, network))
+    if network is None and settings.grid.network is not None:
+        network = Path(settings.grid.network)
+    tables_settings_path = proposal.find_settings_file(network)
     if settings_path and tables_settings_path and not settings_path.samefile(tables_settings_path):
         print_warning(f"{tables_settings_path} is not read, because --settings replaces it")
     changes = proposal.read_proposal(network, settings, register)

@@ -113,13 +113,15 @@ def _run_virtual(plan: LaunchPlan) -> CompletedRun:
     from cellvpp.simulator.virtual.run import run_virtual
 
     scenario = plan.scenario
+    failures: list[str] = []
     typer.echo("Starting; the first run compiles kernels")
     with show_progress("Dispatching in virtual time", scenario.dispatch_count) as advance:
-        records = run_virtual(scenario, plan.flaw, lambda _: advance())
+        records = run_virtual(scenario, plan.flaw, lambda _: advance(), failures.extend)
     if scenario.dispatch_count <= MAX_PRINTED_DISPATCH_COUNT:
         for record in records.desk:
             print_dispatch(record, scenario.desk.interval_s)
-    return CompletedRun(scenario, records, Execution(flaw=plan.flaw, virtual_time=True))
+    execution = Execution(flaw=plan.flaw, virtual_time=True, failures=failures)
+    return CompletedRun(scenario, records, execution)
 
 
 def _play_baselines(run: CompletedRun) -> dict[str, Baseline]:

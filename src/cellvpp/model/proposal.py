@@ -46,7 +46,7 @@ class Proposal(NamedTuple):
     is_imported: bool = False  # `source` was converted with `settings`
 
 
-def update_settings(active: ModelIndex, values: dict[str, Any]) -> ModelSettings:
+def update_settings(active: ModelIndex | ModelSettings, values: dict[str, Any]) -> ModelSettings:
     """Return the settings of `active`, with the keys that `values` has replaced."""
     current = msgspec.to_builtins(ModelSettings(active.planning, active.timing))
     try:
@@ -61,12 +61,22 @@ def find_settings_file(network: Path | None) -> Path | None:
 
 
 def read_settings_file(path: Path | None, network: Path | None) -> dict[str, Any]:
-    """Read `path`, or else the settings file among the tables of `network`, if it has one."""
+    """Read `path`, or else the settings file among the tables of `network`, if it has one.
+
+    The paths in `[grid]` are relative to the file, and its `network` defaults to the argument.
+    """
     path = path or find_settings_file(network)
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
+        values = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
     except (OSError, ValueError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
+    if path and isinstance(grid := values.get("grid"), dict):
+        for key in ("network", "register"):
+            if isinstance(grid.get(key), str):
+                grid[key] = str(path.parent / grid[key])
+        if network:
+            grid.setdefault("network", str(network))
+    return values
 
 
 def read_proposal(
@@ -74,6 +84,7 @@ def read_proposal(
 ) -> Proposal:
     """Read a model's tables, or import a network in any other format, with its `register`."""
     spec = settings.grid
+    network = _select_network(network, spec)
     if register or spec.register:
         if network is None or is_model_directory(network):
             raise InputError("a register needs a network file; in exported tables, edit homes.csv")
@@ -88,6 +99,17 @@ def read_proposal(
     imported = import_cluster_grid(network, spec, settings.planning)
     settings = msgspec.structs.replace(settings, planning=imported.planning)
     return Proposal(imported.source, settings, imported.notes, is_imported=True)
+
+
+def _select_network(argument: Path | None, spec: GridSpec) -> Path | None:
+    """Return the network to read, or raise `InputError` if a key of `spec` would have no effect."""
+    network = argument if spec.network is None else Path(spec.network)
+    if argument and network and argument.resolve() != network.resolve():
+        raise InputError(f"the network is {argument}, but grid.network is {network}; give only one")
+    keys = msgspec.to_builtins(spec).keys() - {"network", "register"}
+    if keys and (network is None or is_model_directory(network)):
+        raise InputError(f"grid.{min(keys)} applies only to the import of a network file")
+    return network
 
 
 def compile_proposal(

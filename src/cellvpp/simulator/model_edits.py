@@ -6,6 +6,8 @@ from typing import Final
 import numpy as np
 import polars as pl
 
+from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.model import proposal
 from cellvpp.model.compiler import load_whole_grid
@@ -14,19 +16,38 @@ from cellvpp.model.store import ModelStore
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.schema import ModelTables
 from cellvpp.model.tables.tabulation import tabulate_grid
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.model_events import ApplyModelEvent
 
 ADDED_SOLAR_KW: Final = 5.0
+
+
+def check_event_inputs(events: list[ApplyModelEvent], planning: Planning, timing: Timing) -> None:
+    """Raise `InputError` unless each network exists, and the settings stay valid in turn."""
+    settings = proposal.ModelSettings(planning, timing)
+    for event in events:
+        try:
+            if event.network and not Path(event.network).exists():
+                raise InputError(f"network {event.network} does not exist")
+            settings = _update_settings(settings, event)
+        except InputError as error:
+            raise InputError(f"apply_model event at_s = {event.at_s:g}: {error}") from error
+
+
+def _update_settings(
+    active: ModelIndex | proposal.ModelSettings, event: ApplyModelEvent
+) -> proposal.ModelSettings:
+    values = proposal.read_settings_file(None, Path(event.network) if event.network else None)
+    for name, changes in (("planning", event.planning), ("timing", event.timing)):
+        values[name] = values.get(name, {}) | (changes or {})
+    return proposal.update_settings(active, values)
 
 
 def compile_event(
     event: ApplyModelEvent, active: ModelIndex, store: ModelStore, seed: int, version: int = 0
 ) -> ModelIndex:
     network = Path(event.network) if event.network else None
-    values = proposal.read_settings_file(None, network)
-    for name, changes in (("planning", event.planning), ("timing", event.timing)):
-        values[name] = values.get(name, {}) | (changes or {})
-    changed = proposal.read_proposal(network, proposal.update_settings(active, values))
+    changed = proposal.read_proposal(network, _update_settings(active, event))
     grid = changed.source.grid if changed.source else load_whole_grid(active, store)
     tables = edit_tables(tabulate_grid(grid), event, seed, active.version + 1)
     changed = changed._replace(source=StoredGrid(assemble_grid(tables)))

@@ -1,5 +1,7 @@
 """The scenario event that applies a model."""
 
+from collections.abc import Sequence
+from itertools import zip_longest
 from typing import Annotated, Any
 
 import msgspec
@@ -37,3 +39,18 @@ class ApplyModelEvent(Event, frozen=True, kw_only=True, tag="apply_model"):
     @property
     def options(self) -> ChangeOptions:
         return ChangeOptions("when_prepared", self.are_removed_homes_disconnected, self.timeout_s)
+
+
+def list_model_failures(
+    events: Sequence[ApplyModelEvent], errors: Sequence[str], duration_s: float
+) -> list[str]:
+    """Return a line for each event before `duration_s` whose version did not become active.
+
+    `errors` has an entry for each of the first `events` that has ended, empty if it succeeded.
+    """
+    unfinished = "the run ended before the new version was active"
+    return [
+        f"the apply_model event at {event.at_s:g} s did not play: {error or unfinished}"
+        for event, error in zip_longest(events, errors[: len(events)])
+        if error or (error is None and event.at_s < duration_s)
+    ]

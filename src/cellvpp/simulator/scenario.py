@@ -10,9 +10,11 @@ from msgspec.structs import force_setattr, replace
 
 from cellvpp.deployment.cluster_file import ClusterSpec
 from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
+from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, FieldLink, check_event
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
@@ -65,7 +67,9 @@ class Scenario(ClusterSettings, frozen=True):
 
     @property
     def model_events(self) -> list[ApplyModelEvent]:
-        return [event for event in self.events if isinstance(event, ApplyModelEvent)]
+        """Return them in the order in which they play."""
+        events = (event for event in self.events if isinstance(event, ApplyModelEvent))
+        return sorted(events, key=lambda event: event.at_s)
 
     @property
     def limit_events(self) -> list[OperatorLimitEvent]:
@@ -113,6 +117,14 @@ class Scenario(ClusterSettings, frozen=True):
             check_node_event(node_event, node_count)
         check_resources(self.resources, len(feeders))
         check_limit_events(self.limit_events, layout)
+
+    def check_model_events(self, planning: Planning, timing: Timing) -> None:
+        """Raise `InputError` for an invalid setting or a missing file, from the given settings."""
+        if any(event.network or event.planning or event.timing for event in self.model_events):
+            # Imported here because Numba and Polars load slowly, and most scenarios need neither.
+            from cellvpp.simulator.model_edits import check_event_inputs
+
+            check_event_inputs(self.model_events, planning, timing)
 
 
 def list_bundled_names() -> list[str]:

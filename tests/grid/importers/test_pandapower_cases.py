@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from checks.importers.pandapower_files import open_solver
@@ -22,7 +23,7 @@ def test_file_is_safe_or_refused_by_name(path):
             study_network(path)
         return
 
-    study = study_network(path)
+    study = study_network(path, planning=Planning(source_tolerance_pu=0.0))
 
     assert get_limits_w(study)[0].sum() >= 1000 * expected["min_export_kw"]
     for seed in (0, 2):  # without and with a tap that has no changer type

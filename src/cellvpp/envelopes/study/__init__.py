@@ -40,8 +40,7 @@ MAX_REQUEST_KW: Final = 1000.0
 MAX_FORECAST_ROW_COUNT: Final = 10_000_000  # times, multiplied by connection points
 UNSAFE_CURVE_WARNING: Final = "unsafe volt-var curve"
 
-# A study takes the source voltage from the file as it is.
-DEFAULT_PLANNING: Final = Planning(source_tolerance_pu=0.0)
+DEFAULT_PLANNING: Final = Planning()  # as in a cluster
 
 
 class Envelope(NamedTuple):

@@ -24,11 +24,14 @@ async def play_model_events(
     scenario: Scenario,
     origin_s: float,
     report_progress: Callable[[str], object],
+    errors: list[str],
 ) -> None:
+    """Append to `errors` as each event ends, as `list_model_failures` expects."""
+
     def report_line(line: str) -> None:
         report_progress(f"{clock.read_s() - origin_s:8.3f} s  model {line}")
 
-    for event in sorted(scenario.model_events, key=lambda event: event.at_s):
+    for event in scenario.model_events:
         await sleep_until(clock, origin_s + event.at_s)
         with local_store.open_overlay() as store:
             active = await retry_request(partial(model_changes.fetch_model, client, store))
@@ -41,12 +44,14 @@ async def play_model_events(
                 index = load_index(store, await asyncio.wrap_future(job))
             except InputError as error:
                 report_line(f"change refused: {error}")
+                errors.append(str(error))
                 continue
             report_line(f"version {index.version}: compiled")
             view = await retry_request(
                 partial(model_changes.start_change, client, active, index, store, event.options)
             )
         change = await model_changes.follow_change(client, view, report_line)
+        errors.append("" if change.stage == "active" else change.error or change.stage)
         if change.error:
             report_line(f"{change.error}. {model_changes.format_blocking_homes(change)}")
 

@@ -49,6 +49,7 @@ def plan_launch(
 
     A `stored` model replaces the scenario's grid.
     """
+    scenario.check_model_events(scenario.planning, scenario.timing)
     machine = measure_machine()
     if stored or scenario.grid.network is None:
         homes = len(stored.ids.homes) if stored else scenario.grid.resolve_counts().homes

@@ -40,6 +40,7 @@ class Playback:
         self.origin_s = cluster.clock.read_s() + PLAN_DELAY_S
         self.usage = UsageMonitor()
         self.player = EventPlayer(cluster, self.origin_s, report_progress)
+        self.model_errors: list[str] = []
         self._cluster = cluster
         self._report_progress = report_progress
         self._stops_on_exit = stops_on_exit
@@ -67,6 +68,7 @@ class Playback:
                     cluster.scenario,
                     self.origin_s,
                     self._report_progress,
+                    self.model_errors,
                 )
             )
             self._start_task(

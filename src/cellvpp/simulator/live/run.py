@@ -13,6 +13,7 @@ from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.playback import Playback
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
 from cellvpp.simulator.live.waiting import RunError
+from cellvpp.simulator.model_events import list_model_failures
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import Execution
 
@@ -47,6 +48,9 @@ async def run_live(
                 await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
         except* RunError as errors:
             failures += [str(error) for error in errors.exceptions]
+        failures += list_model_failures(
+            plan.scenario.model_events, playback.model_errors, plan.scenario.duration_s
+        )
         await _read_reports_back(cluster, playback, desk, report_progress)
     execution = Execution(
         flaw=plan.flaw,

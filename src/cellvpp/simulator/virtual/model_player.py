@@ -41,6 +41,7 @@ class ModelPlayer:
     def __init__(self, cluster: VirtualCluster) -> None:
         self._cluster = cluster
         self._events: deque[ApplyModelEvent] = deque()
+        self.errors: list[str] = []  # as `list_model_failures` expects
         self._request_numbers = itertools.count(1)
         self.report_progress: Callable[[str], object] = cluster.environment.trace_fault
 
@@ -95,6 +96,7 @@ class ModelPlayer:
         cluster.environment.counters[f"model change {result}"] += 1
         time_s = cluster.loop.now_s - cluster.origin_s
         self.report_progress(f"{time_s:8.3f} s  model change {result}: {detail}")
+        self.errors.append("" if result == "active" else detail)
         self._events.popleft()
         if self._events:
             self._start_change(view)

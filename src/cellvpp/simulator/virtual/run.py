@@ -23,6 +23,7 @@ from cellvpp.protocol.resources import ResourceView
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.model_events import list_model_failures
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.desk import VirtualDesk
@@ -48,6 +49,7 @@ class VirtualRun:
         ]
         self.faults = FaultPlayer(cluster)
         self.models = ModelPlayer(cluster)
+        self.model_errors: list[str] = []  # of the changes that ended within the scenario
         cluster.wait_until_ready()
         for each in cluster.scenario.resources:
             view = cluster.send_request(
@@ -77,6 +79,7 @@ class VirtualRun:
         cluster.wait_until(lambda: all(len(each.records) == count for each in desks), TIMEOUT_S)
         field = cluster.environment.field_records.copy()
         headroom = cluster.environment.headroom_records.copy()
+        self.model_errors = self.models.errors.copy()
         self.faults.end_faults()
         return RunRecords(
             topology=cluster.topology,
@@ -132,14 +135,22 @@ class VirtualRun:
 
 
 def run_virtual(
-    scenario: Scenario, flaw: str | None, on_dispatch: Callable[[DeskRecord], None]
+    scenario: Scenario,
+    flaw: str | None,
+    on_dispatch: Callable[[DeskRecord], None],
+    report_failures: Callable[[list[str]], object] = list,
 ) -> RunRecords:
+    """`report_failures` gets a line for each model change that did not play."""
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(scenario.grid, scenario.planning, Path(directory))
         run = VirtualRun(create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
         run.desk.observers.append(on_dispatch)
         run.models.report_progress = print
-        return run.play_to_end()
+        records = run.play_to_end()
+    report_failures(
+        list_model_failures(scenario.model_events, run.model_errors, scenario.duration_s)
+    )
+    return records
 
 
 def choose_physics_step_s(scenario: Scenario) -> float:
