@@ -14,7 +14,8 @@ the object that dispatches a resource, and ended with it. A cell head took the r
 **Fix.** See [memberships](../memberships.md). The dispatcher logs each resource's homes with a start time, keeps an account for each resource whether or not it has
 feeders, and tells each cell head which sets of feeders it needs series for.
 
-**Cost.** One log entry for each change of a resource or the model. A cell head sends the series of a resource's old feeders for about a minute more.
+**Cost.** One log entry for each change of a resource or the model. A cell head sends the series of a resource's old feeders for about a minute more. A round of 250,000 homes takes
+6.2 ms for 3.9 with one resource, and 15.0 for 16.6 with 17. That is one run each on a busy machine, and includes the [account of coverage](final-values-without-coverage.md).
 
 **Tests.** `tests/control/dispatcher/test_accounts.py`, whose `test_energies_of_the_resources_sum_to_that_of_the_plant` draws changes, model changes and failovers.
 `test_resource_that_0_6_0_deleted_gets_its_last_final_value_and_row` resumes a log with this bug.

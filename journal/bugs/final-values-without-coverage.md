@@ -17,6 +17,10 @@ A healthy plant keeps its 21 W a home. With a failover every 8 s it goes from 23
 the widest range across a failover went from 752 kW to 258 at polls of 60 s, and to 97 at 300 s. It is 57 without a fault, and stays 752 at polls of 10 s.
 Of 89 seeds with polls of 32 or 64 s, one misses by 0.3 kW, as it does without this rule.
 
+**One more cause.** In seed 93000445, the counters of four lapsed homes were 0.6 kW off, against an allowance of 0.4. That allowance is a fleet's mean, in which few inverters are
+curtailed. It now adds 0.5 kW in quadrature for one large curtailed inverter, which widens the range of 3,000 homes by 0.1%. Seed 93003755 passes with the corrected audit.
+Seeds 93004264, 93003567 and 92100327 still miss, [by unseen restarts](unseen-restarts-in-final-values.md).
+
 **Rejected.** A hard bound for every home that changes its link between two rounds took a healthy plant from 21 to 32 W a home.
 
 **Tests.** The four `test_final_*` of `tests/simulator/virtual/test_seed_reports.py`, and `test_range_has_the_installed_swing_between_rounds_that_a_pause_separates`.

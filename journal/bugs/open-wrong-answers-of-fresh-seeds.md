@@ -1,6 +1,6 @@
 # Open: wrong final ranges and reports in fresh seeds
 
-Replay a seed with `cellvpp seeds --first SEED --count 1 --resources`. The causes come from comparing each home's true change with the shards' series. None is fixed, so no fix confirms one.
+Replay a seed with `cellvpp seeds --first SEED --count 1 --resources`. The causes come from comparing each home's true change with the shards' series. Most of the final ranges are [fixed since](final-values-without-coverage.md).
 All but the last two rows have the same kind of failure on 80dba771.
 
 | seeds | failure | range and truth of the first, kW | cause |

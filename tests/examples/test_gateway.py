@@ -96,15 +96,15 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
 def test_gateway_of_two_resources_gives_each_a_measured_final_value(tmp_path):
     with LiveCluster(tmp_path) as cluster:
         hosts = [cluster.create_host(name) for name in "abc"]
-        ranges = [{"first_cell": 0, "cell_count": 2}]
+        ranges = [{"first_cell": 0, "cell_count": 9}]
         hosts.append(cluster.create_host("field", nodes=0, gateways=ranges))
-        cluster.initialise_cluster({"grid": {"homes": 80, "cells": 2, "feeders": 2}}, hosts)
+        cluster.initialise_cluster({"grid": {"homes": 180, "cells": 9, "feeders": 9}}, hosts)
         cluster.start_hosts(*"abc")
         [manifest] = get_host_directory(cluster.operator, "field").path.glob("gateway-*.json")
         command = [sys.executable, gateway.__file__, manifest]
         cluster.callback(cluster.enter_context(subprocess.Popen(command)).kill)
         cluster.wait_until_ready()
-        cluster.call_api(lambda client: client.set_resource("north", [0]))
+        cluster.call_api(lambda client: client.set_resource("north", [0, 2, 4, 6, 8]))
 
         report = cluster.call_api(lambda client: client.post_target(TARGET_MW, resource="north"))
 
