@@ -6,6 +6,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from cellvpp.simulator.virtual.seeds.variants import add_variants
+from tests.known_issues import mark_known_issue
 
 
 def run_variant(seed):
@@ -33,6 +34,8 @@ def test_network_with_a_regulator_and_a_large_customer_keeps_every_promise():
     "seed",
     [
         pytest.param(96200014, id="shorter target_validity_s"),
+        pytest.param(96201123, id="longer target_validity_s for an open plan"),
+        pytest.param(96201224, id="shorter target_validity_s beside an earlier post"),
         pytest.param(96200000, id="shorter dispatch_interval_s"),
     ],
 )
@@ -50,3 +53,16 @@ def test_leases_without_measured_state_energise_no_curve_that_the_bounds_forbid(
 
 def test_import_without_measured_state_leaves_room_for_the_current_of_the_planned_load():
     assert [each for each in run_variant(96200136).failures if "planning bounds" in each] == []
+
+
+def test_silent_homes_need_no_lease_for_a_recovery():
+    assert run_variant(96201242).failures == []
+
+
+@mark_known_issue("polled_mw counts block terms that a cell has planned, but not yet sent")
+def test_polled_power_comes_only_from_terms_that_were_sent():
+    assert [each for each in run_variant(96201201).failures if "polled_mw" in each] == []
+
+
+def test_final_range_is_for_the_interval_of_its_own_model():
+    assert [each for each in run_variant(96201044).failures if "final_value" in each] == []

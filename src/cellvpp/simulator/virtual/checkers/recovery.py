@@ -18,6 +18,7 @@ from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
 from cellvpp.numerics.arrays import BoolArray
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
+from cellvpp.simulator.silent_homes import mark_silent_homes
 from cellvpp.simulator.virtual.checkers.device_bounds import (
     measure_uncontrollable_w,
 )
@@ -66,7 +67,8 @@ class PendingLeaseMonitor:
         earlier_s = {} if post.index <= self._repair_index else self._lapsed_s
         self._lapsed_s, has_direct_lapse = {}, False
         for shard in fleet.simulations.values():
-            homes = np.flatnonzero(~shard.homes.leases.state.is_leased)
+            is_silent = mark_silent_homes(self._cluster.scenario.field, shard.grid.homes)
+            homes = np.flatnonzero(~shard.homes.leases.state.is_leased & ~is_silent)
             has_direct_lapse |= bool(shard.homes.polled.is_direct[homes].any())
             for home_id in shard.grid.ids.homes.select_ids(homes).tolist():
                 self._lapsed_s[home_id] = earlier_s.get(home_id, now_s)

@@ -32,8 +32,11 @@ class ShortfallChecker:
         self._cluster = cluster
         self._posted_at_s: dict[str, float] = {}  # when a node last took the request
         self._request_ids: dict[int, str] = {}  # by sequence
+        self._included_ids: dict[int, str] = {}  # likewise; of the post in a scheduled target
         self._planned_s: dict[int, float] = {}  # likewise
         self.timings: dict[int, Timing] = {}  # likewise; of the model in which it was planned
+        self._validities_s: dict[int, float] = defaultdict(float)  # likewise
+        self._model_timings = {"": cluster.topology.index.timing}  # by digest
         self._sent_terms = SentTerms(cluster)
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
@@ -52,7 +55,7 @@ class ShortfallChecker:
         report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
-        validity_s = max(timing.target_validity_s for timing in self.timings.values())
+        validity_s = max(self._validities_s.values())
         planned_s = self._planned_s[report.sequence]
         is_closed_loop = any(planned_s < end_s + validity_s for end_s in self._open_loop_s.values())
         requested_w = None if is_closed_loop else self._requested_w[report.sequence]
@@ -79,25 +82,25 @@ class ShortfallChecker:
         if not isinstance(state, DispatcherState):
             return
         for plan in (each.open_plan for each in state.resources.values() if each.open_plan):
-            if plan.sequence not in self.timings:
-                self.timings[plan.sequence] = self._load_timing(state.model.active.digest)
+            self._record_timing(plan.sequence, state.model.active.digest)
             request_id = plan.request.request_id
             self._planned_s.setdefault(plan.sequence, self._cluster.loop.now_s)
-            if (origin := plan.get_origin()).is_scheduled:  # it expires with the post in it
-                posted_s = (
-                    self._posted_at_s[origin.posted.request_id] if origin.posted else math.inf
-                )
-                self._posted_at_s[request_id] = min(posted_s, self._planned_s[plan.sequence])
+            if (origin := plan.get_origin()).is_scheduled:
+                self._posted_at_s[request_id] = self._planned_s[plan.sequence]
+                if origin.posted:
+                    self._included_ids[plan.sequence] = origin.posted.request_id
             if plan.sequence not in self._request_ids and request_id in self._request_ids.values():
                 raise SafetyError(f"P4: request {request_id} was dispatched twice")
             if self._request_ids.setdefault(plan.sequence, request_id) != request_id:
                 raise SafetyError(f"P4: sequence {plan.sequence} was given to two requests")
 
-    def _load_timing(self, digest: str) -> Timing:
-        cluster = self._cluster
-        return (
-            load_index(cluster.settings.store, digest) if digest else cluster.topology.index
-        ).timing
+    def _record_timing(self, sequence: int, digest: str) -> None:
+        """A plan that is open across an activation is reported with the new model's validity."""
+        if digest not in self._model_timings:
+            self._model_timings[digest] = load_index(self._cluster.settings.store, digest).timing
+        timing = self._model_timings[digest]
+        self.timings.setdefault(sequence, timing)
+        self._validities_s[sequence] = max(self._validities_s[sequence], timing.target_validity_s)
 
     def _record_confirmation(self, packet: Packet) -> None:
         frame: Acknowledgement = packet.message
@@ -113,13 +116,18 @@ class ShortfallChecker:
         frame: Setpoints = packet.message
         self._check_duration("setpoints", frame.lease_id.sequence, frame.token, frame.duration_s)
 
-    def _get_post_time_s(self, sequence: int) -> float:
-        return self._posted_at_s[self._request_ids[sequence]]
+    def _compute_end_s(self, sequence: int, slowest_rate: float) -> float:
+        """A scheduled target also expires with the post in it, which has its own validity."""
+        included_id = self._included_ids.get(sequence)
+        return min(
+            self._posted_at_s[request_id] + self._validities_s[each] / slowest_rate
+            for each, request_id in self._request_ids.items()
+            if each == sequence or request_id == included_id
+        )
 
     def _check_duration(self, name: str, sequence: int, token: Token, duration_s: float) -> None:
-        timing = self.timings[sequence]
-        slowest_rate = 1 - timing.margins.clock_drift
-        target_end_s = self._get_post_time_s(sequence) + timing.target_validity_s / slowest_rate
-        excess_s = token.time_s + duration_s / slowest_rate - target_end_s
+        slowest_rate = 1 - self.timings[sequence].margins.clock_drift
+        end_s = self._compute_end_s(sequence, slowest_rate)
+        excess_s = token.time_s + duration_s / slowest_rate - end_s
         if duration_s > 0 and excess_s > 0:
             raise SafetyError(f"P4: {name} outlive target {sequence} by {excess_s:.6f} s")
