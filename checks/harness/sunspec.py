@@ -205,13 +205,13 @@ class Gateway:
 
 
 @contextlib.asynccontextmanager
-async def run_gateway(directory, *homes):
+async def run_gateway(directory, *homes, timing=TIMING):
     """Yield a `Gateway` that has yet to receive a register, so its rows can still change."""
     with contextlib.ExitStack() as stack:
         for home in homes:
             await home.listen()
             stack.callback(home.close)
-        gateway = Gateway(directory, homes)
+        gateway = Gateway(directory, homes, timing)
         async with asyncio.TaskGroup() as tasks:
             gateway.start(tasks)
             try:

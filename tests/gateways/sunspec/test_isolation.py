@@ -1,12 +1,14 @@
 """One device's failure stays with its home."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from pymodbus.client import AsyncModbusTcpClient
 
 from cellvpp.gateways.sunspec.modbus import DeviceError, Endpoint
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from checks.harness.processes import run_async, wait_until
 from checks.harness.sunspec import FaultyHome, run_gateway
@@ -55,3 +57,32 @@ async def test_unexpected_exception_takes_only_its_home_offline(tmp_path, method
         for name in method_names:
             delattr(faulty.equipment.meter, name)
         await wait_until(lambda: faulty.get_status() == LEASED)
+
+
+@run_async
+async def test_silent_units_leave_most_of_a_shared_connection_to_the_others():
+    timeout_s, silent_ids, request_times_s, ready_ids = 0.1, set(range(10, 18)), [], set()
+
+    async def answer_request(unit_id, request):
+        if unit_id not in silent_ids:
+            return await FaultyHome.answer_request(home, home.METER_UNIT_ID, request)
+        request_times_s.append(read_monotonic_s())
+        return None
+
+    async def retry_unit(unit_id):
+        while unit_id not in ready_ids:
+            with suppress(DeviceError):
+                await (await endpoint.connect_unit(unit_id)).read_registers(40_000, 2)
+                ready_ids.add(unit_id)
+            await asyncio.sleep(0.01)
+
+    await (home := FaultyHome()).listen()
+    home.answer_request, endpoint = answer_request, Endpoint(LOOPBACK_ADDRESS, home.port, timeout_s)
+    retries = asyncio.gather(*map(retry_unit, silent_ids))
+    await wait_until(lambda: len(request_times_s) >= 21)
+    silent_ids.clear()
+    await retries
+    endpoint.close()
+    home.close()
+
+    assert request_times_s[20] - request_times_s[12] > 8 * 3 * timeout_s

@@ -7,11 +7,12 @@ from cellvpp.gateways.sunspec.planning import Limits, Sample, plan_powers
 from cellvpp.gateways.sunspec.timing import TIMER_ERROR_S, DeviceTiming
 
 POWERS_W = st.integers(0, 10_000)
+PROBES_W, UNMETERED_W = st.integers(-400, 400), st.just(0) | POWERS_W
 
 
 @settings(derandomize=True, max_examples=500)
 @given(
-    st.builds(Sample, *[POWERS_W] * 4, POWERS_W.map(int.__neg__), POWERS_W, st.integers(-400, 400)),
+    st.builds(Sample, *[POWERS_W] * 4, POWERS_W.map(int.__neg__), POWERS_W, PROBES_W, UNMETERED_W),
     st.builds(Limits, st.integers(-3000, 10_000), POWERS_W),
     st.integers(-20_000, 20_000),
     st.booleans(),
@@ -24,7 +25,7 @@ def test_settings_keep_the_envelope_however_the_sun_rises(sample, limits, change
     plan = plan_powers(sample, limits, change_w)
     assert sample.min_battery_w <= plan.battery_w <= sample.max_battery_w
     assert 0 <= plan.solar_limit_w <= sample.max_solar_w
-    ceiling_w = max(limits.export_w + sample.load_w, 0)
+    ceiling_w = max(limits.export_w + sample.load_w - sample.unmetered_w, 0)
     assert plan.battery_w + plan.solar_limit_w <= ceiling_w
     assert plan.battery_w + sample.solar_w >= -limits.import_w
 

@@ -30,6 +30,10 @@ class DeviceRow(msgspec.Struct, frozen=True):
     reserve_percent: float = 10  # a battery's lowest state of charge
     positive_direction: str = ""  # of a meter
 
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port:g}/{self.unit_id:g}"
+
 
 def read_device_table(path: Path) -> dict[str, dict[str, DeviceRow]]:
     """Return the rows by home name and kind. Raise `InputError` for any invalid row."""

@@ -68,6 +68,11 @@ class EnergyCounters:
             self.net_export_ws, self.epoch = 0 * net_export_w, self.epoch + 1
         self._previous = time_s, net_export_w, change_w
 
+    def repeat_reading(self, time_s: float) -> None:
+        """Count the previous powers as constant until `time_s`."""
+        if self._previous:
+            self.add_reading(time_s, *self._previous[1:])
+
     def mark_gap(self) -> None:
         if self._previous:
             self._previous, self.epoch = None, self.epoch + 1

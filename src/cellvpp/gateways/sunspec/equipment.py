@@ -30,21 +30,24 @@ class Equipment:
         record: HomeRecord,
         rows: Mapping[str, DeviceRow],
         get_endpoint: Callable[[DeviceRow], Endpoint],
+        find_owner: Callable[[str, str], str],
         timing: DeviceTiming,
     ) -> None:
         self._record, self._rows, self._timing = record, rows, timing
         self.inverters = {
             kind: Inverter(
-                row, get_endpoint(row), record.inverters.setdefault(kind, InverterRecord()), timing
+                row,
+                get_endpoint(row),
+                record.inverters.setdefault(kind, InverterRecord()),
+                find_owner,
+                timing,
             )
             for kind, row in rows.items()
             if kind in INVERTER_KINDS and kind in record.listing.ratings_w
         }
         self.meter = Meter(row, get_endpoint(row)) if (row := rows.get("meter")) else None
         self.devices: list[Device] = [*self.inverters.values(), *filter(None, [self.meter])]
-        self._meter_key = (
-            f"{row.host}:{row.port:g}/{row.unit_id:g} {row.positive_direction}" if row else ""
-        )
+        self._meter_key = f"{row.address} {row.positive_direction}" if row else ""
         was_trusted = record.trusted_meter == self._meter_key or not self.inverters
         self.meter_trust = MeterTrust(was_trusted, timing.read_interval_s, read_monotonic_s())
         self._starting_devices = set(self.devices)  # whose first session is not yet ready or over
@@ -62,7 +65,8 @@ class Equipment:
         """Return why the home can get no lease, or an empty string."""
         listing, min_settle_s = self._record.listing, self._timing.min_settle_s
         if not self._rows:
-            return ""
+            reason = "devices.csv lacks it" if listing.is_direct else "it is a polled home"
+            return reason if listing.ratings_w else ""
         if "ev_charger" in listing.ratings_w:
             return "SunSpec cannot control its charger; register it without one, as load"
         for kind in INVERTER_KINDS:
@@ -94,8 +98,7 @@ class Equipment:
     async def maintain_session(self, device: Device) -> None:
         """Reconnect for ever. Log each change of the device's state once."""
         failure_count, logged_reason = 0, ""
-        address = f"{device.row.host}:{device.row.port:g}/{device.row.unit_id:g}"
-        fields = {"home": device.row.home, "kind": device.row.kind, "address": address}
+        fields = {"home": device.row.home, "kind": device.row.kind, "address": device.row.address}
         while True:
             event, delay_s = "device unreachable", RETRY_DELAYS_S[failure_count]
             try:
@@ -156,23 +159,25 @@ class Equipment:
         if battery := self.ready_inverters.get("battery"):
             battery_w = battery.power_w
             min_battery_w, max_battery_w = self._update_battery_range(battery)
-        load_w = solar_w + battery_w - self.net_export_w
+        load_w = highest_load_w = solar_w + battery_w - self.net_export_w
+        probe_w = probe_load_w = unmetered_w = 0.0
+        if self.meter and self.inverters and not math.isnan(load_w):
+            trust = self.meter_trust
+            load_w = self._credit_load_w(self.meter, now_s, solar_w + battery_w, limits)
+            probe_w, probe_load_w = trust.get_probe_w(), trust.compute_probe_load_w(limits.export_w)
+            highest_load_w = trust.estimate.highest_w
         missing_kinds = self.inverters.keys() - self.ready_inverters.keys()
         tolerance_w = READING_TOLERANCE_W + 0.1 * sum(ratings_w.values())
-        self.has_impossible_reading = not missing_kinds and load_w < -tolerance_w
-        probe_w = 0.0
-        if self.meter and self.inverters and not math.isnan(load_w):
-            load_w = self._credit_load_w(self.meter, now_s, solar_w + battery_w, limits)
-            probe_w = self.meter_trust.get_probe_w(now_s)
+        self.has_impossible_reading = not missing_kinds and highest_load_w < -tolerance_w
         is_measured = not (missing_kinds or self.has_impossible_reading or math.isnan(load_w))
         self.load_w = max(load_w, 0) if is_measured else math.nan
         if math.isnan(load_w):
-            load_w = -sum(self._bound_missing_power_w(kind, now_s) for kind in missing_kinds)
+            load_w = probe_load_w
+            unmetered_w = sum(self._bound_missing_power_w(kind, now_s) for kind in missing_kinds)
         elif not missing_kinds:
             load_w = max(load_w, 0)
-        return Sample(
-            load_w, max(solar_w, 0), max_solar_w, battery_w, min_battery_w, max_battery_w, probe_w
-        )
+        battery_powers_w = battery_w, min_battery_w, max_battery_w
+        return Sample(load_w, max(solar_w, 0), max_solar_w, *battery_powers_w, probe_w, unmetered_w)
 
     def _credit_load_w(self, meter: Meter, now_s: float, power_w: float, limits: Limits) -> float:
         trust = self.meter_trust

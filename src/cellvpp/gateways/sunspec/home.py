@@ -27,6 +27,7 @@ from cellvpp.runtime.clock import read_monotonic_s
 DEADBAND_W: Final = 25  # a reading's noise causes no write
 SETTLED_TOLERANCE_W: Final = 50
 BASELINE_MEMORY_S: Final = 300.0
+STEP_READ_INTERVAL_S: Final = 1.0  # after a dispatched step; heads take the series as that exact
 VIOLATION_MEMORY_S: Final = 300.0  # for which a home that ignored its limits gets no lease
 
 _logger = logging.getLogger(__name__)
@@ -47,6 +48,8 @@ class Home:
         self._written_id = NO_LEASE_ID  # of the envelope of the last complete write
         self._leased_solar_w = 0.0
         self._compliant_s, self._violation_s = math.inf, -math.inf
+        self._was_reached = False
+        self._written_change_w, self._step_end_s = 0.0, -math.inf
         self._wakeup = asyncio.Event()
 
     async def run(self) -> None:
@@ -56,9 +59,9 @@ class Home:
             interval_s = self._timing.read_interval_s
             next_read_s = read_monotonic_s() + random.uniform(0, interval_s)
             while True:
-                await self._wait_until(next_read_s)
+                await self._wait_until(due_s := min(next_read_s, self._get_step_read_s()))
                 try:
-                    if (now_s := read_monotonic_s()) >= next_read_s:
+                    if (now_s := read_monotonic_s()) >= due_s:
                         next_read_s += interval_s * (1 + (now_s - next_read_s) // interval_s)
                         await self._read_devices(now_s)
                     if self.sample:
@@ -92,8 +95,10 @@ class Home:
         return self._answer[2] if is_answered else math.nan
 
     def get_status(self) -> int:
-        if self.sample is None or self.equipment.is_starting:
-            return LAPSED if self.equipment.find_refusal() else OFFLINE
+        """A head ignores an offline home's default, so one that it must charge is lapsed."""
+        equipment = self.equipment
+        if self.sample is None or equipment.is_starting or self._has_unread_battery():
+            return LAPSED if equipment.find_refusal() or self._is_unreached() else OFFLINE
         return LEASED if self._is_leased() else LAPSED
 
     def get_default(self) -> Limits:
@@ -150,8 +155,24 @@ class Home:
     def _is_leasable(self) -> bool:
         equipment = self.equipment
         return equipment.is_tested() and not (
-            equipment.find_refusal() or self._has_recent_violation()
+            equipment.find_refusal() or self._has_recent_violation() or self._is_unreached()
         )
+
+    def _is_unreached(self) -> bool:
+        """Return whether no inverter has answered, and they may exceed the home's default."""
+        is_ready = any(inverter.is_ready for inverter in self.equipment.inverters.values())
+        if self._was_reached or is_ready or self.equipment.is_starting:
+            return False
+        return self.compute_held_default() != self.get_default()
+
+    def _has_unread_battery(self) -> bool:
+        """Return whether the battery may still follow a write, so that its change is unknown."""
+        return self.equipment.may_have_lost_timer("battery", self.read_s)
+
+    def _get_step_read_s(self) -> float:
+        read_s = self.read_s + STEP_READ_INTERVAL_S
+        is_needed = self._timing.read_interval_s > STEP_READ_INTERVAL_S
+        return read_s if is_needed and self.read_s < self._step_end_s else math.inf
 
     def _is_leased(self) -> bool:
         return self._is_usable(self.envelope.expiry_s) and self._is_leasable()
@@ -181,8 +202,16 @@ class Home:
             self._compliant_s = math.inf
             self.counters.mark_gap()
             return
+        self._was_reached = True
         self._check_compliance(sample)
         self._measure_change(sample)
+        if self._has_unread_battery():
+            self.counters.mark_gap()
+            return
+        if battery := self.equipment.ready_inverters.get("battery"):
+            now_s = battery.power_read_s
+            if abs(battery.power_w - battery.written_w) <= SETTLED_TOLERANCE_W:
+                self._step_end_s = -math.inf
         change_w = self.battery_change_w + self.solar_change_w
         self.counters.add_reading(now_s, self.equipment.net_export_w, change_w)
 
@@ -249,8 +278,18 @@ class Home:
         self._written_id = envelope_id
         if battery := inverters.get("battery"):
             self._answer = *order, battery.written_w - plan.baseline_battery_w
+            self._record_step(self._answer[2])
         elif not self.equipment.may_have_lost_timer("battery", self.read_s):
             self._answer = *order, 0
+
+    def _record_step(self, change_w: float) -> None:
+        """Date a step of the battery's change by its write, and not by the previous reading."""
+        if abs(change_w - self._written_change_w) > READING_TOLERANCE_W:
+            now_s = read_monotonic_s()
+            if abs(self.battery_change_w - self._written_change_w) <= READING_TOLERANCE_W:
+                self.counters.repeat_reading(now_s)
+            self._step_end_s = now_s + self._timing.response_s
+        self._written_change_w = change_w
 
     def _plan_commands(self, sample: Sample) -> dict[str, Command]:
         limits, listing, inverters = (

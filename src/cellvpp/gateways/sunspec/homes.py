@@ -72,9 +72,8 @@ class Homes:
             if self._assignments.get(home_id) != (assignment := (rows, set(listing.ratings_w))):
                 self._assignments[home_id] = assignment
                 self._start_home(home_id, record, rows)
-            problem = self.by_id[home_id].equipment.find_refusal()
-            if not rows and listing.ratings_w and id_by_name[listing.name] == home_id:
-                problem = "devices.csv lacks it" if listing.is_direct else "it is a polled home"
+            is_newest = id_by_name[listing.name] == home_id
+            problem = self.by_id[home_id].equipment.find_refusal() if is_newest else ""
             if problem and problem != self._logged_problems.get(home_id):
                 _logger.warning(
                     "home gets no lease", extra={"home": listing.name, "reason": problem}
@@ -84,12 +83,22 @@ class Homes:
     def _start_home(self, home_id: int, record: HomeRecord, rows: Mapping[str, DeviceRow]) -> None:
         if task := self._tasks.pop(home_id, None):
             task.cancel()
-        home = Home(record, Equipment(record, rows, self._get_endpoint, self.timing), self.timing)
+        equipment = Equipment(record, rows, self._get_endpoint, self._find_owner, self.timing)
+        home = Home(record, equipment, self.timing)
         if previous := self.by_id.get(home_id):
             home.envelope, home.setpoints = previous.envelope, previous.setpoints
         self.by_id[home_id] = home
         if rows:
             self._tasks[home_id] = self._task_group.create_task(home.run())
+
+    def _find_owner(self, kind: str, identity: str) -> str:
+        """Return the home that has this inverter, unless its row has changed since it answered."""
+        for home in self.by_id.values():
+            inverter = home.equipment.inverters.get(kind)
+            is_current = inverter and inverter.record.address in ("", inverter.row.address)
+            if inverter and is_current and inverter.record.has_same_serial(identity):
+                return inverter.row.home
+        return ""
 
     def _get_endpoint(self, row: DeviceRow) -> Endpoint:
         endpoint = Endpoint(row.host, int(row.port), self.timing.max_write_delay_s)

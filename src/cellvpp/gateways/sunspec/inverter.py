@@ -8,6 +8,7 @@ restarts the timer with the stored time, so all five are always written in one r
 import asyncio
 import math
 import struct
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from cellvpp.gateways.sunspec.device_table import DeviceRow
@@ -83,9 +84,17 @@ class _Write(NamedTuple):
 
 class Inverter(Device):
     def __init__(
-        self, row: DeviceRow, endpoint: Endpoint, record: InverterRecord, timing: DeviceTiming
+        self,
+        row: DeviceRow,
+        endpoint: Endpoint,
+        record: InverterRecord,
+        find_owner: Callable[[str, str], str],
+        timing: DeviceTiming,
     ) -> None:
+        """`find_owner` maps a kind and an identity to the name of a home that has it, if any."""
         super().__init__(row, endpoint)
+        self._find_owner = find_owner
+        self.power_read_s = -math.inf
         self.record, self._timing, self._function = record, timing, _FUNCTIONS[row.kind]
         self.is_connected = self.is_volt_var_disabled = False
         self.was_reset = False  # its session began with settings that no timer ends
@@ -117,6 +126,7 @@ class Inverter(Device):
         if math.isnan(values["W"]):
             raise DeviceError("701.W is no longer valid")
         self.power_w, self.voltage_v = values["W"], values["LNV"]
+        self.power_read_s = read_monotonic_s()
         self.is_connected = values["ConnSt"] != _DISCONNECTED
 
     def needs_write(self, command: Command) -> bool:
@@ -214,19 +224,26 @@ class Inverter(Device):
         missing_names = [] if 1 in self._models else ["model 1"]
         for span, names in needed_points:
             missing_names += await self._list_missing_points(span, names)
+        identity = await self._read_identity() if 1 in self._models else ""
+        if not self.record.has_same_serial(identity) and (
+            owner := self._find_owner(self.row.kind, identity)
+        ):
+            raise UnsupportedDeviceError(f"{identity} is the inverter of home {owner!r}")
+        if missing_names == ["701.W"] and identity == self.record.tested_identity:
+            raise DeviceError("701.W has no value")  # it has had one, so the inverter is asleep
         if missing_names:
             raise UnsupportedDeviceError(f"it lacks {', '.join(missing_names)}")
         if self.row.kind == "solar" and (await self._read_span(_STORAGE))["WHRtg"] > 0:
             raise UnsupportedDeviceError("it has storage, whose charging WMaxLimPct cannot limit")
         await self._read_settings()
         await self._read_controls()
-        identity = await self._read_identity()
         if identity != self.record.tested_identity:
             self.record.tested_identity = ""
             if reason := self._failed_tests.get(identity) or await self._run_reversion_test():
                 self._failed_tests[identity] = reason
                 raise UnsupportedDeviceError(f"it failed the reversion test: {reason}")
             self.record.tested_identity, self.record.refuted_power_on_w = identity, -1
+        self.record.address = self.row.address
         if self._is_untimed() and math.isfinite(self.shown_w):  # it may be in its last second
             await asyncio.sleep(TIMER_ERROR_S)
             await self._read_controls()

@@ -1,9 +1,12 @@
 """Modbus TCP connections, on which no request is sent or resent after its timeout."""
 
 import asyncio
+import math
 import socket
 import struct
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from typing import Final
 
 from pymodbus.client import AsyncModbusTcpClient
@@ -11,7 +14,11 @@ from pymodbus.constants import ExcCodes
 from pymodbus.exceptions import ModbusException
 from pymodbus.pdu import ModbusPdu, PDUexception
 
+from cellvpp.runtime.clock import read_monotonic_s
+
 _ABORT_ON_CLOSE: Final = struct.pack("ii", 1, 0)  # `SO_LINGER` with no time
+_PROBE_ADDRESS: Final = 40_000
+_PAUSE_RATIO: Final = 3  # of the pause before a silent unit's retry, to the last unanswered read
 
 
 class DeviceError(Exception):
@@ -26,6 +33,30 @@ class ExceptionResponseError(DeviceError):
         self.is_temporary = code > ExcCodes.DEVICE_FAILURE  # it is busy, or its bridge got no reply
 
 
+class _SilentUnits:
+    """Schedules the retries of one connection's silent units, which block it until a timeout."""
+
+    def __init__(self) -> None:
+        self.failure_counts = Counter[int]()  # of consecutive unanswered reads, by unit id
+        self._failed_s, self._blocked_s = -math.inf, 0.0  # the last one's end and duration
+        self._queues = asyncio.Lock(), asyncio.Lock()  # for first retries, and for later ones
+
+    def record_failure(self, unit_id: int, started_s: float) -> None:
+        self.failure_counts[unit_id] += 1
+        self._failed_s = read_monotonic_s()
+        self._blocked_s = self._failed_s - started_s
+
+    @asynccontextmanager
+    async def schedule_retry(self, unit_id: int) -> AsyncIterator[None]:
+        """A first retry has priority, so a lost response does not wait for sleeping inverters."""
+        is_repeated = self.failure_counts[unit_id] > 1
+        async with self._queues[is_repeated]:
+            ratio = _PAUSE_RATIO + is_repeated
+            while (delay_s := self._failed_s + ratio * self._blocked_s - read_monotonic_s()) > 0:
+                await asyncio.sleep(delay_s)
+            yield
+
+
 class Endpoint:
     """One host and port. Its units share a connection, because many devices accept only one."""
 
@@ -33,16 +64,30 @@ class Endpoint:
         self._host, self._port, self._timeout_s = host, port, timeout_s
         self._lock = asyncio.Lock()
         self._client: AsyncModbusTcpClient | None = None
+        self._silent_units = _SilentUnits()
 
     async def connect_unit(self, unit_id: int) -> "Unit":
-        async with self._lock:
-            if not (self._client and self._client.connected):
-                self._client = await self._connect_client()
-            return Unit(self._client, self._lock, unit_id)
+        """One of several silent units must first answer a scheduled read."""
+        silent_ids = self._silent_units.failure_counts.keys()
+        if unit_id not in silent_ids or len(silent_ids) == 1:
+            return await self._create_unit(unit_id)
+        async with self._silent_units.schedule_retry(unit_id):
+            unit = await self._create_unit(unit_id)
+            with suppress(ExceptionResponseError):  # its map may start at another address
+                await unit.read_registers(_PROBE_ADDRESS, 2)
+        if unit_id in silent_ids:
+            raise DeviceError("it is busy, or its bridge got no response")
+        return unit
 
     def close(self) -> None:
         if self._client:
             self._client.close()
+
+    async def _create_unit(self, unit_id: int) -> "Unit":
+        async with self._lock:
+            if not (self._client and self._client.connected):
+                self._client = await self._connect_client()
+            return Unit(self._client, self._lock, self._silent_units, unit_id)
 
     async def _connect_client(self) -> AsyncModbusTcpClient:
         client = AsyncModbusTcpClient(
@@ -68,14 +113,30 @@ class Endpoint:
 class Unit:
     """One unit id on one connection. After a reconnection, another device may have that id."""
 
-    def __init__(self, client: AsyncModbusTcpClient, lock: asyncio.Lock, unit_id: int) -> None:
+    def __init__(
+        self,
+        client: AsyncModbusTcpClient,
+        lock: asyncio.Lock,
+        silent_units: _SilentUnits,
+        unit_id: int,
+    ) -> None:
         self._client, self._lock, self._unit_id = client, lock, unit_id
+        self._silent_units = silent_units
 
     async def read_registers(self, address: int, count: int) -> list[int]:
         async with self._lock:
-            response = await self._send_request(
-                self._client.read_holding_registers, address, count=count
-            )
+            started_s, was_connected = read_monotonic_s(), self._client.connected
+            try:
+                response = await self._send_request(
+                    self._client.read_holding_registers, address, count=count
+                )
+            except DeviceError as error:
+                if isinstance(error, ExceptionResponseError) and not error.is_temporary:
+                    del self._silent_units.failure_counts[self._unit_id]
+                elif was_connected:
+                    self._silent_units.record_failure(self._unit_id, started_s)
+                raise
+            del self._silent_units.failure_counts[self._unit_id]
         if len(response.registers) != count:
             raise DeviceError(f"a read of {count} registers returned {len(response.registers)}")
         return list(response.registers)

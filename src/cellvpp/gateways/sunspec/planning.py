@@ -25,6 +25,7 @@ class Sample(NamedTuple):
     min_battery_w: float
     max_battery_w: float
     probe_w: float = 0  # positive: raises the preferred power; negative: lowers the ceiling
+    unmetered_w: float = 0  # the most that unreachable inverters export, if `load_w` omits them
 
     @property
     def preferred_battery_w(self) -> float:
@@ -36,7 +37,7 @@ class Sample(NamedTuple):
 
     def compute_ceiling_w(self, limits: Limits) -> float:
         """Return the highest sum of the devices' powers."""
-        return max(limits.export_w + self.load_w, 0)
+        return max(limits.export_w + self.load_w - self.unmetered_w, 0)
 
 
 class Plan(NamedTuple):

@@ -13,6 +13,12 @@ class InverterRecord(msgspec.Struct):
 
     tested_identity: str = ""  # the maker, model, version and serial that passed the reversion test
     refuted_power_on_w: float = -1  # the highest `power_on_w` that it has exceeded
+    address: str = ""  # of its row when it last answered; absent from the records of 0.6.0
+
+    def has_same_serial(self, identity: str) -> bool:
+        """Compare the maker, the model and the serial number. An empty one matches nothing."""
+        tested, other = (each.split(" / ") for each in (self.tested_identity, identity))
+        return bool(other[-1].strip()) and (tested[:2], tested[-1]) == (other[:2], other[-1])
 
 
 class Listing(msgspec.Struct, frozen=True):
