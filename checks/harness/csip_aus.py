@@ -146,6 +146,7 @@ class Gateway:
     def send_register(self, shard, version, initial_export_w=None, **fields):
         self.header, names = (0, shard, version), [f"{home:06}" for home in range(self._home_count)]
         register = replace(create_register(self.header, names, initial_export_w), **fields)
+        self.register = register
         self.uplink.receive_frame(0, register, self.now_s)
         self.states.restore_states(self.now_s)
 

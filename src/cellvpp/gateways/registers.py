@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.numerics.arrays import UNKNOWN, Int32Array
+from cellvpp.model.valid_ranges import ABSOLUTE_TOLERANCE, RELATIVE_TOLERANCE
+from cellvpp.numerics.arrays import UNKNOWN, Float64Array, Int32Array
 from cellvpp.protocol.gateway_frames import HomeRegister
 
 
@@ -27,6 +28,15 @@ class RegisterOrder:
             "homes": len(frame.home_ids),
             "devices": len(order),
         }
+
+    def discard_impossible_exports(self, net_export_w: Float64Array) -> Float64Array:
+        """Return NaN for each reading that a head would discard. It cannot do that in a sum."""
+        frame = self.frame
+        export_w, import_w = frame.battery_w + frame.solar_w, frame.battery_w + frame.ev_charger_w
+        tolerance_w = RELATIVE_TOLERANCE * (export_w + import_w) + ABSOLUTE_TOLERANCE
+        load_w = np.inf if frame.possible_load_w is None else frame.possible_load_w
+        excess_w = np.maximum(net_export_w - export_w, -net_export_w - import_w - load_w)
+        return np.where(excess_w > tolerance_w, np.nan, net_export_w)
 
     def sum_by_cell(self, values: NDArray[Any]) -> Int32Array:
         return encode_values(np.bincount(self.home_cell, np.nan_to_num(values)))

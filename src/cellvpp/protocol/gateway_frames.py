@@ -120,6 +120,7 @@ class HomeRegister(GatewayFrame, frozen=True):
     # 1: while the home keeps a volt-var curve, its default is de-energised, also before any lease.
     has_unsafe_curve: Annotated[UInt8Array | None, "homes"] = None
     feeder_ids: OptionalPerCell = None  # for `Telemetry.feeder_series`
+    possible_load_w: OptionalPerHome = None  # a larger load is a false reading
 
 
 class Poll(GatewayFrame, frozen=True):

@@ -17,6 +17,7 @@ from checks.harness.csip_aus import (
     DEVICE_ROLE,
     Gateway,
     encode_document,
+    encode_period,
     encode_settings,
 )
 
@@ -232,3 +233,103 @@ def test_versions_do_not_mix(tmp_path):
 )
 def test_version_is_the_one_that_the_client_prefers(accept, content_type, expected_version):
     assert select_version(accept, content_type) == expected_version
+
+
+def test_reading_of_a_block_is_no_baseline_if_its_voltage_comes_later(tmp_path):
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    run_poll(gateway, 500, 500)
+    gateway.send_lease(
+        int(gateway.now_s), 5000, **BLOCK | {"block_start_ms": 4000}, block_battery_w=1000
+    )
+    gateway.list_controls()
+    gateway.now_s += 300
+
+    gateway.send_powers("D0", 1500)
+    reading = f"<Reading>{encode_period(gateway.now_s)}<value>-1000</value></Reading>"
+    body = encode_document("MirrorMeterReading", f"<mRID>{CLIENT[:30]}00</mRID>{reading}")
+    gateway.send_request("POST", f"/edev/{CLIENT}/mup/01", body)
+    gateway.send_reading(1000)
+
+    assert serve_block(gateway, 1000) == 1500
+
+
+def test_battery_whose_storage_is_disconnected_serves_no_block(tmp_path):
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    for value, is_offered in (("00", False), ("07", True)):
+        status = f"<storConnectStatus><dateTime>0</dateTime><value>{value}</value>"
+        content = f"<readingTime>0</readingTime>{status}</storConnectStatus>"
+        put_document(gateway, "status", encode_document("DERStatus", content))
+        assert bool(run_poll(gateway, 500, 0).capabilities[0] & BLOCK_CONTROL) == is_offered
+
+
+def test_generation_limit_holds_solar_power_and_the_battery_together(tmp_path):
+    gateway = create_gateway(tmp_path)
+    run_poll(gateway, 500, 3000, -2500)
+    assert gateway.list_controls()[0].DERControlBase_.opModGenLimW.value == 10_000
+
+
+@pytest.mark.parametrize(("device_w", "expected_w"), [(-1000, [-1000, 0]), (5400, [400, 5000])])
+def test_baseline_of_a_hybrid_inverter_is_its_whole_power(tmp_path, device_w, expected_w):
+    telemetry = run_poll(create_gateway(tmp_path, meter_count=1), 500, device_w)
+    assert telemetry.preferred_w.tolist() == expected_w
+
+
+@pytest.mark.parametrize(("old_change_w", "new_change_w"), [(2000, None), (None, 2000)])
+def test_poll_that_fetches_no_control_changes_no_held_block(tmp_path, old_change_w, new_change_w):
+    def list_terms(change_w):
+        return BLOCK | {"block_battery_w": change_w} if change_w else {}
+
+    def get_held_change_w():
+        changes_w = gateway.get_telemetry().block_battery_w
+        return None if changes_w is None else changes_w[0]
+
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    run_poll(gateway, 500, 500)
+    run_poll(gateway, 500, 500 + (old_change_w or 0), **list_terms(old_change_w))
+    gateway.send_lease(int(gateway.now_s), export_w=5000, **list_terms(new_change_w))
+
+    gateway.send_request("GET", f"/edev/{CLIENT}/derp")
+    assert get_held_change_w() == old_change_w
+    gateway.list_controls()
+    assert get_held_change_w() == new_change_w
+
+
+def test_envelope_that_rises_in_a_block_hides_no_solar_power(tmp_path):
+    gateway = create_gateway(tmp_path)
+    run_poll(gateway, 500, 3000, -2500)
+    run_poll(gateway, 500, 0, 500)
+    gateway.send_lease(int(gateway.now_s), export_w=1000, **BLOCK, block_battery_w=2500)
+    gateway.send_response()
+    gateway.now_s += 300
+    for _ in range(2):
+        telemetry = run_poll(gateway, 500, 0, 3000, **BLOCK, block_battery_w=2500)
+    assert (telemetry.is_solar_hidden[0], telemetry.preferred_w[1]) == (0, 0)
+
+
+@pytest.mark.parametrize("charge_percent", [12, None], ids=["new status", "no status"])
+def test_block_leaves_the_reserve_if_its_term_rests_on_an_old_charge(tmp_path, charge_percent):
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    run_poll(gateway, 0, 0, charge_percent=14)
+    terms = {"block_start_ms": 0, "block_end_ms": 600_000, "block_battery_w": 2400}
+    run_poll(gateway, 0, 2400, charge_percent=charge_percent, **terms)
+
+    terms |= {"block_end_ms": 300_000, "block_battery_w": 4800}
+    gateway.send_lease(int(gateway.now_s), export_w=5000, **terms)
+
+    assert gateway.list_controls()[0].DERControlBase_.opModFixedW / 2 == pytest.approx(2400, abs=5)
+
+
+def test_battery_in_a_block_is_recognised_under_new_mrids(tmp_path):
+    gateway = create_gateway(tmp_path)
+    run_poll(gateway, 500, 3000, -2500)
+    run_poll(gateway, 500, 0, 500)
+    run_poll(gateway, 500, 0, 3000, **BLOCK, block_battery_w=2500)
+    for index in range(2):
+        gateway.send_request("DELETE", f"/edev/{CLIENT}/mup/D{index}")
+        gateway.add_meter(f"E{index}", DEVICE_ROLE)
+
+    gateway.send_powers("E0", 0)
+    gateway.send_powers("E1", 3000)
+
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.preferred_w[0], telemetry.maximum_w[0]) == (500, 5000)

@@ -12,6 +12,7 @@ from py20305.telemetry.mup import (
 )
 from py20305.xml.serialization import to_xml
 
+from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
 from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.home_faults import IMPOSSIBLE_READING, UNKNOWN_SIGN
 from checks.harness.csip_aus import (
@@ -225,3 +226,45 @@ def test_registers_of_the_site_meter_span_a_missed_reading_but_not_a_reset(gatew
         counters.append((telemetry.counter_epoch[0], telemetry.net_export_ws[0]))
     assert counters[1] == (counters[0][0], counters[0][1] + 300 * 3600)
     assert counters[2][0] != counters[1][0]
+
+
+def post_reading_set(gateway, imports_w):
+    """Post intervals of 60 s, in a set of 300 s that ends now."""
+    readings = "".join(
+        f"<Reading><value>{import_w}</value><localID>{index:02X}</localID></Reading>"
+        for index, import_w in reversed(list(enumerate(imports_w)))
+    )
+    content = (
+        f"<mRID>{CLIENT[:30]}00</mRID><MirrorReadingSet><mRID>01</mRID>"
+        f"{encode_period(gateway.now_s, 300)}{readings}</MirrorReadingSet>"
+        "<ReadingType><intervalLength>60</intervalLength><uom>38</uom></ReadingType>"
+    )
+    body = encode_document("MirrorMeterReading", content)
+    gateway.send_request("POST", f"/edev/{CLIENT}/mup/01", body)
+    gateway.list_controls()
+    return gateway.get_telemetry()
+
+
+def test_intervals_that_fill_a_reading_set_count_as_their_mean(gateway):
+    first = post_reading_set(gateway, [-1400] * 4 + [1600])
+    gateway.now_s += 300
+    second = post_reading_set(gateway, [-1400] * 4 + [1600])
+    assert (second.net_export_w[0], second.counter_epoch[0]) == (800, first.counter_epoch[0])
+    assert second.net_export_ws[0] - first.net_export_ws[0] == 800 * 300
+
+
+def test_last_interval_of_a_partial_reading_set_has_its_own_period(gateway):
+    telemetry = post_reading_set(gateway, [-1400, 1600])
+    assert telemetry.net_export_w[0] == -1600
+    assert telemetry.reading_age_ms[0] == pytest.approx(180_000, abs=1000)
+
+
+@pytest.mark.parametrize(
+    ("export_w", "expected_w"), [(-60_000, -60_000), (-120_000, 0), (5500, 5500), (30_000, 0)]
+)
+def test_reading_that_a_head_would_discard_is_in_no_sum(gateway, export_w, expected_w):
+    gateway.send_register(0, 2, possible_load_w=np.int32([80_000] * 3))
+    gateway.send_reading(export_w)
+    register = ShardRegister(gateway.register, gateway.homes, gateway.now_s)
+    reading = ShardReport(register, gateway.homes, gateway.now_s).build_meter_reading(None)
+    assert (reading.net_export_w[0], reading.home_count[0]) == (expected_w, bool(expected_w))

@@ -5,12 +5,12 @@ from checks.harness.csip_aus import CLIENT, DEVICE_ROLE, SITE_ROLE, Gateway, enc
 PHASE_CODES = (129, 65, 33)
 
 
-def post_voltages(gateway, mrid, role_flags, voltages_v):
+def post_voltages(gateway, mrid, role_flags, voltages_v, phase_codes=PHASE_CODES):
     readings = "".join(
         f"<MirrorMeterReading><mRID>{mrid}{phase:04}</mRID><Reading><value>{voltage_v}</value>"
         f"</Reading><ReadingType><phase>{phase}</phase><uom>29</uom></ReadingType>"
         "</MirrorMeterReading>"
-        for phase, voltage_v in zip(PHASE_CODES, voltages_v, strict=False)
+        for phase, voltage_v in zip(phase_codes, voltages_v, strict=False)
     )
     content = (
         f"<mRID>{mrid}</mRID><roleFlags>{role_flags}</roleFlags>"
@@ -40,3 +40,12 @@ def test_both_extremes_of_the_phases_are_reported(tmp_path, site_v, device_v, ex
 
     telemetry = gateway.get_telemetry()
     assert (telemetry.voltage_mpu[0], telemetry.opposite_voltage_mpu[0]) == expected_mpu
+
+
+@pytest.mark.parametrize("device_v", [256, 415])
+def test_device_voltage_without_a_phase_is_ignored_beside_the_site_phases(tmp_path, device_v):
+    gateway = Gateway(tmp_path)
+    gateway.list_controls()
+    post_voltages(gateway, "0A", SITE_ROLE, [230] * 3)
+    post_voltages(gateway, "0B", DEVICE_ROLE, [device_v], phase_codes=[0])
+    assert gateway.get_telemetry().voltage_mpu[0] == 1000

@@ -58,6 +58,7 @@ class RegisterSender:
             initial_export_w=initial_export_w if initial_export_w.any() else None,
             nominal_voltage_v=np.array(nominal_v, np.float32),
             has_unsafe_curve=has_unsafe_curve if has_unsafe_curve.any() else None,
+            possible_load_w=self._model.possible_load_va[gateway.homes],
         )
         if register.is_polled[gateway.homes].any():
             frame = replace(frame, polled_timing=context.timing.polled)

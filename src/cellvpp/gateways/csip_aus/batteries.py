@@ -35,7 +35,8 @@ _NO_METER: Final = -1
 def select_battery_power_w(row: np.void, powers_w: Mapping[str, float]) -> float:
     """Return the battery's part of `powers_w`, which is by device meter, or NaN.
 
-    Beside solar power, the battery's meter is the only one that has drawn power.
+    Beside solar power, the battery's meter is the only one that has drawn power. After a client
+    has drawn new mRIDs, it is also the only one that shows the power of a block that it holds.
     """
     rating_w, installed_w = row["battery_rating_w"], row["installed_w"]
     if not rating_w or installed_w[IMPORT] > rating_w:  # a charger draws power too
@@ -45,6 +46,13 @@ def select_battery_power_w(row: np.void, powers_w: Mapping[str, float]) -> float
     by_id = {zlib.crc32(mrid.encode()): power_w for mrid, power_w in powers_w.items()}
     if drawing_ids := [meter_id for meter_id, power_w in by_id.items() if power_w < -_MIN_POWER_W]:
         row["battery_meter_id"] = drawing_ids[0] if len(drawing_ids) == 1 else _NO_METER
+    elif row["battery_meter_id"] not in (_NO_METER, *by_id):
+        is_held = row["served_block_spans_s"][:, 1] > row["reading_s"]
+        targets_w = row["served_block_battery_w"][is_held]
+        targets_w = targets_w[targets_w > 2 * _MIN_POWER_W]
+        ids = [key for key, each_w in by_id.items() if any(abs(targets_w - each_w) <= _MIN_POWER_W)]
+        if len(ids) == 1 < len(by_id):
+            row["battery_meter_id"] = ids[0]
     return by_id.get(int(row["battery_meter_id"]), math.nan) if len(by_id) > 1 else math.nan
 
 
@@ -65,7 +73,8 @@ def compute_range_w(rows: NDArray[np.void] | np.void) -> Float64Array:
 
 def record_baseline(row: np.void, terms: LeaseClass) -> None:
     """Update the baseline from the reading in `row`, and drop an outdated state of charge."""
-    battery_w, end_s = row["battery_w"], row["reading_s"]
+    # `reading_s` can be that of an older voltage.
+    battery_w, end_s = row["battery_w"], max(row["reading_s"], row["newest_reading_s"])
     if math.isnan(battery_w):
         return
     timeout_s = max(2 * terms.renewal_s, _MIN_CHARGE_TIMEOUT_S)
@@ -74,7 +83,7 @@ def record_baseline(row: np.void, terms: LeaseClass) -> None:
     range_w = compute_range_w(row)
     site_w = row["site_export_w"] if row["is_reading_complete"] else math.nan
     self_consumption_w = np.clip(battery_w - site_w, *range_w)
-    if not find_block_readings(row, end_s - row["reading_duration_s"], end_s):
+    if not find_block_readings(row, row["reading_s"] - row["reading_duration_s"], end_s):
         row["is_self_consuming"] = abs(self_consumption_w - battery_w) <= _MIN_POWER_W
         row["baseline_battery_w"] = battery_w
     elif row["is_self_consuming"] and not math.isnan(self_consumption_w):
@@ -83,7 +92,23 @@ def record_baseline(row: np.void, terms: LeaseClass) -> None:
         row["baseline_battery_w"] = np.clip(row["baseline_battery_w"], *range_w)
 
 
-def plan_target_w(row: np.void, change_w: int, export_w: int, import_w: int) -> int | None:
+def compute_sustained_w(row: np.void, span_s: tuple[float, float], earlier_w: float) -> float:
+    """Return the highest discharge that keeps the reserve until the end of `span_s`.
+
+    From its state of charge until that span, the battery is taken to discharge at the highest of
+    its last reading, the blocks that it holds, and `earlier_w`.
+    """
+    start_s, end_s = span_s
+    spans_s, charge_s = row["served_block_spans_s"], row["charge_fraction_s"]
+    is_held = (spans_s[:, 0] < start_s) & (spans_s[:, 1] > charge_s)
+    used_w = np.nanmax([0, earlier_w, row["battery_w"], *row["served_block_battery_w"][is_held]])
+    used_ws = used_w and used_w * (start_s - charge_s)
+    return float(max(3600 * compute_energies_wh(row)[0] - used_ws, 0) / max(end_s - start_s, 1))
+
+
+def plan_target_w(
+    row: np.void, change_w: int, export_w: int, import_w: int, sustained_w: float
+) -> int | None:
     """Return the battery's power for `change_w`, as far as the last reading leaves room for it."""
     baseline_w = row["baseline_battery_w"]
     if change_w == UNKNOWN or row["battery_mode"] == NO_MODE or math.isnan(baseline_w):
@@ -92,6 +117,6 @@ def plan_target_w(row: np.void, change_w: int, export_w: int, import_w: int) -> 
     headroom_w = _HEADROOM_W * (row["installed_w"][EXPORT] > row["battery_rating_w"])
     minimum_w, maximum_w = compute_range_w(row)
     lowest_w = max(minimum_w, -max(import_w - load_w, 0) - solar_w)
-    highest_w = min(maximum_w, export_w + load_w - solar_w - headroom_w)
+    highest_w = min(maximum_w, sustained_w, export_w + load_w - solar_w - headroom_w)
     target_w = np.clip(baseline_w + change_w, lowest_w, highest_w)
     return round(target_w) if (target_w - baseline_w) * change_w > 0 else None

@@ -25,7 +25,7 @@ class _Record(msgspec.Struct):
 
 
 class ClientStateStore:
-    """A record feeds telemetry. It never causes a control, a default or a release.
+    """A record feeds telemetry. It never causes a control or a release, or raises a default.
 
     So a lost or outdated one is safe, and writes do not wait for the disk.
     """

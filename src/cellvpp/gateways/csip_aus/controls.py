@@ -22,7 +22,7 @@ from cellvpp.gateways.csip_aus.evidence import (
 from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W
 from cellvpp.gateways.csip_aus.planning import NO_POWER, Control, ControlPlanner, Limits
 from cellvpp.gateways.csip_aus.ramps import record_replaced_limits, record_started_limits
-from cellvpp.numerics.arrays import IMPORT, NO_GENERATION_W, UNKNOWN
+from cellvpp.numerics.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol import home_faults
 
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
@@ -44,6 +44,7 @@ class Schedule:
 
     created_s: float  # any other control of its home was served before this monotonic time
     controls: list[Control] = field(default_factory=list)
+    unfetched_controls: list[Control] = field(default_factory=list)  # the newest, until a fetch
     served_default: ServedDefault | None = None  # the newest
     unconfirmed_s: float = math.inf  # since when it has had no proof of receipt
     # These count only the defaults that it has received with its present modes:
@@ -60,7 +61,7 @@ class ControlIssuer(ControlPlanner):
         IEEE 2030.5 has no response for it. Until `confirm_default`, the client may hold any that
         it was served.
         """
-        limits, version = Limits(NO_GENERATION_W, 0), -1
+        limits, version = Limits(NO_GENERATION_W, 0, is_energised=False), -1
         if home is not None:
             row = self._homes.rows[home]
             has_round = row["round_version"] >= 0
@@ -68,6 +69,8 @@ class ControlIssuer(ControlPlanner):
             modes = declarations.get_served_modes() & (FIXED_VAR_MODE | ENERGISE_MODE)
             is_energised &= not (row["has_unsafe_curve"] and modes == ENERGISE_MODE)
             export_w, import_w = row["default_w"].tolist()
+            if not has_round:  # an export limit of 0 would let a stopped home supply itself
+                export_w = min(export_w, int(row["served_default_w"][EXPORT]))
             limits = Limits(export_w, import_w, bool(is_energised))
             version = int(row["default_version"])
         default = ServedDefault(
@@ -78,7 +81,7 @@ class ControlIssuer(ControlPlanner):
             declarations.get_enabled_modes(),
         )
         if home is not None:
-            row["served_default_w"] = np.maximum(row["served_default_w"], row["default_w"])
+            row["served_default_w"] = np.maximum(row["served_default_w"], limits[:2])
             row["served_is_energised"] |= default.base.is_energised is not False
             if default != schedule.served_default:
                 schedule.unconfirmed_s = min(schedule.unconfirmed_s, now_s)
@@ -126,12 +129,19 @@ class ControlIssuer(ControlPlanner):
             row = self._homes.rows[home]
             row["fetched_s"], row["started_expiry_s"] = now_s, min(row["started_expiry_s"], now_s)
             self._record_blocks(home, [], now_s)
+            schedule.unfetched_controls = []
         return sorted(controls, key=lambda control: -control.event.creation_time)
+
+    def record_fetch(self, schedule: Schedule, home: int | None, now_s: float) -> None:
+        """Call it for a reply that has controls. Until then the client keeps its older blocks."""
+        if schedule.unfetched_controls and home is not None:
+            self._record_blocks(home, schedule.unfetched_controls, now_s)
+        schedule.unfetched_controls = []
 
     def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
         """Withdraw the controls of a device that has moved to another home, or lost a limit."""
         self.reset_confirmations(schedule)
-        schedule.created_s = now_s
+        schedule.created_s, schedule.unfetched_controls = now_s, []
         for event in (control.event for control in schedule.controls):
             event.status, event.status_time = (
                 EventStatusType.Cancelled,
@@ -240,7 +250,7 @@ class ControlIssuer(ControlPlanner):
             control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
             control.lease_id = int(row["lease_id"]) if is_enforced else 0
             control.older_end_time = older_end_time
-        self._record_blocks(home, controls, now_s)
+        schedule.unfetched_controls = controls
         if row["inherited_expiry_s"] > now_s and not schedule.controls:
             # The client drops the unlisted control from before a restart, so this one must be due.
             controls[0].event.start_time -= _CLIENT_CLOCK_LAG_S
@@ -264,7 +274,9 @@ class ControlIssuer(ControlPlanner):
                 span_s = np.subtract(
                     (control.event.start_time, control.event.end_time), self.unix_offset_s
                 )
-                limits_w, has_term = control.limits[:2], row["block_limits_w"][slot] != UNKNOWN
+                # Without a term the limit is the envelope, which can rise during the block.
+                has_term = np.array(control.has_limit_terms)
+                limits_w = np.where(has_term, control.limits[:2], MAX_HOME_POWER_W)
                 row["served_block_spans_s"][slot] = span_s
                 row["served_block_limits_w"][slot] = np.where(has_term, limits_w, UNKNOWN)
                 battery_w = control.battery_w

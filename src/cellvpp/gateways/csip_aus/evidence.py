@@ -24,6 +24,7 @@ import msgspec
 import numpy as np
 from envoy_schema.server.schema.sep2.der import (
     ConnectStatusType,
+    ConnectStatusTypeValue,
     DERControlType,
     DOESupportedMode,
 )
@@ -67,6 +68,7 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
     rating_w: int | None = None  # `setMaxW`
     ramp_rate: int = 0  # `setGradW`, in 0.01% of `rating_w` per second; 0 for no ramp
     is_disconnected: bool = False
+    is_storage_disconnected: bool = False  # `storConnectStatus`
     version: str = DEFAULT_VERSION  # of its settings
     supported_storage: int | None = None  # `vppModesSupported`
     enabled_storage: int | None = None  # `vppModesEnabled`
@@ -101,11 +103,17 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
                 reserve_wh=_convert_magnitude(document.setMinWh, "setMinWh"),
                 ramp_rate=document.setGradW,
             )
-        if isinstance(document, DERStatus) and (
-            status := document.connectStatus or document.genConnectStatus
-        ):
-            bits = _parse_bitmap(status.value, "the connect status") or 0
-            return replace(self, is_disconnected=not bits & ConnectStatusType.CONNECTED)
+        if isinstance(document, DERStatus):
+            return replace(
+                self,
+                is_disconnected=_parse_disconnection(
+                    document.connectStatus or document.genConnectStatus, self.is_disconnected
+                ),
+                is_storage_disconnected=_parse_disconnection(
+                    document.storConnectStatus or document.connectStatus,
+                    self.is_storage_disconnected,
+                ),
+            )
         return self
 
     def get_enabled_modes(self) -> int:
@@ -130,6 +138,8 @@ class Declarations(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def select_battery_mode(self, battery_w: int) -> int:
         """Clients disagree on the base of `opModFixedW`, so every base must be the battery's."""
+        if self.is_storage_disconnected:
+            return batteries.NO_MODE
         storage = self._intersect_bitmaps(self.supported_storage, self.enabled_storage) or 0
         if self.version == STORAGE_VERSION and storage & _STORAGE_TARGET:
             return batteries.STORAGE_TARGET_MODE
@@ -154,6 +164,14 @@ def _parse_bitmap(text: str | None, name: str) -> int | None:
     if text is not None and not re.fullmatch("[0-9A-Fa-f]{1,8}", text):
         raise RequestError(f"{name} must be hexadecimal, not {text!r}")
     return None if text is None else int(text, 16)
+
+
+def _parse_disconnection(status: ConnectStatusTypeValue | None, was_disconnected: bool) -> bool:
+    if status is None:
+        return was_disconnected
+    return (
+        not (_parse_bitmap(status.value, "the connect status") or 0) & ConnectStatusType.CONNECTED
+    )
 
 
 def _convert_magnitude(quantity: ActivePower | WattHour | None, name: str) -> int | None:

@@ -18,6 +18,7 @@ from cellvpp.leases.terms import LeaseClass
 MAX_SKEW_S: Final = 5.0
 _MAX_SKEW_FRACTION: Final = 0.1
 _MIN_CONNECTED_FRACTION: Final = 0.5  # of the highest voltage; a phase below it is not connected
+_MAX_RESIDUAL_V: Final = 10  # that an inverter reads while it is disconnected
 
 
 class SiteEnergy(NamedTuple):
@@ -239,13 +240,15 @@ class Meters:
             (self._points[mrid].is_site, phase, sample)
             for mrid in ids
             for (phase, _), sample in self._collect_samples([mrid], "voltage_v", now).items()
-            if sample
+            if sample and sample.value > _MAX_RESIDUAL_V
         ]
         # py20305 sends the line-to-line voltage of an inverter with several phases without a phase.
         phased_roles = {is_site for is_site, phase, _ in samples if phase}
+        if True in phased_roles:  # the site meter's phases also replace a device's voltage
+            phased_roles.add(False)
         samples = [each for each in samples if each[1] or each[0] not in phased_roles]
         highest_v = max((sample.value for *_, sample in samples), default=0)
-        least_v = min(_MIN_CONNECTED_FRACTION * highest_v, highest_v)
+        least_v = _MIN_CONNECTED_FRACTION * highest_v
         samples = [each for each in samples if each[2].value >= least_v]
         site_phases = {phase for is_site, phase, _ in samples if is_site}
         return [sample for is_site, phase, sample in samples if is_site or phase not in site_phases]

@@ -59,6 +59,7 @@ class Control:
     block_slot: int | None = None
     served_s: float = -math.inf
     battery_w: int | None = None  # in a block
+    has_limit_terms: tuple[bool, ...] = (False, False)  # for export and import, in a block
     shard: int = -1
     lease_id: int = 0  # packed; 0 if the control must release nothing
     default_version: int = 0
@@ -93,6 +94,8 @@ class ControlPlanner:
         """
         installed_w, modes = self._get_installed_w(home), declarations.get_served_modes()
         generation_w = declarations.rating_w or installed_w[EXPORT]
+        if home is not None and self._homes.rows["battery_rating_w"][home]:
+            generation_w = max(generation_w, installed_w[EXPORT])  # `setMaxW` may omit solar power
         return ControlBase(
             export_w=0 if limits.forbids_generation else limits.export_w,
             import_w=limits.import_w,
@@ -125,6 +128,7 @@ class ControlPlanner:
         limits_w = np.minimum(row["limits_w"], row["default_w"].clip(0) + row["ramp_span_w"])
         envelope = Limits(int(limits_w[0]), int(limits_w[1]), bool(row["is_energised"]))
         periods: list[_Period] = []
+        earlier_w = 0  # the battery's power in the previous block
         for slot, ((start_s, end_s), block_w) in enumerate(
             zip(row["block_spans_s"], row["block_limits_w"], strict=True)
         ):
@@ -134,7 +138,10 @@ class ControlPlanner:
                 )
                 block = Limits(int(export_w), int(import_w), envelope.is_energised)
                 change_w = UNKNOWN if envelope.forbids_generation else row["block_battery_w"][slot]
-                battery_w = batteries.plan_target_w(row, int(change_w), *block[:2])
+                span_s = max(start_s, now_s), min(end_s, row["expiry_s"])
+                max_w = batteries.compute_sustained_w(row, span_s, earlier_w)
+                battery_w = batteries.plan_target_w(row, int(change_w), *block[:2], max_w)
+                earlier_w = battery_w or 0
                 if (block_w != UNKNOWN).any() or battery_w is not None:
                     periods += _Period(start_s, envelope), _Period(end_s, block, slot, battery_w)
         controls: list[Control] = []
@@ -150,5 +157,8 @@ class ControlPlanner:
                 status = EventStatusType.Active if start == now else EventStatusType.Scheduled
                 event = Event(secrets.token_hex(12).upper(), base, now, start, end, now, status)
                 controls.append(Control(event, limits, envelope, block_slot, now_s, battery_w))
+                if block_slot is not None:
+                    has_terms = row["block_limits_w"][block_slot] != UNKNOWN
+                    controls[-1].has_limit_terms = tuple(has_terms.tolist())
                 start = end
         return controls

@@ -1,12 +1,16 @@
 """Parses mirrored meter readings into channels and samples."""
 
+import math
 from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import msgspec
+from envoy_schema.server.schema.sep2.metering import Reading
+from envoy_schema.server.schema.sep2.metering_mirror import MirrorReadingSet
 from envoy_schema.server.schema.sep2.types import (
     AccumulationBehaviourType,
     DataQualifierType,
+    DateTimeIntervalType,
     FlowDirectionType,
     QualityFlagsType,
     RoleFlagsType,
@@ -73,6 +77,11 @@ class Sample(NamedTuple):
     is_dated: bool  # otherwise `time` is `received_time`, and its age is unknown
 
 
+class _Value(NamedTuple):
+    value: float  # NaN if it is unusable
+    period: DateTimeIntervalType | None
+
+
 def define_channels(point: UsagePoint, readings: Iterable[MirrorMeterReading]) -> UsagePoint:
     """Return `point` with the reading types that `readings` declare."""
     channels = dict(point.channels)
@@ -109,26 +118,50 @@ def _create_channel(reading_type: ReadingType, is_site: bool) -> Channel | None:
 
 
 def find_newest_sample(
-    meter_reading: MirrorMeterReading, interval_s: int, now: float
+    meter_reading: MirrorMeterReading, channel: Channel | None, now: float
 ) -> Sample | None:
     """Return the newest unscaled value. Its time is at most `lastUpdateTime`, and at most `now`."""
-    readings = (
-        [(meter_reading.reading, meter_reading.reading.timePeriod)] if meter_reading.reading else []
-    )
+    interval_s = channel.interval_s if channel else 0
+    is_power = channel is not None and channel.quantity.endswith(("_w", "_var"))
+    single = meter_reading.reading
+    values = [_Value(_parse_value(single), single.timePeriod)] if single else []
     for group in meter_reading.mirrorReadingSets or ():
-        readings += [
-            (reading, reading.timePeriod or group.timePeriod) for reading in group.readings or ()
-        ]
+        values += _list_set_values(group, interval_s, is_power)
     update_times = [] if meter_reading.lastUpdateTime is None else [meter_reading.lastUpdateTime]
     newest = None
-    for reading, period in readings:
-        if reading.value is None or int(reading.qualityFlags or "0", 16) & _UNUSABLE_QUALITY:
+    for value, period in values:
+        if math.isnan(value):
             continue
-        if abs(reading.value) > _MAX_VALUE:
-            raise RequestError(f"the value of reading {meter_reading.mRID} exceeds an Int48")
         times = [*update_times, period.start + period.duration] if period else update_times
         time = max(min([now, *times]), 0)
         duration_s = min(max(period.duration, 0) if period else interval_s, time)
         if newest is None or time >= newest.time:
-            newest = Sample(time, reading.value, duration_s, now, bool(times))
+            newest = Sample(time, value, duration_s, now, bool(times))
     return newest
+
+
+def _parse_value(reading: Reading) -> float:
+    if reading.value is None or int(reading.qualityFlags or "0", 16) & _UNUSABLE_QUALITY:
+        return math.nan
+    if abs(reading.value) > _MAX_VALUE:
+        raise RequestError(f"the value {reading.value} of a reading exceeds an Int48")
+    return reading.value
+
+
+def _list_set_values(group: MirrorReadingSet, interval_s: int, is_power: bool) -> list[_Value]:
+    """Several readings without a period are successive intervals from the start of their set.
+
+    Powers whose intervals fill the set's period become its mean.
+    """
+    readings, period = group.readings or [], group.timePeriod
+    if len(readings) < 2 or not period or any(reading.timePeriod for reading in readings):
+        return [_Value(_parse_value(each), each.timePeriod or period) for each in readings]
+    readings = sorted(readings, key=lambda reading: int(reading.localID or "0", 16))
+    values, step_s = list(map(_parse_value, readings)), max(period.duration // len(readings), 0)
+    if is_power and not 0 < interval_s < step_s and not math.isnan(total := sum(values)):
+        return [_Value(total / len(values), period)]
+    step_s = min(interval_s or step_s, step_s)
+    return [
+        _Value(value, DateTimeIntervalType(duration=step_s, start=period.start + index * step_s))
+        for index, value in enumerate(values)
+    ]

@@ -108,7 +108,9 @@ class ShardReport:
         )
         rating_w, battery_w = register.frame.battery_w, rows["battery_w"]
         measured_w[BATTERY] = battery_w.clip(-rating_w, rating_w)
-        baseline_w = np.where(np.isnan(battery_w), np.nan, rows["baseline_battery_w"])
+        # Without its own meter, a battery has the part that the other devices cannot have.
+        residual_w = self._device_w - self._charging_w - self._solar_w
+        baseline_w = np.where(np.isnan(battery_w), residual_w, rows["baseline_battery_w"])
         preferred_w[BATTERY] = baseline_w.clip(-rating_w, rating_w)
         capabilities = self._compute_capabilities()
         is_offered = self._has_gross_powers & (capabilities & BLOCK_CONTROL != 0)
@@ -212,7 +214,9 @@ class ShardReport:
     def build_meter_reading(self, sequence: int | None) -> MeterReading:
         """Polled homes take no setpoints, and a block hides their baseline, so the change is 0."""
         sum_by_cell = self._register.sum_by_cell
-        home_count = sum_by_cell(~np.isnan(self._site_w))
+        site_w = self._register.discard_impossible_exports(self._site_w)
+        home_count = sum_by_cell(~np.isnan(site_w))
+        is_estimated = ~np.isnan(site_w) & np.isnan(self._rows["site_export_w"])
         kinds_w = self._device_w - self._charging_w - self._solar_w, self._charging_w, self._solar_w
         kinds_w[0][self._register.frame.battery_w == 0] = 0
         kind_power_w = np.column_stack([sum_by_cell(power_w) for power_w in kinds_w]).ravel()
@@ -220,12 +224,12 @@ class ShardReport:
             *self._register.header,
             sequence,
             change_w=np.zeros_like(home_count),
-            net_export_w=sum_by_cell(self._site_w),
+            net_export_w=sum_by_cell(site_w),
             home_count=home_count,
             mean_age_ms=np.full_like(home_count, UNKNOWN),
             kind_power_w=kind_power_w,
             kind_change_w=np.zeros_like(kind_power_w),
-            estimated_home_count=home_count - sum_by_cell(~np.isnan(self._rows["site_export_w"])),
+            estimated_home_count=sum_by_cell(is_estimated),
         )
 
     def _sort_voltages_mpu(self) -> Int32Array:

@@ -327,11 +327,13 @@ class Resources:
         return Reply(body, confirm_receipt=confirm_receipt)
 
     def _list_controls(self, request: Request, device: Device) -> Reply:
+        controls = self._serve_controls(request, device)
+        self._issuer.record_fetch(device.schedule, self._find_home(device), request.now_s)
         return self._render_page(
             request,
             "DERControlList",
             f"{device.href}/derc",
-            self._serve_controls(request, device),
+            controls,
             lambda control: self._renderer.render_control(device.registration.lfdi, control.event),
         )
 
@@ -443,7 +445,7 @@ class Resources:
         point, samples = define_channels(point, readings), {}
         for reading in readings:
             channel = point.channels[reading.mRID.upper()]
-            sample = find_newest_sample(reading, channel.interval_s if channel else 0, now)
+            sample = find_newest_sample(reading, channel, now)
             if sample and channel:
                 samples[reading.mRID.upper()] = sample
                 if channel.is_directed and channel.quantity == "site_export_w" and sample.value < 0:

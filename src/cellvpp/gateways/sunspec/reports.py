@@ -120,6 +120,7 @@ def build_meter_reading(
     ]
     columns, sum_by_cell = np.array(rows, float).T, register.sum_by_cell
     is_read, age_s, net_export_w = columns[:3]
+    net_export_w = register.discard_impossible_exports(net_export_w)
     powers_w, changes_w = columns[3:].reshape(2, KIND_COUNT, len(homes))
     home_count, is_estimated = sum_by_cell(is_read), np.isnan(net_export_w)
     return MeterReading(
