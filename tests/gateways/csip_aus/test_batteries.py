@@ -1,12 +1,16 @@
 """A battery serves a block's change as an absolute power, if its client has shown enough."""
 
+import sqlite3
+from contextlib import closing
 from importlib.resources import files
 
+import msgspec
 import numpy as np
 import pytest
 from lxml import etree
 
 from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.ramps import compute_lowest_blocks_w
 from cellvpp.gateways.csip_aus.server import HttpServer
 from cellvpp.gateways.csip_aus.versions import NAMESPACES, select_version
 from cellvpp.numerics.arrays import UNKNOWN
@@ -20,6 +24,7 @@ from checks.harness.csip_aus import (
     encode_period,
     encode_settings,
 )
+from tests.known_issues import mark_known_issue
 
 FIXED_POWER = "80"
 STORAGE_NAMESPACE = NAMESPACES["v1.3"]
@@ -294,16 +299,27 @@ def test_poll_that_fetches_no_control_changes_no_held_block(tmp_path, old_change
     assert get_held_change_w() == new_change_w
 
 
-def test_envelope_that_rises_in_a_block_hides_no_solar_power(tmp_path):
+@pytest.mark.parametrize("solar_w", [0, 1500])
+def test_limit_that_rises_in_a_block_hides_no_solar_power(tmp_path, solar_w):
+    terms = BLOCK | {"block_battery_w": 2500, "block_export_limit_w": 4800}
     gateway = create_gateway(tmp_path)
     run_poll(gateway, 500, 3000, -2500)
     run_poll(gateway, 500, 0, 500)
-    gateway.send_lease(int(gateway.now_s), export_w=1000, **BLOCK, block_battery_w=2500)
+    gateway.send_lease(int(gateway.now_s), export_w=1000, **terms)
     gateway.send_response()
     gateway.now_s += 300
-    for _ in range(2):
-        telemetry = run_poll(gateway, 500, 0, 3000, **BLOCK, block_battery_w=2500)
-    assert (telemetry.is_solar_hidden[0], telemetry.preferred_w[1]) == (0, 0)
+    gateway.send_lease(int(gateway.now_s), export_w=5000, **terms)
+    gateway.send_response()
+    gateway.now_s += 10
+    for power_w in (0, solar_w, solar_w):
+        telemetry = run_poll(gateway, 500, power_w, 3000 - power_w, **terms)
+        assert (telemetry.is_solar_hidden[0], telemetry.preferred_w[1]) == (0, power_w)
+
+
+def test_solar_power_at_the_limit_of_a_battery_block_is_hidden(tmp_path):
+    gateway = create_gateway(tmp_path)
+    run_poll(gateway, 500, 3000, -2500)
+    assert run_poll(gateway, 500, 4000, 1500, **BLOCK, block_battery_w=4000).is_solar_hidden[0]
 
 
 @pytest.mark.parametrize("charge_percent", [12, None], ids=["new status", "no status"])
@@ -333,3 +349,33 @@ def test_battery_in_a_block_is_recognised_under_new_mrids(tmp_path):
 
     telemetry = gateway.get_telemetry()
     assert (telemetry.preferred_w[0], telemetry.maximum_w[0]) == (500, 5000)
+
+
+@mark_known_issue("a control list counts as held once it is served, even if its reply is lost")
+def test_block_stays_held_if_the_reply_that_cancels_it_is_lost(tmp_path):
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    run_poll(gateway, 500, 500)
+    run_poll(gateway, 500, 2500, **BLOCK, block_battery_w=2000)
+    gateway.send_lease(int(gateway.now_s), export_w=5000)
+
+    gateway.list_controls()
+    gateway.close_connections()
+    gateway.now_s += 60
+
+    assert gateway.get_telemetry().block_battery_w is not None
+
+
+def test_block_limit_that_0_6_0_stored_is_restored(tmp_path):
+    gateway = create_gateway(tmp_path)
+    run_poll(gateway, 500, 3000, -2500)
+    run_poll(gateway, 500, 2500, -1000, **BLOCK, block_export_limit_w=1000)
+    with closing(sqlite3.connect(tmp_path / "registrations.sqlite")) as database, database:
+        (content,) = database.execute("SELECT record FROM client_states").fetchone()
+        record = msgspec.msgpack.decode(content)
+        del record["columns"]["fetched_blocks_w"], record["columns"]["fetched_blocks_s"]
+        record["columns"]["lowest_block_w"] = [1000, 1500]
+        database.execute("UPDATE client_states SET record = ?", [msgspec.msgpack.encode(record)])
+
+    rows = Gateway(tmp_path, [CLIENT], gateway.now_s, home_count=1).homes.rows
+
+    assert compute_lowest_blocks_w(rows).tolist() == [[1000, 1500, -np.inf]]

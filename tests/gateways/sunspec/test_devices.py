@@ -277,3 +277,19 @@ def test_misspelt_column_and_damaged_store_are_refused(tmp_path):
         read_device_table(path)
     with pytest.raises(InputError, match="is damaged"):
         HomeStore(path)
+
+
+@run_async
+async def test_reversion_test_is_repeated_if_the_gateway_stalls_through_it(tmp_path):
+    async def read_after_stall():
+        if solar.write_count == 1:
+            await wait_until(lambda: home.measure_powers_w() and not solar.get_control(""))
+        await type(inverter)._read_controls(inverter)
+
+    async with run_gateway(tmp_path, home := FaultyHome(battery_w=0)) as gateway:
+        gateway.get_telemetry()
+        solar, equipment = home.by_kind["solar"], gateway.controllers.by_id[0].equipment
+        inverter = equipment.inverters["solar"]
+        inverter._read_controls = read_after_stall
+        await wait_until(lambda: equipment.is_tested() or inverter.refusal)
+    assert not inverter.refusal

@@ -12,6 +12,7 @@ from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from checks.harness.processes import run_async, wait_until
 from checks.harness.sunspec import FaultyHome, run_gateway
+from tests.known_issues import mark_known_issue
 
 
 @run_async
@@ -86,3 +87,21 @@ async def test_silent_units_leave_most_of_a_shared_connection_to_the_others():
     home.close()
 
     assert request_times_s[20] - request_times_s[12] > 8 * 3 * timeout_s
+
+
+@mark_known_issue("units that fall silent together block their connection for one timeout each")
+@run_async
+async def test_units_that_fall_silent_together_delay_another_by_one_timeout():
+    async def answer_request(unit_id, request):
+        is_silent = unit_id != home.METER_UNIT_ID
+        return None if is_silent else await FaultyHome.answer_request(home, unit_id, request)
+
+    await (home := FaultyHome()).listen()
+    home.answer_request, endpoint = answer_request, Endpoint(LOOPBACK_ADDRESS, home.port, 0.2)
+    units = [await endpoint.connect_unit(each) for each in (10, 11, 12, home.METER_UNIT_ID)]
+    started_s = read_monotonic_s()
+    reads = (unit.read_registers(40_000, 2) for unit in units)
+    await asyncio.gather(*reads, return_exceptions=True)
+    endpoint.close()
+    home.close()
+    assert read_monotonic_s() < started_s + 2 * 0.2

@@ -93,7 +93,13 @@ class ClientStateStore:
 
 
 def _upgrade_columns(columns: dict[str, Any], installed_w: list[int]) -> dict[str, Any]:
-    """Releases up to 0.5.0 stored two caps after two limits, and assumed a meter's sign."""
+    """Releases up to 0.5.0 stored two caps after two limits, and assumed a meter's sign.
+
+    Those up to 0.6.0 stored one minimum of the limits of a home's blocks.
+    """
+    if "lowest_block_w" in columns:
+        entry_w, end_s = [*columns["lowest_block_w"][:2], -math.inf], columns["block_period_s"][1]
+        columns = columns | {"fetched_blocks_w": entry_w, "fetched_blocks_s": end_s}
     if "fetched_s" in columns:
         return columns
     columns = dict(columns)

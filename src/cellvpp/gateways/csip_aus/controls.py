@@ -21,8 +21,12 @@ from cellvpp.gateways.csip_aus.evidence import (
 )
 from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W
 from cellvpp.gateways.csip_aus.planning import NO_POWER, Control, ControlPlanner, Limits
-from cellvpp.gateways.csip_aus.ramps import record_replaced_limits, record_started_limits
-from cellvpp.numerics.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, NO_GENERATION_W, UNKNOWN
+from cellvpp.gateways.csip_aus.ramps import (
+    record_fetched_blocks,
+    record_replaced_limits,
+    record_started_limits,
+)
+from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.protocol import home_faults
 
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
@@ -268,23 +272,23 @@ class ControlIssuer(ControlPlanner):
         is_read = period_s[1] <= row["reading_s"] - row["reading_duration_s"]
         if is_read or period_s[0] > now_s:
             period_s[:] = -math.inf
-        row["served_block_spans_s"] = -math.inf
+        row["served_block_spans_s"], blocks_w = -math.inf, []
         for control in controls:
             if (slot := control.block_slot) is not None:
                 span_s = np.subtract(
                     (control.event.start_time, control.event.end_time), self.unix_offset_s
                 )
-                # Without a term the limit is the envelope, which can rise during the block.
-                has_term = np.array(control.has_limit_terms)
-                limits_w = np.where(has_term, control.limits[:2], MAX_HOME_POWER_W)
+                limits_w, has_term = control.limits[:2], control.has_limit_terms
                 row["served_block_spans_s"][slot] = span_s
                 row["served_block_limits_w"][slot] = np.where(has_term, limits_w, UNKNOWN)
                 battery_w = control.battery_w
                 row["served_block_battery_w"][slot] = math.nan if battery_w is None else battery_w
                 if period_s[1] == -math.inf:
-                    period_s[0], row["lowest_block_w"] = span_s[0], limits_w
+                    period_s[0] = span_s[0]
                 period_s[1] = span_s[1] + ramp_s
-                row["lowest_block_w"] = np.minimum(row["lowest_block_w"], limits_w)
+                room_w = -math.inf if battery_w is None else limits_w[EXPORT] - battery_w
+                blocks_w.append((*limits_w, room_w))
+        record_fetched_blocks(row, blocks_w, now_s + ramp_s)
 
 
 def _find_received_end_time(schedule: Schedule, control: Control) -> int:

@@ -76,9 +76,11 @@ CLIENT_COLUMNS: Final[dict[str, Any]] = {
     "served_block_spans_s": np.full((2, 2), -np.inf),  # in its newest controls
     "served_block_limits_w": np.full((2, 2), UNKNOWN, np.int32),
     "served_block_battery_w": np.full(2, np.nan),  # its power, not its change
-    # The period that holds its blocks since its reading began, and their lowest limits:
-    "block_period_s": np.full(2, -np.inf),
-    "lowest_block_w": np.zeros(2, np.int32),
+    "block_period_s": np.full(2, -np.inf),  # that holds its blocks since its reading began
+    # For each of its last fetches with blocks, oldest first: the lowest export and import limits,
+    # and the lowest export limit less the battery's power; and until when they can apply.
+    "fetched_blocks_w": np.zeros((4, 3), np.float32),
+    "fetched_blocks_s": np.full(4, -np.inf),
     "fetched_s": -np.inf,  # of its started control, or of a later poll that found none
     "fetched_limits_w": np.zeros(2, np.int32),  # the envelope of its started control
     "started_expiry_s": -np.inf,

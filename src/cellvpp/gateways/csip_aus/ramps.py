@@ -53,6 +53,30 @@ def record_replaced_limits(
     limits_w[:], times_s[:] = np.vstack([limits_w[1:], old_w]), np.append(times_s[1:], end_s)
 
 
+def record_fetched_blocks(
+    row: np.void, blocks_w: list[tuple[int, int, float]], replaced_s: float
+) -> None:
+    """End the earlier entries of `fetched_blocks_w` by `replaced_s`, and append one for `blocks_w`.
+
+    The oldest entry is merged into the next while it can affect the reading.
+    """
+    entries_w, times_s = row["fetched_blocks_w"], row["fetched_blocks_s"]
+    times_s[:] = times_s.clip(max=replaced_s)
+    if not blocks_w:
+        return
+    if row["reading_s"] - row["reading_duration_s"] < times_s[0]:
+        entries_w[1] = entries_w[:2].min(axis=0)
+    entries_w[:] = np.vstack([entries_w[1:], np.min(blocks_w, axis=0)])
+    times_s[:] = np.append(times_s[1:], np.inf)
+
+
+def compute_lowest_blocks_w(rows: NDArray[np.void]) -> Float64Array:
+    """Return the minimum of `fetched_blocks_w` since each home's reading began, (homes, 3)."""
+    start_s = rows["reading_s"] - rows["reading_duration_s"]
+    is_recent = start_s[:, None] < rows["fetched_blocks_s"]
+    return np.asarray(np.where(is_recent[..., None], rows["fetched_blocks_w"], np.inf).min(axis=1))
+
+
 def compute_peak_limits_w(rows: NDArray[np.void], now_s: float, ramp_s: float) -> Float64Array:
     """Return the highest limits since each home's reading began, (homes, 2).
 
@@ -80,7 +104,7 @@ def compute_lowest_limits_w(
             rows["previous_limits_w"],
             rows["ramp_start_w"],
             get_followed_limits_w(rows, now_s),
-            rows["lowest_block_w"],
+            compute_lowest_blocks_w(rows)[:, :2],
         ]
     )
     np.copyto(limits_w[..., EXPORT], no_generation_w, where=limits_w[..., EXPORT] < 0)

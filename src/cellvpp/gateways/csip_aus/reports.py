@@ -10,10 +10,16 @@ from cellvpp.gateways.csip_aus.evidence import (
     compute_faults,
     compute_held_defaults_w,
 )
-from cellvpp.gateways.csip_aus.homes import POWER_TOLERANCE_W, READING_COLUMNS, HomeTable
+from cellvpp.gateways.csip_aus.homes import (
+    POWER_TOLERANCE_W,
+    READING_COLUMNS,
+    HomeTable,
+    find_block_readings,
+)
 from cellvpp.gateways.csip_aus.loads import estimate_device_w, estimate_load_w, estimate_site_w
 from cellvpp.gateways.csip_aus.measurements import MAX_SKEW_S
 from cellvpp.gateways.csip_aus.ramps import (
+    compute_lowest_blocks_w,
     compute_lowest_limits_w,
     compute_peak_limits_w,
     get_followed_limits_w,
@@ -280,7 +286,15 @@ class ShardReport:
         no_generation_w = np.fmin(site_w - self._solar_w, 0)
         limits_w = compute_lowest_limits_w(rows, no_generation_w, self._now_s, self._ramp_s)
         export_limit_w, import_limit_w = limits_w.T - POWER_TOLERANCE_W
-        is_solar_limited = (self._site_w >= export_limit_w) | np.isnan(self._solar_w)
+        # A block's battery power rises with the limit, so the mean can exceed an earlier limit.
+        room_w = np.minimum(
+            compute_lowest_blocks_w(rows)[:, 2] - POWER_TOLERANCE_W,
+            export_limit_w - rows["baseline_battery_w"],
+        )
+        start_s = rows["reading_s"] - rows["reading_duration_s"]
+        has_room = find_block_readings(rows, start_s, rows["reading_s"])
+        has_room &= self._site_w - rows["battery_w"] < room_w
+        is_solar_limited = (self._site_w >= export_limit_w) & ~has_room | np.isnan(self._solar_w)
         may_generate = get_followed_limits_w(rows, self._now_s)[:, EXPORT] >= 0
         is_solar_limited &= ~(rows["is_disconnected"] & may_generate)
         may_lease = rows["faults"] & (home_faults.UNKNOWN_LIMITS | home_faults.DISABLED_LIMIT) == 0

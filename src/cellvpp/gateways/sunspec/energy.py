@@ -8,6 +8,8 @@ from typing import Final
 from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, ChangePoint
 
 _POINT_INTERVAL_S: Final = 0.5
+_MAX_STEP_SPAN_S: Final = 1.5  # between two readings, within which they date a step
+_MIN_STEP_W: Final = 200
 
 
 class ChangeSeries:
@@ -21,6 +23,9 @@ class ChangeSeries:
         self._point_count = round(CHANGE_SERIES_S / _POINT_INTERVAL_S)
 
     def add_power(self, start_s: float, end_s: float, change_w: float) -> None:
+        """Omit the span of an overdue reading, so that the head bounds that home."""
+        if end_s - start_s > self._delay_s:
+            return
         first_index = max(math.floor(start_s / _POINT_INTERVAL_S), self._first_index)
         for index in range(first_index, math.ceil(end_s / _POINT_INTERVAL_S)):
             boundary_s = index * _POINT_INTERVAL_S
@@ -62,7 +67,9 @@ class EnergyCounters:
             mean_change_w = (change_w + previous_change_w) / 2
             self.change_ws += mean_change_w * (time_s - previous_s)
             self.net_export_ws += (net_export_w + previous_export_w) / 2 * (time_s - previous_s)
-            for series in self.series:
+            is_steady = abs(change_w - previous_change_w) < _MIN_STEP_W
+            is_dated = is_steady or time_s - previous_s <= _MAX_STEP_SPAN_S
+            for series in self.series if is_dated else ():
                 series.add_power(previous_s, time_s, mean_change_w)
         if math.isnan(self.net_export_ws) != math.isnan(net_export_w):
             self.net_export_ws, self.epoch = 0 * net_export_w, self.epoch + 1

@@ -275,11 +275,13 @@ class Inverter(Device):
             if error.is_temporary:
                 raise
             return f"a write of {function.enable} to {function.timer} got {error}"
-        end_s = read_monotonic_s() + TEST_TIMER_S + TIMER_ERROR_S
-        was_applied = False
+        written_s = read_monotonic_s()
+        end_s = written_s + TEST_TIMER_S + TIMER_ERROR_S
+        was_applied, first_read_s = False, math.inf
         while True:
             is_last_read = read_monotonic_s() >= end_s
             await self._read_controls()
+            first_read_s = min(first_read_s, read_monotonic_s())
             was_applied |= self.shown_w == self._step_w and self._controls[function.remaining] > 0
             if was_applied and self.shown_w == 0:
                 return ""
@@ -287,6 +289,8 @@ class Inverter(Device):
                 break
             await asyncio.sleep(min(0.5, end_s - read_monotonic_s()))
         await self._unit.write_registers(address, lambda: original_registers)
+        if not was_applied and first_read_s > written_s + TEST_TIMER_S - TIMER_ERROR_S:
+            raise DeviceError("the reversion test's timer may have ended before the first read")
         if was_applied:
             return f"{function.name} did not become {function.reversion} when the timer ended"
         return f"{function.name} and {function.remaining} did not show the write"
