@@ -40,6 +40,7 @@ class _SilentUnits:
         self.failure_counts = Counter[int]()  # of consecutive unanswered reads, by unit id
         self._failed_s, self._blocked_s = -math.inf, 0.0  # the last one's end and duration
         self._queues = asyncio.Lock(), asyncio.Lock()  # for first retries, and for later ones
+        self._retry_lock = asyncio.Lock()
 
     def record_failure(self, unit_id: int, started_s: float) -> None:
         self.failure_counts[unit_id] += 1
@@ -51,10 +52,13 @@ class _SilentUnits:
         """A first retry has priority, so a lost response does not wait for sleeping inverters."""
         is_repeated = self.failure_counts[unit_id] > 1
         async with self._queues[is_repeated]:
-            ratio = _PAUSE_RATIO + is_repeated
-            while (delay_s := self._failed_s + ratio * self._blocked_s - read_monotonic_s()) > 0:
+            while True:
+                async with self._retry_lock:
+                    pause_s = (_PAUSE_RATIO + is_repeated) * self._blocked_s
+                    if (delay_s := self._failed_s + pause_s - read_monotonic_s()) <= 0:
+                        yield
+                        return
                 await asyncio.sleep(delay_s)
-            yield
 
 
 class Endpoint:
