@@ -12,6 +12,8 @@ The estimate subtracts the devices' AC effect from each reading, so a voltage th
 
 **Measured.** With every gain falsely set to 0.2, 120 homes stayed at 1.1096 pu (direct) and 1.1078 pu (polled). With the check both stay within 1.102.
 
+**Cost.** With polled homes, each correction took the feeder's export limits to zero for a few seconds, and they returned within 30 s. After three corrections in two minutes, the voltage stayed between 1.090 and 1.098 pu.
+
 **Limits.** It needs a reading beyond a limit, so it sees neither a rating nor a corner that no device visits. A new head starts without the errors.
 
 **Tests.** `tests/control/cell/leasing/test_row_errors.py`.

@@ -6,7 +6,8 @@
 
 **Cause.** Only the head's memory had the time at which each home was de-energised.
 
-**Fix.** A head that inherits leases starts the 60 s again for each de-energised home.
+**Fix.** A head that inherits leases starts the 60 s again for each de-energised home that no emergency stop covers.
+The first form held those too, so a lifted stop took over 30 s to end after a restart, which an existing test of stops caught.
 
 **Cost.** Such a home returns up to 60 s later after a change of head.
 

@@ -112,6 +112,14 @@ class LimitEnforcer:
             is_current = context.now_s <= self._measured_s + context.timing.renewal_s
             self._send_progress(command.version, has_usages=is_current)
 
+    def mark_stopped_homes(self) -> BoolArray:
+        """Mark the homes that a logged emergency stop covers."""
+        index, is_stopped = self._context.topology.index, np.zeros(len(self.caps_w[0]), np.bool_)
+        for limit in self._state.limit_table.limits.values():
+            if limit.stops_inverters:
+                is_stopped[select_homes(limit, index, self._model.shard)] = True
+        return is_stopped
+
     def describe_homes(self, need_w: Int32Array) -> ShardHomes:
         """`need_w` does not depend on the homes' load."""
         telemetry, ledger = self._telemetry, self._issuer.ledger

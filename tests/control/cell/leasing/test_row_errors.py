@@ -31,10 +31,13 @@ def test_readings_lower_rows_that_understate_the_devices(monkeypatch, polled_fra
     plant.run_for(12, 1.0)
     plant.step_source_to(1.11)
 
+    plant.run_for(100, 1.0)
+    first_step = len(plant.network.extremes_pu)
+
     plant.run_for(120, 1.0)
 
-    assert max(highest_pu for _, highest_pu in plant.network.extremes_pu[-40:]) <= 1.102
-    assert plant.network.net_export_w[-1].sum() > 10_000
+    assert max(highest_pu for _, highest_pu in plant.network.extremes_pu[first_step:]) <= 1.102
+    assert np.sum(plant.network.net_export_w[first_step:], axis=1).mean() > 150_000
 
 
 @pytest.mark.parametrize("side", [EXPORT, IMPORT])

@@ -69,9 +69,13 @@ class CurveTracker:
     def _screened_fractions(self) -> Float32Array:
         return np.zeros((2, len(self.is_off)), np.float32)
 
-    def hold_de_energised_homes(self, now_s: float) -> None:
-        """Restart their minimum time off, because the log does not say when it began."""
-        self._was_unsafe_s = dict.fromkeys(np.flatnonzero(self.is_off).tolist(), now_s)
+    def hold_de_energised_homes(self, is_stopped: BoolArray, now_s: float) -> None:
+        """Restart their minimum time off, because the log does not say when it began.
+
+        An emergency stop has no minimum time, so the homes of `is_stopped` get none.
+        """
+        homes = np.flatnonzero(self.is_off & ~is_stopped)
+        self._was_unsafe_s = dict.fromkeys(homes.tolist(), now_s)
 
     def find_curves(self) -> BoolArray:
         """Mark the homes whose curves are not reported as disabled."""
