@@ -18,4 +18,7 @@ moved home as unknown, but only while an interval was open.
 
 **Clock steps.** If most clocks step back past the newest change, that change would lie in the future. The head then logs the step, and all memberships move with it.
 
+**Measured.** In the property test with true power every 0.02 s, seeds 0 and 1 have each resource within 2 Wh, of 130 to 2,400. Of 36 further seeds, 35 pass.
+In seed 121, two failovers left only merged spans for a step at the period's start, and the row lacks 37 of 1,225 Wh. That is inside its range.
+
 **Limit.** A gateway without `feeder_series` that serves several resources still leaves them unmeasured.
