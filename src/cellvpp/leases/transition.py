@@ -80,11 +80,12 @@ def plan_transition(
     scaler: LimitScaler,
     evaluate_fit: BoundCheck,
 ) -> Generator[None, None, TransitionPlan]:
-    """Lower `desired` for the round that follows the committed `image`."""
+    """Lower `desired` for the round that follows the committed `image`.
+
+    A round fits by itself, not beside slow charges. One full row of those would scale all to zero.
+    """
     charges = compute_total_charges(image)
     fixed = compute_fixed_charges(image, is_reachable, desired.defaults)
-    if image.slow_charges is not None:  # they outlast this round
-        np.maximum(fixed, image.slow_charges, out=fixed)
     fits = evaluate_fit(charges, scaler.parents)
     yield
     is_feasible = fits.copy()

@@ -141,3 +141,19 @@ def test_adding_one_home_to_a_three_phase_grid_needs_no_option_and_keeps_the_exp
 
     assert cluster.fleet.machine.index.version == index.version
     assert min(totals_w) > 0.9 * totals_w[0]
+
+
+def test_direct_homes_keep_their_leases_while_a_change_waits_for_polled_ones():
+    field = FieldSettings(model="realistic", polled_fraction=0.85, poll_interval_s=100)
+    grid = GridSpec(homes=1200, cells=6, feeders=2, phases=3)
+    cluster = start_cluster(grid=grid, field=field, start_time="12:30")
+    cluster.run_for(120)
+    initial_w = sum_export_limits_w(cluster)
+    start_change(cluster, compile_change(cluster, added_solar_systems=4))
+
+    for _ in range(10):
+        cluster.run_for(4)
+        assert (sum_export_limits_w(cluster) > 0.85 * initial_w).all()
+
+    cluster.wait_until(lambda: cluster.fleet.machine.index.version == 2, 600)
+    assert list_faults(cluster, Violation) == []

@@ -130,9 +130,16 @@ class MeasuredBounds:
         self._rows = CellRows(tiers, state, capacity_w, self._gains, unabsorbed_w)
 
     def evaluate_fit(
-        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
+        self,
+        rating_factor: Float32Array,
+        limits_w: Int32Array,
+        feeders: Int32Array,
+        tolerance_pu: Float32Array | float = 0.0,
     ) -> BoolArray:
-        """The model's defaults always fit, even where load alone leaves no room."""
+        """The model's defaults always fit, even where load alone leaves no room.
+
+        `tolerance_pu`, by side, widens the cells' voltage rows.
+        """
         rows, default_w = self._rows, self._model.cells.signed_defaults_w
         rows.derate_cables(rating_factor, default_w)
         feeder_rows = self._create_feeder_rows(rating_factor, default_w, limits_w)
@@ -140,6 +147,7 @@ class MeasuredBounds:
         default_pu = feeder_rows.compute_allowance_pu(feeder_rows.floor.budget_w)
         excess_pu = np.maximum(default_pu - feeder_rows.floor.allowance_pu, 0)
         slack_pu = least.allowance_pu + excess_pu - feeder_rows.compute_allowance_pu(least.budget_w)
+        slack_pu += tolerance_pu
         is_unfit = (slack_pu < -1e-5).any(axis=(1, 2)) | rows.find_overloaded_cells(
             default_w, limits_w
         )
@@ -163,6 +171,16 @@ class MeasuredBounds:
         )
         rows.calibrate_gains(allowance_pu, leases_w)
         return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
+
+    def reduce_own_rows(
+        self, rating_factor: Float32Array, floor_w: Int32Array, leases_w: Int32Array
+    ) -> Int32Array:
+        """Like `reduce_leases`, but as in an active model: no margin, and no cell aids another."""
+        rows, feeder_rows = self._rows, self._create_feeder_rows(rating_factor, floor_w, leases_w)
+        rows.derate_cables(rating_factor, self._model.cells.signed_defaults_w)
+        grant = feeder_rows.reduce_grant(rows.compute_least_grant(leases_w))
+        grant = grant._replace(allowance_pu=feeder_rows.compute_allowance_pu(grant.budget_w))
+        return rows.reduce_limits(grant, [floor_w], leases_w)
 
     def _remap_responses(self, observation: Observation, largest_w: Int32Array) -> Responses:
         """Return the next model's curves, which include those of the inverters that it adds."""

@@ -106,6 +106,8 @@ class NextModel:
         self._ceiling_w = self._compute_ceilings_w()
         self._was_reachable = np.zeros(len(new.homes), np.bool_)  # at the previous assessment
         self._rating_factor = np.ones(len(new.feeders), np.float32)
+        timing, self._round_count = active_index.timing, 0
+        self._polled_lease_round_count = timing.lease_expiry_s / timing.renewal_s
         self._planned = PlannedBounds(model)
         self._measured = MeasuredBounds(active, model, self._old_homes)
         self.old_defaults = OldDefaultScreen(model, self._homes_by_feeder)
@@ -141,6 +143,7 @@ class NextModel:
         pending: PrepareModel,
     ) -> Generator[None, None, Assessment]:
         """Measure the committed `image`, and cap the round that follows it."""
+        self._round_count += 1
         self._rating_factor = remap_array(neighbours.rating_factor, self._old_feeders, 1)
         default_w = self._model.cells.signed_defaults_w
         reported_w = np.stack(
@@ -283,16 +286,19 @@ class NextModel:
             reserved_w = np.maximum(fixed_w, defaults_w)
             is_free = is_leased[horizon] & is_reachable
             leases_w = np.where(is_free, np.maximum(reserved_w, limits_w), reserved_w)
+            held = select_horizon(image, horizon)
             if horizon != Horizon.DEFAULT and len(self._changed):
-                reduced_w = self._measured.reduce_leases(self._rating_factor, reserved_w, leases_w)
-                np.copyto(leases_w, reduced_w, where=scaler.mark_holders(self._changed))
+                leases_w = yield from self._reduce_leases(held, reserved_w, leases_w)
             plan = yield from plan_transition(
-                select_horizon(image, horizon),
+                held,
                 Caps(defaults_w, leases_w),
                 is_reachable,
                 scaler,
                 partial(self._evaluate_fit, bounds),
             )
+            if held.slow_charges is not None and not plan.fits.all():
+                floor_w = np.maximum(reserved_w, held.slow_charges)
+                yield from self._fit_beside_slow_charges(floor_w, plan.caps, plan.fits)
             fits &= plan.fits
             is_feasible &= plan.is_feasible
             is_capped = scaler.mark_holders(scaler.parents[is_feasible | self._has_fitted])
@@ -302,6 +308,49 @@ class NextModel:
             np.copyto(caps.limits, cap_w, where=is_capped & is_leased[horizon])
             defaults_w, limits_w = map(np.minimum, (defaults_w, limits_w), caps)
         return caps, fits
+
+    def _reduce_leases(
+        self, image: LedgerImage, reserved_w: Int32Array, leases_w: Int32Array
+    ) -> Generator[None, None, Int32Array]:
+        """Lower the changed feeders' leases row by row, so that no whole feeder needs scaling.
+
+        A plan can exceed what rule 6 lets it issue. So growth above the charges gets only the room
+        that they leave, and lowers no other lease.
+        """
+        reduce_leases = partial(self._measured.reduce_leases, self._rating_factor)
+        charges_w = np.maximum(compute_total_charges(image), reserved_w)
+        reduced_w = reduce_leases(reserved_w, np.minimum(leases_w, charges_w))
+        yield
+        grown_w = reduce_leases(charges_w, np.maximum(leases_w, charges_w))
+        reduced_w = np.where(grown_w > charges_w, grown_w, reduced_w)
+        return np.where(self._homes_by_feeder.mark_holders(self._changed), reduced_w, leases_w)
+
+    def _fit_beside_slow_charges(
+        self, floor_w: Int32Array, caps: Caps, fits: BoolArray
+    ) -> Generator[None, None, None]:
+        """Lower `caps` in place on unfit feeders, toward the charges that outlast this round.
+
+        A ready feeder does so at once, because its network may be switched, and keeps only its
+        defaults if those charges alone leave the emergency band or exceed a rating. Any other
+        first waits for one polled lease, in which its polled homes fetch limits that fit.
+        """
+        scaler, measured, factor = self._homes_by_feeder, self._measured, self._rating_factor
+        limits_w, upper_w = caps.limits, np.maximum(floor_w, caps.limits)
+        if len(feeders := scaler.parents[~fits & self._has_fitted]):
+            yield
+            reduced_w = measured.reduce_own_rows(factor, floor_w, upper_w)
+            np.minimum(limits_w, reduced_w, out=limits_w, where=scaler.mark_holders(feeders))
+            yield
+            margins_pu = self._model.tiers.planning.emergency_margins_pu
+            full = feeders[~measured.evaluate_fit(factor, floor_w, feeders, margins_pu)]
+            np.minimum(limits_w, caps.defaults, out=limits_w, where=scaler.mark_holders(full))
+        feeders = scaler.parents[~fits & ~self._has_fitted]
+        if len(feeders) and self._round_count > self._polled_lease_round_count:
+            yield
+            feeders = feeders[self._evaluate_fit(measured, floor_w, feeders)]
+            yield
+            reduced_w = measured.reduce_leases(factor, floor_w, upper_w)
+            np.minimum(limits_w, reduced_w, out=limits_w, where=scaler.mark_holders(feeders))
 
     def _evaluate_fit(
         self, bounds: PlannedBounds | MeasuredBounds, limits_w: Int32Array, feeders: Int32Array
