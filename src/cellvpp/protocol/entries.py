@@ -331,7 +331,10 @@ class EpochStart(Entry, frozen=True, tag=9):
 
 
 class PrepareModel(Entry, frozen=True, tag=20):
-    """From here on, the cells' rounds also fit `model`. With `arrivals`, so do their charges."""
+    """From here on, the cells' rounds also fit `model`. With `arrivals`, so do their charges.
+
+    A feeder group logs it to refuse derates. Its `rating_factor` is the lowest that it accepts.
+    """
 
     change_id: int
     model: ModelId

@@ -12,6 +12,7 @@ from cellvpp.model.compiler import load_whole_grid
 from cellvpp.model.proposal import Proposal, compile_proposal, read_proposal, update_settings
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
+from cellvpp.protocol.messages import ModelQuery
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange, DerateFeeder, GetFeeder
 from cellvpp.protocol.views import FeederView
@@ -25,6 +26,7 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
+from tests.control.support import hold_messages
 
 GRID = GridSpec(homes=160, cells=8, feeders=4, size_skew=0.0)
 
@@ -152,8 +154,21 @@ def test_derate_of_a_feeder_that_a_held_change_removes_is_refused():
     assert derate_feeder(cluster, 1, 0.5).rating_factor == 0.5
 
 
-def test_prepared_change_waits_for_a_derate_that_a_new_head_has_accepted(monkeypatch):
-    monkeypatch.setattr(FeederHead, "refuse_derates", lambda *_: None)
+def test_new_head_refuses_the_derate_before_any_query_reaches_it():
+    cluster = start_cluster(grid=GRID)
+    group = cluster.topology.index.find_shard("feeders", 1).feeder_group
+    start_change(cluster, compile_merge(cluster), activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+    hold_messages(cluster, ModelQuery)
+
+    cluster.kill_node(cluster.find_head_node(group))
+    cluster.run_for(3)
+
+    assert "feeder 1 would lose its derate" in derate_feeder(cluster, 1, 0.5).message
+
+
+def test_prepared_change_waits_for_a_derate_that_an_earlier_release_has_accepted(monkeypatch):
+    monkeypatch.setattr(FeederHead, "_is_refused", lambda *_: False)
     cluster = start_cluster(grid=GRID)
     start_change(cluster, compile_merge(cluster), activation="on_confirmation")
     change = wait_for_stage(cluster, "prepared")

@@ -91,7 +91,7 @@ class ModelActivator:
 
     def handle_message(self, message: ActivationMessage) -> None:
         if isinstance(message, ModelQuery):
-            self._answer_query(message.model)
+            self._answer_query(message.model, message.change_id)
             return
         if isinstance(message, ModelNotice) and message.decided_s is not None:
             self._catalog.decided_s.setdefault(message.model, message.decided_s)
@@ -207,7 +207,7 @@ class ModelActivator:
         if index := self._catalog.poll_index(model):
             self._replicas.raise_lease_expiry(index.timing.lease_expiry_s)
 
-    def _answer_query(self, model: ModelId) -> None:
+    def _answer_query(self, model: ModelId, change_id: int) -> None:
         self._cover_leases(model)
         self._proposed, self._proposed_s = model, self._scheduler.now_s
         groups = [
@@ -222,7 +222,8 @@ class ModelActivator:
             if status.ready_digest != model.digest
             and self._scheduler.now_s < received_s + _GATEWAY_TIMEOUT_S
         ]
-        derated_ids = self._review_derates(model)
+        derated_ids, unready_groups = self._review_derates(model, change_id)
+        groups = [group for group in groups if group not in unready_groups]
         error = describe_lost_derate(min(derated_ids)) if derated_ids else None
         if load_error := self._catalog.find_error(model):
             error = f"node {self._outbox.node_id} cannot load it: {load_error}"
@@ -238,22 +239,31 @@ class ModelActivator:
             )
         )
 
-    def _review_derates(self, model: ModelId) -> list[int]:
-        """Return the feeders whose derates `model` would lose, and make heads refuse new ones."""
+    def _review_derates(self, model: ModelId, change_id: int) -> tuple[list[int], set[int]]:
+        """Return the feeders whose derates `model` would lose, and the groups that may have one.
+
+        A group has none only once it has logged its refusal, after which no head accepts one.
+        """
         active, index = self._catalog.poll_index(self.newest), self._catalog.poll_index(model)
+        groups = {group for group in self._role_replicas if get_role(group) == "feeder"}
         if not (active and index and index.previous_digest == active.digest):
-            return []
+            return [], groups
         replaced_ids, derated_ids = list_replaced_feeders(active, index), []
-        for group, replica in self._role_replicas.items():
-            # A follower may not have applied the newest derate.
-            state = replica.state if replica.term is not None else None
-            if isinstance(state, FeederState) and state.model.active == self.newest:
-                ids = np.asarray(active.shards[get_shard_id(group)].feeders)
-                is_replaced, is_derated = np.isin(ids, replaced_ids), state.rating_factor < 1
-                derated_ids += ids[is_replaced & is_derated].tolist()
-                if isinstance(replica.head, FeederHead):
-                    replica.head.refuse_derates(ids[is_replaced & ~is_derated].tolist())
-        return derated_ids
+        for group in sorted(groups):
+            replica = self._role_replicas[group]
+            state, ids = replica.state, np.asarray(active.shards[get_shard_id(group)].feeders)
+            if not (is_replaced := np.isin(ids, replaced_ids)).any():
+                groups.remove(group)
+            elif isinstance(state, FeederState) and state.model.active == self.newest:
+                lost_ids = ids[is_replaced & (state.rating_factor < 1)].tolist()
+                if replica.term is not None:  # a follower may not have applied the newest derate
+                    derated_ids += lost_ids
+                pending = state.model.pending
+                if pending and pending.change_id == change_id and not lost_ids:
+                    groups.remove(group)
+                elif isinstance(replica.head, FeederHead) and not lost_ids:
+                    replica.head.refuse_derates(change_id, model, is_replaced)
+        return derated_ids, groups
 
     def _review_leader(self, group: int, replica: RoleReplica, term: int) -> None:
         active = replica.state.model.active

@@ -30,6 +30,7 @@ from cellvpp.protocol.messages import (
     ClockReading,
     LimitProgress,
     ModelLoaded,
+    PendingChange,
     RoleMessage,
     ShardProgress,
     Summary,
@@ -92,7 +93,7 @@ class DispatcherHead:
                 self._handle_summary(message)
             case ModelLoaded():
                 self.changes.handle_loaded(message)
-            case ShardProgress():
+            case ShardProgress() | PendingChange():
                 self.changes.handle_progress(message)
             case LimitProgress():
                 self._limits.handle_message(message)

@@ -30,6 +30,7 @@ from cellvpp.protocol.messages import (
     ModelLoaded,
     ModelNotice,
     ModelQuery,
+    PendingChange,
     PrepareCommand,
     ShardProgress,
 )
@@ -100,12 +101,14 @@ class ChangeCoordinator:
             if message.error:
                 self._abort_change(change, message.error)
 
-    def handle_progress(self, progress: ShardProgress) -> None:
+    def handle_progress(self, progress: ShardProgress | PendingChange) -> None:
         context, change = self._context, self._state.change
         if change and change.id == progress.change_id and change.stage != "aborted":
-            self._progress[progress.shard] = progress
+            if isinstance(progress, ShardProgress):
+                self._progress[progress.shard] = progress
         elif progress.change_id <= self._max_change_id:  # otherwise this head is deposed
-            group = context.topology.shards[progress.shard].cell_group
+            shard = context.topology.shards[progress.shard]
+            group = shard.cell_group if isinstance(progress, ShardProgress) else shard.feeder_group
             context.send_to_head(AbortCommand(group, progress.change_id))
 
     def handle_gateway_version(self, version: int) -> None:
@@ -254,7 +257,7 @@ class ChangeCoordinator:
             holders = f"replicas of group {missing[0]}" if missing else "nodes"
             self._abort_change(change, f"too few {holders} got its files")
         elif index:
-            context.broadcast(ModelQuery(change.model))
+            context.broadcast(ModelQuery(change.model, change.id))
 
     def _compute_id_wait_s(self, change: ModelChange) -> int:
         """Return the time for which `change` waits, so that no loss can repeat its new ids."""
@@ -268,7 +271,7 @@ class ChangeCoordinator:
 
     def _poll_preparation(self, change: ModelChange) -> None:
         context, progress = self._context, self._list_progress(change)
-        context.broadcast(ModelQuery(change.model))  # a node that restarts loads it again
+        context.broadcast(ModelQuery(change.model, change.id))  # a restarted node loads it again
         departures = _join_homes(shard.departures for shard in progress)
         requested_defaults = _join_homes(shard.requested_defaults for shard in progress)
         for shard in context.topology.shards:

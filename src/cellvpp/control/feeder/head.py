@@ -18,23 +18,27 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.offers import sum_by_parent, sum_children
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.entries import Derate
+from cellvpp.numerics.arrays import BoolArray
+from cellvpp.protocol.entries import AbortModel, Derate, PrepareModel
 from cellvpp.protocol.forecast import compute_leads_s
 from cellvpp.protocol.grid_health import HealthTable, summarise_feeders
 from cellvpp.protocol.messages import (
     METERED_OFFLINE_LEASED,
+    AbortCommand,
     Call,
     Metering,
     Outcome,
+    PendingChange,
     PrepareCommand,
     RoleMessage,
     Shares,
     Summary,
 )
+from cellvpp.protocol.model_change import ModelId
 from cellvpp.protocol.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.protocol.views import FeederView
 
-_REFUSAL_VALIDITY_S: Final = 2.0  # several of the dispatcher's queries about an open change
+_CHANGE_POLL_PERIOD_S: Final = 0.5
 
 
 class FeederHead:
@@ -56,11 +60,23 @@ class FeederHead:
         self._offered_s = -np.inf  # when the cells computed their newest offers
         self._lease_age_s = self._grace_s = 0.0  # at that time
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
-        self._refused_until_s: dict[int, float] = {}  # by feeder that an open change replaces
+        self._proposed_refusal: PrepareModel | None = None  # until it is committed
+        self._is_polling_change = False
+        self._poll_pending_change()
 
-    def refuse_derates(self, feeder_ids: list[int]) -> None:
-        """Call this periodically while a change is open that would lose a derate of these."""
-        self._refused_until_s = dict.fromkeys(feeder_ids, self.context.now_s + _REFUSAL_VALIDITY_S)
+    def refuse_derates(self, change_id: int, model: ModelId, is_replaced: BoolArray) -> None:
+        """Log that a change would lose a derate of these feeders, so later heads refuse one too."""
+
+        def finish_commit() -> None:
+            self._proposed_refusal = None
+            if not self._is_polling_change:
+                self._poll_pending_change()
+
+        pending = self.state.model.pending
+        if not self._proposed_refusal and change_id > (pending.change_id if pending else 0):
+            entry = PrepareModel(change_id, model, False, is_replaced.astype(np.float32))
+            self._proposed_refusal = entry
+            self.context.commit(entry, finish_commit)
 
     def handle_message(self, message: RoleMessage) -> None:
         match message:
@@ -77,6 +93,8 @@ class FeederHead:
             case PrepareCommand():
                 group, factor = self.model.shard.cell_group, self.state.rating_factor.copy()
                 self.context.send_to_head(replace(message, group=group, rating_factor=factor))
+            case AbortCommand(change_id=change_id) if self.state.model.pending:
+                self.context.commit(AbortModel(change_id), lambda: None)
             case Metering():
                 self._forward_metering(message)
 
@@ -86,7 +104,7 @@ class FeederHead:
             case GetFeeder(feeder_id):
                 describe = partial(self._describe_feeder, feeders.index(feeder_id))
                 self.context.answer_confirmed_read(respond, describe)
-            case DerateFeeder(feeder_id, factor) if factor < 1 and self._is_refused(feeder_id):
+            case DerateFeeder(feeder_id, factor) if self._is_refused(feeder_id, factor):
                 message = f"in the model change that is open, {describe_lost_derate(feeder_id)}"
                 self.context.confirm_leadership(lambda: respond(Refusal("conflict", message)))
             case DerateFeeder(feeder_id, factor, rating_version):
@@ -165,8 +183,18 @@ class FeederHead:
         health = self._cell_health.get_health(self.context.now_s)
         return self._inspector.describe_feeder(feeder, health)
 
-    def _is_refused(self, feeder_id: int) -> bool:
-        return self.context.now_s < self._refused_until_s.get(feeder_id, -np.inf)
+    def _is_refused(self, feeder_id: int, factor: float) -> bool:
+        feeder = self.model.shard.feeders.index(feeder_id)
+        entries = self._proposed_refusal, self.state.model.pending
+        return any(entry and factor < entry.rating_factor[feeder] for entry in entries)
+
+    def _poll_pending_change(self) -> None:
+        pending = self.state.model.pending
+        self._is_polling_change = pending is not None
+        if pending:
+            shard_id = self.model.shard.id
+            self.context.send_to_head(PendingChange(DISPATCHER_GROUP, shard_id, pending.change_id))
+            self.context.call_later(_CHANGE_POLL_PERIOD_S, self._poll_pending_change)
 
     def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
         """A repeated request succeeds as long as no other derate has followed it."""
