@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from cellvpp.control.cluster.model_activation import ModelActivator
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
@@ -12,7 +13,6 @@ from cellvpp.model.compiler import load_whole_grid
 from cellvpp.model.proposal import Proposal, compile_proposal, read_proposal, update_settings
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.tabulation import tabulate_grid
-from cellvpp.protocol.messages import ModelQuery
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange, DerateFeeder, GetFeeder
 from cellvpp.protocol.views import FeederView
@@ -26,7 +26,6 @@ from tests.control.model_change.support import (
     start_cluster,
     wait_for_stage,
 )
-from tests.control.support import hold_messages
 
 GRID = GridSpec(homes=160, cells=8, feeders=4, size_skew=0.0)
 
@@ -154,12 +153,12 @@ def test_derate_of_a_feeder_that_a_held_change_removes_is_refused():
     assert derate_feeder(cluster, 1, 0.5).rating_factor == 0.5
 
 
-def test_new_head_refuses_the_derate_before_any_query_reaches_it():
+def test_new_head_refuses_the_derate_before_any_query_reaches_it(monkeypatch):
     cluster = start_cluster(grid=GRID)
     group = cluster.topology.index.find_shard("feeders", 1).feeder_group
     start_change(cluster, compile_merge(cluster), activation="on_confirmation")
     wait_for_stage(cluster, "prepared")
-    hold_messages(cluster, ModelQuery)
+    monkeypatch.setattr(ModelActivator, "_answer_query", lambda *_: None)
 
     cluster.kill_node(cluster.find_head_node(group))
     cluster.run_for(3)
