@@ -8,6 +8,6 @@ and the load of offline and silent homes, which their neighbours' readings conta
 **Fix.** The cap applies only to loads that start. An offline home counts at its last load, and a silent one at `load_step_kw`. Both count
 only as far as the readings have given a row more room than it has with none.
 
-**Cost.** With the MV losses, in one run each: solar power curtailed rises from 28.6 to 29.2% in `envelopes/noon`, and from 41.7 to 44.2% in the polled town.
+**Cost.** With the other fixes of the rows, in one run each: solar power curtailed rises from 28.6 to 29.0% in `envelopes/noon`, and from 41.7 to 44.0% in the polled town.
 
 **Test.** `test_export_leaves_room_for_the_end_of_one_home_s_load` in `tests/envelopes/test_load_step_reserve.py`.

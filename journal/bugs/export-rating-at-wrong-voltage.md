@@ -11,3 +11,4 @@ the rating. The lower voltage rows bound that import. Below a regulator, an MV b
 **Cost.** None on the MV feeders `m1` and `p1rdt12732`, with the fix switched off and on.
 
 **Tests.** `tests/envelopes/safety/test_export_ratings.py`, and the two tests of ratings in `test_feeder_losses.py`.
+The script's spur carries 93.6% of its current. With idle chargers it carries 87.4%, for 98.2 before, because their ratings count.

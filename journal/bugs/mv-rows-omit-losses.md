@@ -18,6 +18,6 @@ its box with the secant of that box.
 | **the secant, and a cap on export where a lower row has little room** | a smaller box has a smaller secant, down to none. Cells send the cap with their demand |
 | the exact tangent on upper rows | 2 to 4% steeper on generated grids, although a rise is concave. The first 3% add under 0.0005 pu, and are omitted |
 
-**Cost.** On the three feeders of the test, import leaves up to 0.027 pu unused. EV power served in `envelopes/evening` falls by 0.5 points.
+**Cost.** On the three feeders of the test, import leaves up to 0.027 pu unused. The script settles at 0.973 pu. `envelopes/evening` serves 70.8% of the town's EV power, as before. A shard of 250,000 homes needs 3 to 6 ms more in each round.
 
 **Tests.** `tests/envelopes/safety/test_feeder_losses.py`.

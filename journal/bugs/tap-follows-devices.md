@@ -10,4 +10,4 @@ the regulator too.
 already made (`tap_room`). Leases, model changes, forecasts and studies share that, and `cover_tap_changes` is gone.
 [Taps in the rows](../taps-in-the-rows.md) has the options and the cost.
 
-**Tests.** `tests/envelopes/safety/test_tap_rows.py`. The two scripts give 1.072 and 0.984 pu.
+**Tests.** `tests/envelopes/safety/test_tap_rows.py`. The two scripts give 1.072 and 0.971 pu.

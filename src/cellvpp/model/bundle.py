@@ -66,7 +66,10 @@ def load_bundle(store: ModelStore, digest: str) -> Bundle:
 def decode_bundle(content: memoryview, digest: str) -> Bundle:
     """A bundle of an earlier compiler is compiled again in memory. Its file does not change."""
     source = decode_container(content, BundleSource)
-    if source.compiler_version < COMPILER_VERSION:
+    # Version 8 changed only the defaults of grids with regulators.
+    is_unchanged = (source.compiler_version, COMPILER_VERSION) == (7, 8)
+    is_unchanged &= not source.grid.regulators.tap_step.any()
+    if source.compiler_version < COMPILER_VERSION and not is_unchanged:
         return build_bundle(source.grid, source.planning)
     if source.compiler_version > COMPILER_VERSION:
         raise InputError(

@@ -20,7 +20,7 @@ from cellvpp.numerics.arrays import SOLAR, Float64Array, Int32Array
 from cellvpp.protocol.timing import Timing
 
 # Raise this when a change makes the same grid compile to other coefficients.
-COMPILER_VERSION: Final = 7
+COMPILER_VERSION: Final = 8
 FIRST_VERSION: Final = 1
 
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2

@@ -8,7 +8,6 @@ from cellvpp.audit.records import CellSummary
 from cellvpp.audit.run import audit_run
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
-from tests.known_issues import mark_known_issue
 from tests.live_cluster import write_scenario
 
 
@@ -123,7 +122,6 @@ def test_voltage_stays_in_the_band_when_one_load_ends(tmp_path, load_kw):
     assert 1.07 < summary.voltage_max_pu.max() < 1.102
 
 
-@mark_known_issue("solar that covers its own home keeps no reserve, even above a negative default")
 def test_self_supply_on_other_phases_leaves_room_for_an_appliance(tmp_path):
     tables = Tables()
     tables.add_bus("mv", "source", 11, 1 + 1j, 5000)

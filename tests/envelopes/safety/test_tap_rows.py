@@ -15,7 +15,9 @@ from cellvpp.envelopes.safety.tap_room import HeldBox
 from cellvpp.envelopes.safety.tap_rows import NO_REGULATORS
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.equipment import Regulators
+from cellvpp.model.build.assembly import build_models
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from tests.envelopes.model_support import study_limits
 from tests.envelopes.radial_feeder import RadialFeeder
 from tests.grid.support import build_whole_grid
 
@@ -76,7 +78,7 @@ def test_rows_above_a_regulator_have_no_tap_effect():
 def test_tap_that_the_live_box_explains_counts_once():
     feeder = build_feeder("plain", 1.04)
     tiers, box_w = Tiers(feeder.grid, Planning()), np.outer([0, 4000], np.ones(150))
-    held = HeldBox(np.int32(box_w), np.float32(box_w))
+    held = HeldBox(np.int32(box_w), np.float32(box_w), np.full(150, np.inf, np.float32))
     feeder.settle_taps(LOAD_W)
     before = feeder.estimate_state(tiers, LOAD_W, held=held)
 
@@ -92,13 +94,14 @@ def test_tap_that_the_live_box_explains_counts_once():
 
 
 @pytest.mark.parametrize("is_per_phase", [0, 1])
-def test_plans_and_rounds_count_the_same_tap_effect_on_three_phases(is_per_phase):
+@pytest.mark.parametrize("has_readings", [False, True])
+def test_plans_and_rounds_count_the_same_tap_effect_on_three_phases(is_per_phase, has_readings):
     grid = build_whole_grid(seed=1, homes=90, cells=3, feeders=1, phases=3)
     is_regulated = np.float32(np.arange(len(grid.mv.parent)) == 1)
     table = dict.fromkeys(Regulators._fields, 0) | {"is_per_phase": is_per_phase}
     table |= zip(table, (0.0125, 1, 0.99, 1.01, -8, 8), strict=False)
     regulators = Regulators(**{name: is_regulated * value for name, value in table.items()})
-    tiers = Tiers(grid._replace(regulators=regulators), Planning())
+    tiers = Tiers(grid._replace(regulators=regulators), Planning(), has_readings=has_readings)
     limits_w = np.random.default_rng(1).integers(5000, size=(2, 90), dtype=np.int32)
     state = estimate_state(tiers, Readings.from_load(tiers, np.zeros(90, np.int32)))
     rows = CellRows(tiers, state, np.float32(limits_w), Gains(tiers))
@@ -109,6 +112,33 @@ def test_plans_and_rounds_count_the_same_tap_effect_on_three_phases(is_per_phase
     np.testing.assert_allclose(planned.rows[VOLTAGE, -len(usage_pu) :], usage_pu, atol=1e-7)
     fixed = rows.feeders.trees._replace(regulators=NO_REGULATORS)
     fixed_pu = compute_usage(fixed, tiers.sum_ports(limits_w, rows.reach))[VOLTAGE, 1]
-    opposite_pu = (fixed_pu if is_per_phase else fixed_pu.max(axis=0))[..., ::-1]
+    opposite_pu = (fixed_pu if is_per_phase else fixed_pu.max(axis=0))[..., ::-1].copy()
+    if has_readings:  # the effect of each direction's total, divided equally among the phases
+        total_w = np.full((2, 9), limits_w.sum(axis=1, keepdims=True) / 9)
+        for side in EXPORT, IMPORT:
+            port_w = total_w * (np.arange(2) == side)[:, None]
+            usage = compute_usage(fixed, port_w)[VOLTAGE, 1].mean(axis=0) * [1, 0.94]
+            opposite_pu[..., 1 - side] = (usage[side] - usage[1 - side]) / [1, 0.94][side]
+    gains = rows.feeders.trees.regulators["gains"][1, :2]
+    assert gains[EXPORT] == pytest.approx(1.1) and 1 < gains[IMPORT] < 1.1
     assert opposite_pu.min() > 1e-5
-    np.testing.assert_allclose(usage_pu[1], 1.1 * (fixed_pu + opposite_pu), rtol=1e-4)
+    np.testing.assert_allclose(
+        usage_pu[1], gains * (fixed_pu + opposite_pu), rtol=0.02 if has_readings else 1e-4
+    )
+
+
+@pytest.mark.parametrize(
+    ("middle_pu", "may_generate"), [(0.985, False), (1.01, True), (1.06, False)]
+)
+def test_defaults_and_studies_hold_if_self_supply_starts_or_ends(middle_pu, may_generate):
+    feeder, planning = build_feeder("plain", middle_pu), Planning(load_kw=3, load_diversity_kw=0)
+    defaults_w = build_models(feeder.grid, planning)[1].signed_defaults_w
+    boxes_w = [defaults_w, *[study_limits(feeder.grid, planning, 10_000)] * may_generate]
+
+    assert (defaults_w[EXPORT] >= 0).all() == may_generate
+    for export_w, import_w in boxes_w:
+        ends_w = (export_w + 3000).clip(0), -import_w
+        for settled_w, present_w in ends_w, ends_w[::-1]:
+            feeder.settle_taps(3000, settled_w)
+            voltage_pu = feeder.solve_flow(3000, present_w)[0]
+            assert 0.94 <= voltage_pu.min() <= voltage_pu.max() <= 1.10

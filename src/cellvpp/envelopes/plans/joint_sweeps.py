@@ -18,7 +18,12 @@ from cellvpp.envelopes.safety.sweeps import (
     create_bus_zeros,
     has_regulator,
 )
-from cellvpp.envelopes.safety.tap_rows import compute_tap_effect, price_tap_effect
+from cellvpp.envelopes.safety.tap_rows import (
+    apply_gains,
+    compute_balanced_effect,
+    compute_tap_effect,
+    price_tap_effect,
+)
 from cellvpp.envelopes.safety.trees import ABSORBING, COLUMN_COUNT, EITHER, Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, Float32Array
 from cellvpp.numerics.compiler import inline_kernel, inner_kernel
@@ -32,6 +37,7 @@ from cellvpp.numerics.simd import (
     repeat_lanes,
     replace_lane,
     resize_vector,
+    select_even_lanes,
     store_vector,
     sum_each_vector,
     swap_pairs,
@@ -46,7 +52,7 @@ DISPATCHED: Final = 3  # the step row, with no power in the other direction
 NO_PAIR: Final = (np.float32(0),) * 2
 NO_PAIRS: Final = NO_PAIR * COLUMN_COUNT
 # What the slots of a bus add to it, besides `FLOW`:
-_EXPORT_POWER, _IMPORT_POWER, _EXPORT_NEED, _IMPORT_NEED = 0, 2, 3, 4
+_EXPORT_POWER, _IMPORT_POWER, _EXPORT_NEED, _IMPORT_NEED, _BALANCED = 0, 2, 3, 4, 5
 
 
 class Layout(NamedTuple):
@@ -67,7 +73,7 @@ class SweepSpace(NamedTuple):
     cell_w: Float32Array  # (slots of a cell, columns, 2) zero between sweeps
     feeder_w: Float32Array  # (MV slots, columns, 2) likewise
     port_w: Float32Array  # (ports, columns, 2)
-    sums: Float32Array  # (buses of a cell or of the MV tree, 5, lanes) zero between sweeps
+    sums: Float32Array  # (buses of a cell or of the MV tree, 6, lanes) zero between sweeps
     usage: Float32Array  # (buses, 4, lanes) by kind of row; a cell's excludes the MV tree's effect
 
     @classmethod
@@ -89,7 +95,7 @@ class SweepSpace(NamedTuple):
             create_aligned_zeros(cell_slots, COLUMN_COUNT, 2),
             create_aligned_zeros(mv_slots, COLUMN_COUNT, 2),
             create_aligned_zeros(ports, COLUMN_COUNT, 2),
-            create_aligned_zeros(max(cell_buses, mv_buses), 5, lane_count),
+            create_aligned_zeros(max(cell_buses, mv_buses), 6, lane_count),
             create_aligned_zeros(buses, 4, lane_count),
         )
 
@@ -218,6 +224,9 @@ def _sweep_usage(
         flow_w = blend_pairs(zeros + export_w, power_w[IMPORT, 0])
         add_vector(sums, (bus, FLOW), _load_shares(slot, zeros) * flow_w)
         below_w = load_vector(slot_w, (index,), no_power_w)
+        if len(trees.regulators):
+            record, columns_w = trees.regulators[slot.bus], select_even_lanes(below_w)
+            add_vector(sums, (bus, _BALANCED), compute_balanced_effect(record, columns_w, zeros))
         store_vector(slot_w, (index,), no_power_w)
         add_vector(slot_w, (slot.parent - first_slot,), below_w)
     for bus in range(trees.bus_start[tree + 1] - first_bus):
@@ -237,14 +246,24 @@ def _sweep_usage(
             box_pu += load_vector(usage, (parent, VOLTAGE), zeros)
             step_pu += load_vector(usage, (parent, STEP), zeros)
             dispatched_pu += load_vector(usage, (parent, DISPATCHED), zeros)
+            if len(trees.regulators):
+                add_vector(sums, (bus, _BALANCED), load_vector(sums, (parent, _BALANCED), zeros))
         if has_regulator(trees, first_bus + bus):
             regulator = trees.regulators[np.uint64(first_bus + bus)]
-            tap_pu = compute_tap_effect(regulator, box_pu, load_vector(usage, (bus, FLOW), zeros))
-            box_pu, step_pu = box_pu * regulator.gain + tap_pu, step_pu * regulator.gain + tap_pu
-            dispatched_pu = dispatched_pu * regulator.gain + tap_pu
+            balanced_pu = load_vector(sums, (bus, _BALANCED), zeros)
+            through_w = load_vector(usage, (bus, FLOW), zeros)
+            tap_pu = compute_tap_effect(regulator, box_pu, balanced_pu, through_w)
+            store_vector(sums, (bus, _BALANCED), apply_gains(regulator, balanced_pu) + tap_pu)
+            box_pu, step_pu = (
+                apply_gains(regulator, box_pu) + tap_pu,
+                apply_gains(regulator, step_pu) + tap_pu,
+            )
+            dispatched_pu = apply_gains(regulator, dispatched_pu) + tap_pu
         store_vector(usage, (bus, VOLTAGE), box_pu)
         store_vector(usage, (bus, STEP), step_pu)
         store_vector(usage, (bus, DISPATCHED), dispatched_pu)
+    for bus in range(trees.bus_start[tree + 1] - first_bus if len(trees.regulators) else 0):
+        store_vector(sums, (bus, _BALANCED), zeros)
 
 
 @inline_kernel
@@ -292,8 +311,8 @@ def sweep_prices(trees: Trees, tree: int, prices: Float32Array, slot_prices: Flo
             voltage = load_vector(prices, (bus, VOLTAGE), zeros)
             step = load_vector(prices, (bus, STEP), zeros)
             by_input, by_flow = price_tap_effect(regulator, voltage + step)
-            store_vector(prices, (bus, VOLTAGE), voltage * regulator.gain + by_input)
-            store_vector(prices, (bus, STEP), step * regulator.gain)
+            store_vector(prices, (bus, VOLTAGE), apply_gains(regulator, voltage) + by_input)
+            store_vector(prices, (bus, STEP), apply_gains(regulator, step))
             add_vector(prices, (bus, FLOW), by_flow)
         add_vector(prices, (parent, VOLTAGE), load_vector(prices, (bus, VOLTAGE), zeros))
         add_vector(prices, (parent, STEP), load_vector(prices, (bus, STEP), zeros))

@@ -18,6 +18,7 @@ import numpy as np
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.flows import Phasors
 from cellvpp.envelopes.safety.network import UNLIMITED, sum_subtrees
+from cellvpp.envelopes.safety.regulation import add_balanced_effects, set_lower_gains
 from cellvpp.envelopes.safety.sweeps import FLOW, compute_usage
 from cellvpp.envelopes.safety.trees import (
     ABSORBED_VAR_PER_W,
@@ -110,7 +111,7 @@ class FeederLosses:
         self._own_pu = accumulate_paths(self._forest, own_pu)  # of each phase on itself, by side
         self._is_regulated: BoolArray = np.zeros(len(trees.branches), np.bool_)
         if len(trees.regulators):
-            self._is_regulated = accumulate_paths(self._forest, trees.regulators["gain"]) > 0
+            self._is_regulated = accumulate_paths(self._forest, trees.regulators["least_ratio"]) > 0
 
     def bound_state(self, state: FeederState, cap_w: Float32Array | None) -> FeederBounds:
         """The result holds only for boxes within `cap_w`, of shape (cells, P, 2) by MV phase."""
@@ -126,7 +127,11 @@ class FeederLosses:
         )
         imported = drop_pu[..., IMPORT], power_w[..., IMPORT]
         export_pu = self._bound_export_voltage_pu(state, imported, *exported)
-        return FeederBounds(self._add_effects(added_pu), export_pu, cap_w)
+        trees = self._add_effects(added_pu)
+        if len(trees.regulators):
+            records = set_lower_gains(trees.regulators, self._bound_ratios(state))
+            trees = trees._replace(regulators=records)
+        return FeederBounds(trees, export_pu, cap_w)
 
     def choose_caps(self, state: FeederState, allowed_pu: Float32Array) -> Float32Array | None:
         """Return caps under which export's losses lower no bus by more than its `allowed_pu`.
@@ -160,6 +165,13 @@ class FeederLosses:
             fits = evaluate_fit(np.minimum(power_w, self._sum_caps(create_caps(tried))))
             shares = np.where(fits, tried, shares)
         return create_caps(np.where(shares > 0, shares, 1))  # no cap helps the others
+
+    def _bound_ratios(self, state: FeederState) -> Float32Array:
+        """Return the most ratio of each bus's voltage to its input, at N. A higher one raises N."""
+        flow_va = np.hypot(state.flow_w, state.flow_var).max(axis=(1, 2))
+        output_pu = state.voltage_pu.max(axis=2) + (abs(self._impedance_pu) * flow_va)[:, None]
+        input_pu = state.voltage_pu[self._trees.branches["parent"]].min(axis=2)
+        return np.asarray((output_pu / input_pu.clip(_LEAST_VOLTAGE_PU)).max(axis=1))
 
     def _create_secants(self, state: FeederState) -> _Secants:
         """Return `_sweep_secants` in pu, at the load of the lowest N."""
@@ -238,6 +250,9 @@ class FeederLosses:
         trees, slots = self._trees, self._trees.slots
         copy = slots.view(f"V{slots.itemsize}").copy().view(slots.dtype)
         trees = trees._replace(slots=copy)
+        if len(trees.regulators):
+            balanced_pu = added_pu.max(axis=1).clip(0) / trees.phase_count
+            trees = trees._replace(regulators=add_balanced_effects(trees, balanced_pu))
         _add_slot_effects(trees, self._slot_phases, np.ascontiguousarray(added_pu, np.float32))
         return trees
 

@@ -5,6 +5,7 @@ import numpy as np
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.envelopes.safety.network import Network, get_connection_buses
+from cellvpp.envelopes.safety.self_supply import add_self_supply
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
@@ -14,7 +15,9 @@ from cellvpp.numerics.arrays import EXPORT, IMPORT, Float64Array
 def bound_state(tiers: Tiers, mv: Network, lv: Network, source_squares: Float64Array) -> State:
     """Return each bus's worst N and flow over the planning bounds, with any self-supply."""
     cell_buses = get_connection_buses(tiers.grid.mv)
-    feeder_bounds = _bound_trees(mv, np.sqrt(abs(source_squares)).T)
+    feeder_bounds = _bound_trees(
+        add_self_supply(mv, tiers.planning), np.sqrt(abs(source_squares)).T
+    )
     signed_pu = (feeder_bounds[0, cell_buses] * SIDE_SIGNS).max(axis=1)
     terminal_pu = abs(signed_pu) * tiers.ratio[:, None]
     port_bounds = np.zeros((3, *tiers.feeder_prior_pu.shape))

@@ -10,12 +10,13 @@ loses the room in which a tap can follow the box, and gains the part that its ta
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.flows import Phasors
+from cellvpp.envelopes.safety.flows import Phasors, solve_flows
 from cellvpp.envelopes.safety.network import RecordArray
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tap_rows import LANE_COUNT, REGULATOR
 from cellvpp.envelopes.safety.trees import (
     ABSORBED_VAR_PER_W,
+    ABSORBING,
     IMPORT_VA_PER_W,
     SIDE_SIGNS,
     Tier,
@@ -23,13 +24,24 @@ from cellvpp.envelopes.safety.trees import (
     accumulate_paths,
 )
 from cellvpp.grid.model import Grid
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.numerics.arrays import (
+    EXPORT,
+    IMPORT,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 
 
 class Regulation:
     """Arrays count the buses of `feeders`, whose `mv_buses` are those of the joined `grid`."""
 
-    def __init__(self, grid: Grid, planning: Planning, feeders: Tier, mv_buses: Int64Array) -> None:
+    def __init__(
+        self, grid: Grid, planning: Planning, feeders: Tier, mv_buses: Int64Array, is_read: bool
+    ) -> None:
+        """`is_read` says that readings keep showing the taps, so that `tap_rows` may rely on it."""
         trees, indices = feeders.trees, np.flatnonzero(grid.regulators.tap_step)
         self.buses = mv_buses[indices]  # (regulators,)
         self._regulators = regulators = grid.regulators.select_buses(indices)
@@ -58,9 +70,10 @@ class Regulation:
         self._has_taps &= ratios[1] * planning.voltage_min_pu >= regulators.min_voltage_pu
         self.trees = trees
         if len(indices):
-            self.trees = trees._replace(regulators=self._create_records(ratios[1], planning))
+            self.trees = trees._replace(regulators=self._create_records(ratios, planning))
+            self.trees.regulators["is_balanced"] = is_read and trees.phase_count > 1
             self._depth = int(
-                accumulate_paths(self._forest, self.trees.regulators["gain"] > 0).max()
+                accumulate_paths(self._forest, self.trees.regulators["least_ratio"] > 0).max()
             )
 
     def list_half_widths_pu(self, source_pu: Float32Array) -> Float32Array:
@@ -105,12 +118,25 @@ class Regulation:
         return np.asarray(move_pu + sensed_pu[..., ::-1] + step_pu - half_width_pu, np.float32)
 
     def compute_box_moves(self, trees: Trees, port_w: Float32Array) -> Float32Array:
-        """Return what the rows of `trees` count for each tap under `port_w`, (regulators, P, 2)."""
+        """Return the least that rows count for each tap under `port_w`, (regulators, P, 2)."""
         buses, parents = self.buses, trees.branches["parent"][self.buses]
+        trees = trees._replace(regulators=set_lower_gains(trees.regulators, 0))
         usage_pu = compute_usage(trees, port_w)[VOLTAGE]
         fixed_pu = compute_usage(trees._replace(regulators=trees.regulators[:0]), port_w)[VOLTAGE]
         input_pu = usage_pu[parents] + fixed_pu[buses] - fixed_pu[parents]
-        return np.asarray(usage_pu[buses] - trees.regulators["gain"][buses, None, None] * input_pu)
+        return np.asarray(usage_pu[buses] - trees.regulators["gains"][buses, None, :2] * input_pu)
+
+    def compute_imbalance_moves(
+        self, port_w: Float32Array, source_pu: Float32Array
+    ) -> Float32Array:
+        """Return what the imbalance of either direction of `port_w` adds to a balanced tap."""
+        trees, buses = self.trees, self.buses
+        move_pu = np.zeros((len(buses), trees.phase_count, 2), np.float32)
+        for power_w in port_w * SIDE_SIGNS[:, None] if trees.regulators[0]["is_balanced"] else ():
+            voltage_pu = solve_flows(trees, power_w, source_pu)[0][buses]
+            excess_pu = voltage_pu - voltage_pu.mean(axis=1, keepdims=True)
+            np.maximum(move_pu, -excess_pu[..., None] * SIDE_SIGNS, out=move_pu)
+        return np.where(self._is_per_phase[..., None], move_pu, move_pu.max(axis=1, keepdims=True))
 
     def compute_room_loss(self, settled_pu: Float32Array, held_pu: Float32Array) -> Float32Array:
         """Return what each MV row loses to its taps, besides the usage of a box.
@@ -165,7 +191,7 @@ class Regulation:
         drop_pu[is_ganged] = drop_pu[is_ganged].sum(axis=1, keepdims=True)
         return drop_pu
 
-    def _create_records(self, max_ratio: Float64Array, planning: Planning) -> RecordArray:
+    def _create_records(self, ratios: Float64Array, planning: Planning) -> RecordArray:
         own_pu, phase_count = self._compensation_pu, self.trees.phase_count
         own_pu = np.where(self._is_per_phase, own_pu, own_pu.sum(axis=1, keepdims=True))
         own_pu = own_pu / planning.voltage_min_pu
@@ -174,7 +200,8 @@ class Regulation:
         absorbed_pu = ABSORBED_VAR_PER_W * own_pu.imag * (phase_count > 1)
         export_pu = -own_pu.real + absorbed_pu.clip(0), own_pu.real - absorbed_pu.clip(max=0)
         records = np.zeros(len(self._zones), REGULATOR)
-        records["gain"][self.buses] = max_ratio
+        records["least_ratio"][self.buses] = ratios[0]
+        records["gains"][self.buses] = ratios[1, :, None]
         records["ganged_phase_count"][self.buses] = phase_count * ~self._is_per_phase[:, 0]
         for name, sides in (
             ("aligned_per_w", (export_pu[0], -import_pu)),
@@ -182,7 +209,12 @@ class Regulation:
         ):
             lanes = np.stack(sides, axis=2).clip(0).reshape(len(self.buses), -1)
             records[name][self.buses] = np.pad(lanes, ((0, 0), (0, LANE_COUNT - 2 * phase_count)))
-        return records
+        path_pu = self.trees.branches["impedance_pu"].mean(axis=(1, 2))
+        path_pu = accumulate_paths(self._forest, path_pu)[:, None]
+        injected_va = np.array([1, -IMPORT_VA_PER_W, 1 - 1j * ABSORBED_VAR_PER_W])
+        effect_pu = ((path_pu * injected_va.conj()).real[..., None] * SIDE_SIGNS).clip(0)
+        effect_pu[..., IMPORT] /= planning.voltage_min_pu
+        return add_balanced_effects(self.trees._replace(regulators=records), effect_pu)
 
     def _select_sensed(self, voltage_pu: Float32Array) -> Float32Array:
         return np.where(self._is_per_phase, voltage_pu, voltage_pu.mean(axis=1, keepdims=True))
@@ -191,3 +223,24 @@ class Regulation:
         """Return each bus's value of `values`, of shape (regulators, ...), or else 0."""
         padded = np.concatenate([values, np.zeros((1, *values.shape[1:]))], dtype=np.float32)
         return np.asarray(padded[self._zones])
+
+
+def add_balanced_effects(trees: Trees, path_pu: Float32Array) -> RecordArray:
+    """Return a copy of `trees.regulators`, with the effects `path_pu` at each bus added.
+
+    That has shape (buses, columns, 2), without the column EITHER.
+    """
+    records, parents = trees.regulators.copy(), trees.branches["parent"]
+    either_pu = path_pu[:, [EXPORT, ABSORBING]].max(axis=1, keepdims=True)
+    path_pu = np.concatenate([path_pu, either_pu], axis=1)
+    step_pu = path_pu - path_pu[parents] * (parents != np.arange(len(parents)))[:, None, None]
+    records["balanced_effect"] += np.tile(step_pu, LANE_COUNT // 2)
+    return records
+
+
+def set_lower_gains(records: RecordArray, ratio: Float32Array | float) -> RecordArray:
+    """Return a copy of `records` whose lower sides have `ratio`, (buses,), as far as taps reach."""
+    records = records.copy()
+    ratio = np.clip(ratio, records["least_ratio"], records["gains"][:, EXPORT])
+    records["gains"][:, IMPORT::2] = np.reshape(ratio, (-1, 1))
+    return records

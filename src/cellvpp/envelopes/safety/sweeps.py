@@ -9,7 +9,12 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.envelopes.safety.tap_rows import compute_tap_effect, minimise_over_tap
+from cellvpp.envelopes.safety.tap_rows import (
+    apply_gains,
+    compute_balanced_effect,
+    compute_tap_effect,
+    minimise_over_tap,
+)
 from cellvpp.envelopes.safety.trees import (
     ABSORBING,
     ALIGNED,
@@ -40,6 +45,7 @@ from cellvpp.numerics.vectorisation import get_span
 
 VOLTAGE: Final = 0
 FLOW: Final = 1
+_BALANCED: Final = 3  # a fourth kind of effect, which only trees with regulators have
 NO_COLUMNS: Final = (np.float32(0),) * COLUMN_COUNT
 _ONES: Final = (np.float32(1),) * COLUMN_COUNT
 # A sweep descends through its slots, so the processor does not prefetch those of the next trees.
@@ -76,7 +82,7 @@ class Scratch(NamedTuple):
     """
 
     slot_w: Float32Array  # (slots, columns) zero between sweeps
-    effects: Float32Array  # (3, buses, lanes)
+    effects: Float32Array  # (4, buses, lanes)
     slot_minima: Float32Array  # (slots, columns)
     connection_w: Float32Array  # (connections * columns,)
 
@@ -94,7 +100,7 @@ def add_vector(array: NDArray[Any], index: tuple[int, ...], vector: Vector) -> N
 
 @inline_kernel
 def has_regulator(trees: Trees, bus: Any) -> bool:
-    return bool(len(trees.regulators) and trees.regulators[np.uint64(bus)].gain)
+    return bool(len(trees.regulators) and trees.regulators[np.uint64(bus)].least_ratio)
 
 
 @inner_kernel
@@ -111,7 +117,7 @@ def create_scratch(trees: Trees, selected: Int32Array) -> Scratch:
     bus_count = count_largest_span(trees.bus_start, selected)
     return Scratch(
         np.zeros((slot_count, COLUMN_COUNT), np.float32),
-        np.empty((3, bus_count, len(pad_lanes(create_bus_zeros(trees)))), np.float32),
+        np.empty((4, bus_count, len(pad_lanes(create_bus_zeros(trees)))), np.float32),
         np.empty((slot_count, COLUMN_COUNT), np.float32),
         np.empty(COLUMN_COUNT * count_largest_span(trees.connection_start, selected), np.float32),
     )
@@ -130,6 +136,8 @@ def _sweep_slots(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32
     for bus in range(bus_count):
         for kind in range(3):
             store_vector(effects, (kind, bus), zeros)
+        if len(trees.regulators):
+            store_vector(effects, (_BALANCED, bus), zeros)
     for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
         prefetch_element(slots, trees.slot_start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
         slot, own = slots[np.uint64(first_slot + index)], np.uint64(index)
@@ -147,18 +155,25 @@ def _sweep_slots(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32
         add_vector(effects, (ALIGNED, own_bus), blend_pairs(by_export, by_import))
         add_vector(effects, (OPPOSED, own_bus), blend_pairs(by_import, by_export))
         add_vector(effects, (THROUGH, own_bus), share * flow_w)
+        if len(trees.regulators):
+            balanced = compute_balanced_effect(trees.regulators[slot.bus], power_w, zeros)
+            add_vector(effects, (_BALANCED, own_bus), balanced)
     for bus in range(1, bus_count):
         parent = trees.branches[np.uint64(first_bus + bus)].parent - first_bus
         for kind in range(THROUGH if parent != bus else 0):
             add_vector(effects, (kind, bus), load_vector(effects, (kind, parent), zeros))
+        if len(trees.regulators):
+            add_vector(effects, (_BALANCED, bus), load_vector(effects, (_BALANCED, parent), zeros))
         if has_regulator(trees, first_bus + bus):
             regulator = trees.regulators[np.uint64(first_bus + bus)]
             aligned = load_vector(effects, (ALIGNED, bus), zeros)
             opposed = load_vector(effects, (OPPOSED, bus), zeros)
             through = load_vector(effects, (THROUGH, bus), zeros)
-            tap_pu = compute_tap_effect(regulator, aligned + opposed, through)
-            store_vector(effects, (ALIGNED, bus), aligned * regulator.gain)
-            store_vector(effects, (OPPOSED, bus), opposed * regulator.gain + tap_pu)
+            balanced = load_vector(effects, (_BALANCED, bus), zeros)
+            tap_pu = compute_tap_effect(regulator, aligned + opposed, balanced, through)
+            store_vector(effects, (_BALANCED, bus), apply_gains(regulator, balanced) + tap_pu)
+            store_vector(effects, (ALIGNED, bus), apply_gains(regulator, aligned))
+            store_vector(effects, (OPPOSED, bus), apply_gains(regulator, opposed) + tap_pu)
 
 
 @inline_kernel

@@ -16,10 +16,11 @@ from cellvpp.numerics.arrays import BoolArray, Float32Array, Int32Array
 
 
 class HeldBox(NamedTuple):
-    """What a round counts as live. Arrays have shape (2, homes)."""
+    """What a round counts as live. As in `CellRows`."""
 
     charges_w: Int32Array
     capacity_w: Float32Array
+    unabsorbed_w: Float32Array
 
 
 def bound_tap_loss(
@@ -45,12 +46,16 @@ def bound_tap_loss(
     settled_pu = regulation.bound_settled_moves(idle, error_pu, unread_va, is_zone_read)
     if held is None:
         port_w = tiers.sum_ports(np.outer(SIDE_SIGNS, device_va.real).clip(0))
+        # The rows count some export as absorbing, so only the lesser effect is sure to be in them.
+        base_w = np.where(tiers.is_absorbing, np.float32(0), np.float32(np.inf))
+        bases_w = [None, base_w.repeat(feeders.trees.phase_count)]
     else:
-        port_w = tiers.sum_ports(held.charges_w, Reach.from_load(load_w, held.capacity_w))
-    # The rows count some export as absorbing, so only the lesser effect is sure to be in them.
-    base_w = np.where(tiers.is_absorbing, np.float32(0), np.float32(np.inf))
-    absorbing = add_absorption(feeders.trees, base_w.repeat(feeders.trees.phase_count))
-    held_pu = np.minimum(
-        *(regulation.compute_box_moves(trees, port_w) for trees in (feeders.trees, absorbing))
-    )
-    return regulation.compute_room_loss(settled_pu, held_pu)
+        cells = add_absorption(tiers.cells.trees, load_w + held.unabsorbed_w)
+        reach = Reach.from_load(load_w, held.capacity_w)
+        port_w, *bases_w = tiers.sum_absorbing_ports(cells, held.charges_w, reach)
+    settled_pu += regulation.compute_imbalance_moves(port_w, tiers.source_pu)
+    moves_pu = [
+        regulation.compute_box_moves(add_absorption(feeders.trees, each_w), port_w)
+        for each_w in bases_w
+    ]
+    return regulation.compute_room_loss(settled_pu, np.min(moves_pu, axis=0))

@@ -63,7 +63,8 @@ _PADDED_SHARE: Final = np.pad(PHASE_SHARE, ((0, 0), (0, 1)))
 class Tiers:
     """The feeders of a substation are one tree. Arrays of rows have the shape of `sweeps`."""
 
-    def __init__(self, grid: Grid, planning: Planning) -> None:
+    def __init__(self, grid: Grid, planning: Planning, *, has_readings: bool = True) -> None:
+        """Without `has_readings`, no later sample corrects the limits."""
         self.grid, self.planning = join_feeders(grid), planning
         self.cells = build_cell_tier(self.grid, planning)
         self.feeders = build_feeder_tier(self.grid, planning)
@@ -79,7 +80,13 @@ class Tiers:
         self.has_device: BoolArray = np.any(grid.homes, axis=0)
         self.reserved_loads = ReservedLoads(grid, planning.reactive_ratio)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
-        self.regulation = Regulation(self.grid, planning, self.feeders, self.mv_buses)
+        self.regulation = Regulation(
+            self.grid,
+            planning,
+            self.feeders,
+            self.mv_buses,
+            has_readings and planning.measured_state,
+        )
         self.feeders = self.feeders._replace(trees=self.regulation.trees)
         self.mixes_phases = self._mark_mixing_branches()
         self.charging_pu = self._compute_charging_imbalance_pu()
@@ -292,6 +299,11 @@ class Tiers:
         path_pu = trees.branches["impedance_pu"].sum(axis=1)
         path_pu = accumulate_paths(self.cells.forest, path_pu)
         others_pu = usage[VOLTAGE, ..., IMPORT] - path_pu.real * usage[FLOW, ..., IMPORT]
+        # A single-phase home below the branch also has the neutral's drop on its own phase.
+        is_single = np.bitwise_count(self.cells.forest.connection_phases) == 1
+        single_w = compute_usage(trees, installed_w * is_single)[FLOW, ..., IMPORT]
+        own_pu = trees.branches["impedance_pu"].diagonal(0, 1, 2).real
+        others_pu -= (accumulate_paths(self.cells.forest, own_pu) - path_pu.real) * single_w
         absorbed_pu = path_pu.imag * trees.expand_to_buses(self.is_absorbing)[:, None]
         rise_pu = (path_pu.real - ABSORBED_VAR_PER_W * absorbed_pu).clip(0)
         export_w = cell_va[:, None] * planning.voltage_min_pu / self.cell_export_va_per_w

@@ -221,7 +221,8 @@ def _import_requests(
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     grid = grid._replace(homes=homes)
-    tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning)
+    tiers = Tiers(grid, imported.planning, has_readings=False)
+    models = build_models(grid, imported.planning)
     return _Requests(imported, planning, tiers, models, request_w)
 
 

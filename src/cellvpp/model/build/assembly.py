@@ -14,6 +14,7 @@ from cellvpp.envelopes.safety.network import (
     build_network,
     get_connection_buses,
 )
+from cellvpp.envelopes.safety.self_supply import add_self_supply
 from cellvpp.envelopes.violations import (
     TreeCheck,
     UnsafeNetworkError,
@@ -39,6 +40,8 @@ from cellvpp.numerics.arrays import (
     EXPORT,
     GRANT_ROW_COUNT,
     IMPORT,
+    NO_GENERATION_W,
+    BoolArray,
     Float32Array,
     Float64Array,
     Int32Array,
@@ -55,12 +58,32 @@ def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel
     arrays, withholding = assemble_arrays(grid, planning, may_withhold=True)
     withholding = withhold_defaults(withholding, arrays[0].network, arrays[1].network)
     usable_w = _compute_usable_w(grid, planning, withholding) * withholding.is_default_allowed
-    defaults_w = compute_defaults(planning, *arrays, usable_w)
+    supplied, is_stopped = _cover_self_supply(grid, planning, arrays[0])
+    usable_w[EXPORT, is_stopped] = 0
+    defaults_w = compute_defaults(planning, supplied, arrays[1], usable_w)
     (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, arrays, defaults_w)
     if checks:
         raise UnsafeNetworkError(list_violations(checks, grid))
     signed_w = compute_signed_defaults(feeder_arrays, cell_arrays, withholding)
+    if is_stopped.any():
+        signed_w = signed_w.copy()
+        signed_w[EXPORT, is_stopped] = NO_GENERATION_W
     return FeederModel(feeder_arrays), CellModel(cell_arrays, withholding, signed_w)
+
+
+def _cover_self_supply(
+    grid: Grid, planning: Planning, arrays: FeederArrays
+) -> tuple[FeederArrays, BoolArray]:
+    """Return `arrays` with the taps' swing under self-supply, in the trees that can carry it.
+
+    Also mark the homes of the other trees, whose defaults must forbid generation.
+    """
+    feeders = np.arange(grid.feeder_count, dtype=np.int32)
+    swung = FeederModel(arrays._replace(network=add_self_supply(arrays.network, planning)))
+    fits = swung.evaluate_fit(arrays.default_grants, feeders)
+    home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start])
+    network = add_self_supply(arrays.network, planning, fits)
+    return arrays._replace(network=network), ~fits.repeat(home_counts)
 
 
 def _compute_usable_w(grid: Grid, planning: Planning, withholding: Withholding) -> Int32Array:

@@ -92,6 +92,7 @@ class EnvelopePlanner:
             grant = self._issuer.grants.get_planned_grant(context.now_s)
             rows.calibrate_gains(grant.allowance_pu, self.desired_w)
         self.planned_s = context.now_s
+        self.cells.is_generation_withheld = self._issuer.target_defaults_w[EXPORT] < 0
         yield from self.cells.plan_cells(rows, requests, self._issuer.ledger.limits)
         if entry := self._curtailment.record_plan(requests.need_w, self.desired_w, context.now_s):
             context.commit(entry, lambda: None)
