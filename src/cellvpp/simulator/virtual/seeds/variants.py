@@ -22,6 +22,9 @@ def add_variants(scenario: Scenario, repair_at_s: float, directory: Path) -> Sce
             at_s=rng.uniform(0, 0.5 * repair_at_s), timing={key: rng.choice(values)}, timeout_s=60
         )
         scenario = replace(scenario, events=(*scenario.events, change))
+        if key == "dispatch_interval_s":  # the desk expects a ramp in steps of the first interval
+            blocks = tuple(replace(block, ramp_s=0) for block in scenario.desk.blocks)
+            scenario = replace(scenario, desk=replace(scenario.desk, blocks=blocks))
     if has_network:
         scenario = replace_network(scenario, repair_at_s, directory)
         grid, planning = prepare_grid(scenario.grid, scenario.planning, directory, lambda _: None)
