@@ -115,6 +115,7 @@ class Home:
         self.name, self.ratings_w, self.default_limits_w = name, ratings_w, tuple(default_limits_w)
         self.listing = Listing(*listing)
         self.envelope, self.setpoints = Lease(), Lease()
+        self.settled_shard, self.settled_id = None, (0, 0)
         self.load_w = self.voltage_mpu = self.stored_wh = self.storable_wh = 0
         self.has_volt_var = True
         self.preferred_w, self.minimum_w, self.maximum_w, self.measured_w = (
@@ -174,9 +175,10 @@ class Home:
         return LEASED if self.envelope.get_live_value() else LAPSED
 
     def get_settled_id(self, shard):
-        is_held = self.get_status() == LEASED and self.envelope.shard == shard
-        is_settled = is_held and self.bounds_w[0] <= self.total_w <= self.bounds_w[1]
-        return self.envelope.id if is_settled else (0, 0)
+        """It outlasts a lapse, because a head takes its absence for a restart."""
+        if self.get_status() == LEASED and self.bounds_w[0] <= self.total_w <= self.bounds_w[1]:
+            self.settled_shard, self.settled_id = self.envelope.shard, self.envelope.id
+        return self.settled_id if self.settled_shard == self.envelope.shard == shard else (0, 0)
 
     def measure_change_w(self):
         """Return the change from the baseline, which keeps a lapsed envelope for a while."""

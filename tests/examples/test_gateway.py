@@ -259,3 +259,17 @@ def test_counters_integrate_a_home_and_restart_after_it_was_unreachable(tmp_path
     home.control_devices()
     head.send_frame("Poll", needs_home_readings=True)
     assert head.replies["counter_epoch"] != epoch
+
+
+def test_home_keeps_its_settled_id_through_a_lapse(tmp_path, monkeypatch):
+    times_s = [100.0]
+    monkeypatch.setattr(gateway, "read_clock_s", lambda: times_s[-1])
+    head = ScriptedHead(tmp_path, [7])
+    head.send_envelopes([2, 5], [4000])
+    head.send_frame("Poll")
+    times_s.append(120.0)
+    head.store.homes[7].control_devices()
+
+    head.send_frame("Poll")
+
+    assert (head.replies["status"], head.replies["settled_sequence"]) == ([gateway.LAPSED], [5])
