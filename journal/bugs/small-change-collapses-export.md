@@ -13,7 +13,7 @@
 **Tried.** On a feeder of 4.1 MW, letting all cells of a ready feeder make room for one cell's polled charges still took it to 2.9 MW for 400 s. With each cell's own rows it stays above 3.7 MW.
 A margin that grows by 0.00003 pu a round, not 0.0001, kept 2 to 4% more export, but would not reach its maximum before the timeout with short polls.
 
-**Result.** In virtual time the town's baseline goes from 56.1 to 55.7 MW in the script's 100 s, with no interval off target.
+**Result.** In virtual time the town's baseline goes from 56.1 to 55.7 MW in the script's 100 s, with no interval off target. Live it stays at 54.5 MW or more, also with none.
 
 **Cost.** A changed feeder with polled homes can wait longer, because its direct homes are not cut at once. With polls every 300 s, three changes of 40 systems among 2,400 homes took 530, 550 and 1,150 s.
 The margin takes up to 11% of a changed feeder's export meanwhile.

@@ -68,7 +68,7 @@ def compile_network(directory, kind, planning, is_recorded=True):
 
 
 def apply_settings(network, active, store, **planning):
-    values = {"planning": planning, "grid": {"skip_invalid_cells": True}}
+    values = {"planning": planning}
     changes = proposal.read_proposal(network, proposal.update_settings(active, values))
     return proposal.compile_proposal(active, changes, active.gateways, store)
 
