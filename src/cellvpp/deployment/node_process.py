@@ -52,6 +52,7 @@ class NodeEnvironment:
     """What a node runs on. The defaults are for production; the simulator replaces them."""
 
     clock: Clock = read_monotonic_s
+    read_wall_clock: Callable[[], datetime] = lambda: datetime.now(UTC)
     file_system: FileSystem = field(default_factory=LocalFileSystem)
     is_unreachable: Callable[[Peer], bool] | None = None  # messages to such a peer are dropped
     roles: Roles = PRODUCTION_ROLES
@@ -75,7 +76,7 @@ async def _serve_node(
     local = Peer("node", node_id)
     endpoint = load_endpoint(directory, config, local)
     tokens = directory.load_tokens()
-    settings = _create_settings(directory, config, node_id)
+    settings = _create_settings(directory, config, node_id, environment)
     node_config = config.nodes[node_id]
     configure_logging(local.name)
     address = await find_listen_address(node_config.bind_address or node_config.address)
@@ -141,7 +142,7 @@ def _drain_revoked_nodes(recovered: RecoveredState, config: ClusterConfig) -> No
 
 
 def _create_settings(
-    directory: ClusterDirectory, config: ClusterConfig, node_id: int
+    directory: ClusterDirectory, config: ClusterConfig, node_id: int, environment: NodeEnvironment
 ) -> NodeSettings:
     index = directory.load_index()
     return NodeSettings(
@@ -155,7 +156,7 @@ def _create_settings(
         placement=dict(enumerate(config.placement)),
         topology=Topology(index),
         store=directory.store,
-        read_wall_clock=lambda: datetime.now(UTC),
+        read_wall_clock=environment.read_wall_clock,
         planning=index.planning,
         timing=index.timing,
         consensus_timing=config.consensus_timing,

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import ssl
 import sys
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -45,6 +45,7 @@ class SimulatedNode:
         flaw = self._options.flaw
         environment = NodeEnvironment(
             clock=self._clock.read_s,
+            read_wall_clock=lambda: self._add_offset(datetime.now(UTC)),
             file_system=self._file_system,
             is_unreachable=self._is_unreachable,
             roles=self._link_filter.wrap_roles(FLAWS[flaw] if flaw else PRODUCTION_ROLES),
@@ -57,6 +58,9 @@ class SimulatedNode:
         self._clock.set_rate(faults.clock_rate)
         self._file_system.faults = faults
         self._link_filter.set_cuts(faults.feeder_cuts)
+
+    def _add_offset(self, time: datetime) -> datetime:
+        return time + timedelta(seconds=self._faults.clock_offset_s)
 
     def _is_unreachable(self, peer: Peer) -> bool:
         return peer.kind == "node" and peer.id in self._faults.unreachable_nodes
@@ -71,9 +75,9 @@ class SimulatedNode:
         submit = runtime.submit
 
         async def submit_with_offset(request: Request) -> Response:
-            if isinstance(request, PostTarget):  # the only use that control makes of the wall clock
-                offset = timedelta(seconds=self._faults.clock_offset_s)
-                request = msgspec.structs.replace(request, issued_at=request.issued_at + offset)
+            if isinstance(request, PostTarget):  # the API dates it by the machine's clock
+                issued_at = self._add_offset(request.issued_at)
+                request = msgspec.structs.replace(request, issued_at=issued_at)
             return await submit(request)
 
         runtime.submit = submit_with_offset  # type: ignore[method-assign]
