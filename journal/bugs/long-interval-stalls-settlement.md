@@ -1,0 +1,11 @@
+# With a 5-minute dispatch interval, settlement rows are late and never final
+
+**Found by** the independent test of the core.
+
+**Trigger.** `dispatch_interval_s = 300`, and a block. Rows stayed `pending` for 269 s. The one whole period then became `partial`, with 250
+of 300 s measured.
+
+**Cause.** `SettlementSampler._log_batch` waits while an interval is open. By reading, the time is lost because
+`MeasuredChange.store_series` keeps only 240 s.
+
+**Open.** `test_row_is_closed_50_seconds_after_its_end_with_an_interval_of_five_minutes` is an expected failure.

@@ -1,0 +1,82 @@
+"""Open bugs of the operator log and of the export service's limits."""
+
+import asyncio
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from unittest.mock import AsyncMock, Mock
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellvpp.api.operation_recorder import OperationRecorder
+from cellvpp.api.routes import export_service
+from cellvpp.codec import ENCODER
+from cellvpp.control.dispatcher.operator_log import RETAINED_OPERATION_COUNT, OperatorLog
+from cellvpp.counters import compute_epoch_floor, compute_first_id
+from cellvpp.errors import InputError
+from cellvpp.grid.ids import IdList
+from checks.harness.processes import run_async
+from tests.known_issues import mark_known_issue
+
+START = datetime(2026, 1, 1, tzinfo=UTC)
+
+
+def create_backend(response):
+    return AsyncMock(submit=AsyncMock(return_value=response))
+
+
+@mark_known_issue("operator-log-stalls-nodes: the log bounds its operations, but not their size")
+@run_async
+async def test_full_operator_log_of_long_schedules_is_below_100_mb(tmp_path):
+    """A snapshot encodes the whole log in one step."""
+    blocks = [
+        {"starts_at": START + timedelta(hours=hour), "duration_s": 300, "export_change_mw": -1.5}
+        for hour in range(100)
+    ]
+    recorder = OperationRecorder(backend := create_backend(b"{}"), tmp_path)
+    async with recorder.record_operation("set_schedule", None, {"blocks": blocks}):
+        pass
+    operation, log = backend.submit.call_args.args[0].operation, OperatorLog([])
+
+    for number in range(RETAINED_OPERATION_COUNT):
+        log.store_operation(replace(operation, id=str(number)))
+
+    assert len(log.operations) * len(ENCODER.encode(log.operations[-1])) < 100e6
+
+
+@mark_known_issue("K27: a stored record has no checksum")
+@run_async
+async def test_damaged_record_that_is_valid_json_is_not_logged(tmp_path):
+    recorder = OperationRecorder(create_backend(None), tmp_path)
+    async with recorder.record_operation("derate", None, {"factor": 0.125}):
+        pass
+    [path] = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes().replace(b":0.125", b":0.925"))
+
+    recorder = OperationRecorder(backend := create_backend(b"{}"), tmp_path)
+    task = asyncio.create_task(recorder.commit_stored_operations())
+    await recorder.wait_for_stored_operations()
+    task.cancel()
+
+    logged = [call.args[0].operation.arguments for call in backend.submit.call_args_list]
+    assert {"factor": 0.925} not in logged
+
+
+@mark_known_issue("added-home-shortens-export-report: one new id counts as a full block of ids")
+@run_async
+async def test_month_of_20000_homes_can_be_exported_after_one_is_added():
+    added_id = compute_first_id(20_000, 1, compute_epoch_floor(START))
+    call = Mock(
+        parameters=export_service.ExportParameters(
+            by="home", since=START, until=START + timedelta(days=30)
+        )
+    )
+    backend, history = call.services.backend, call.services.history
+    backend.get_topology().index.ids.homes = IdList.from_array(np.int32([*range(20_000), added_id]))
+    backend.name_search.find_by_ids.return_value = {}
+    history.configure_mock(is_summing=False, render_export_service=AsyncMock(return_value=b"id"))
+
+    with suppress(InputError):
+        await export_service.export_export_service(call)
+
+    assert history.render_export_service.await_count == 1
