@@ -36,7 +36,8 @@ reaches the same one from the logged expiries. The log gains the learnt rate, an
 - A usual lapse keeps the range of any other, because it may be part of a fault below the threshold. That is 8 homes at once in a shard of 3,000, and 99 in one of 250,000.
 - History cannot divide a counter's step into a lapse and setpoints. It drops the step, and holds the sampled change until the home is seen offline.
 
-The simulator knows the cause: a lapse is usual if churn had the home offline when its lease ended.
+The simulator knows the cause: a lapse is usual if churn had the home offline when its lease ended, or alone kept the next lease from it.
+That second case was missing at first. Of 321 fresh seeds in the realistic field, it gave the only failure that the old rule did not have (97100428): a home left just after a cut, so the twin's has lapsed too.
 
 ## What remains
 
@@ -44,8 +45,27 @@ The simulator knows the cause: a lapse is usual if churn had the home offline wh
 - A returning home's meter counts its lapse until its next lease, for a few seconds. That is most likely the -0.2 W of `idle`.
 - While the dispatcher cannot reach a shard, it counts every lapse that it learns of.
 
-## Wrong guess
+## Tracking
+
+The scorecard's seed 1, with only this change. The audit found nothing in either.
+
+| row | on target, before | after | error at the interval's end in MW, before | after |
+| --- | --- | --- | --- | --- |
+| `regulation` | 98% | 96.7% | 2.02 | 1.93 |
+| `regulation-full` | 83.3% | 80% | 6.38 | 6.26 |
+| `regulation-three-phase` | 94% | 93.3% | 3.28 | 2.91 |
+| `regulation-three-phase-full` | 64.7% | 64.7% | 32 | 26.8 |
+| `regulation-real` | 97.3% | 97.3% | | |
+| `cloud` | 66.7% | 66% | | |
+| `absolute-three-phase` | 85% | 93.7% | | |
+
+## Wrong guesses
+
+I dated every departure by its lease's expiry. Polled homes that register together share their first expiry, so those that left in the first 300 s looked like one burst.
+The scorecard's `real/town-noon` then offset 15 usual lapses, and had 11 false reports. A polled home's second missed poll now bounds that date. Up to 6 of its
+38 lapses still count for a minute, inside the range. The rate there is probably learnt too low, because no polled home can be seen offline in the first 300 s.
 
 A target of 0 differed from the twin by 4.6 W a home in the first row of 900 homes. I blamed the 4% that envelopes gain while solar is probed, but without that margin it was 7.1.
 The two runs' envelopes differ where the network binds: by up to 40 kW in the first 30 s, and by up to 3 W a home in later rows. The quick test therefore
-takes three rows after the first.
+takes three rows after the first. At noon it still failed, with 2.01 W a home, once other changes had moved the envelopes. It now runs at 15:30, where it gives 0.5, and 9.7 without the fix.
+The check's `zero` cases stay at noon.

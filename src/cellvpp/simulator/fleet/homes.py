@@ -9,7 +9,7 @@ import numpy as np
 from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
 from cellvpp.numerics.arrays import BoolArray, Int32Array, Int64Array, Selection
-from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, Setpoints
 from cellvpp.simulator.fleet.actuation import (
     compute_change_range,
     confirm_setpoints,
@@ -101,6 +101,7 @@ class SimulatedHomes:
             self._check_worst_case()
         self.counters.record_command(now_s)
         is_accepted = self.leases.accept_envelopes(frame, is_delivered, now_s)
+        self._classify_missed_leases(frame)
         self.polled.record_leases(frame, is_accepted, home_start)
         self.audit.leases.observe_envelopes(frame, is_accepted, home_start, now_s)
         self._observe_envelope_change()
@@ -159,6 +160,14 @@ class SimulatedHomes:
                 churn.find_long_absences(homes, self.polled.interval_s),
                 churn.find_recently_offline()[homes],
             )
+
+    def _classify_missed_leases(self, frame: Envelopes) -> None:
+        """A fault's lapse becomes a usual one if only churn keeps a new lease from its home."""
+        if self.churn:
+            state = self.leases.state
+            homes = np.flatnonzero(self.churn.is_offline > state.is_leased)
+            is_sent = (frame.export_limit_w[homes] != NO_LEASE) & self.polled.is_direct[homes]
+            state.has_usual_lapse[homes[is_sent]] = True
 
     def _get_range_w(self) -> Int32Array:
         if self._is_range_stale:

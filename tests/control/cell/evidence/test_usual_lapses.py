@@ -13,11 +13,11 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 
-def start_cluster(*events, model="realistic"):
+def start_cluster(*events, model="realistic", home_count=1500, **field):
     scenario = Scenario(
-        grid=GridSpec(homes=1500, cells=10, feeders=1),
+        grid=GridSpec(homes=home_count, cells=10, feeders=1),
         cluster=ClusterTable(cells_per_group=10),
-        field=FieldSettings(model=model),
+        field=FieldSettings(model=model, **field),
         events=events,
     )
     cluster = VirtualCluster(scenario, physics_step_s=2)
@@ -71,6 +71,13 @@ def test_cut_cell_is_a_change_beside_the_usual_lapses():
     assert counted == pytest.approx(true_count, abs=3)
 
 
+def test_common_expiry_of_the_first_leases_of_polled_homes_is_no_event():
+    cluster = start_cluster(home_count=4000, polled_fraction=1.0, polled_battery_fraction=1.0)
+    cluster.run_for(730)
+    counted, true_count, total_count = count_lapses(cluster)
+    assert counted == true_count == 0 and total_count > 10
+
+
 def test_single_lapse_is_a_change_where_no_home_has_been_offline():
     cluster = start_cluster(FieldLink(at_s=10, offline=0.001), model="ideal")
     cluster.run_for(80)
@@ -99,3 +106,17 @@ def test_higher_rate_becomes_usual_and_outlives_a_failover():
     is_old = record.evidence.leases.latest_expiry_s < get_head(cluster).context.now_s - 300
     assert (was_usual & is_old).sum() > 20
     assert record.usual_lapses.is_usual[was_usual & is_old & churn.is_offline].all()
+
+
+def test_lapse_of_a_fault_becomes_usual_if_only_churn_prevents_the_next_lease():
+    cluster = start_cluster()
+    cluster.run_for(20)
+    homes, record = get_homes(cluster), get_head(cluster).envelopes.offering.record
+    state = homes.leases.state
+    home = np.flatnonzero(state.is_leased & ~homes.churn.find_recently_offline())[0]
+    homes.reboot_homes(np.array([home], np.int32))
+    assert not state.has_usual_lapse[home]
+    homes.churn.is_offline[home] = True
+    homes.churn.advance_to = lambda time_s: None
+    cluster.run_for(20)
+    assert state.has_usual_lapse[home] and record.usual_lapses.is_usual[home]

@@ -41,6 +41,11 @@ class UsualLapses:
         self._telemetry, self._evidence, self._has_devices = telemetry, evidence, has_devices
         self._lease_s, self._timing = lease_s, timing
         self.is_usual = np.zeros(len(has_devices), np.bool_)
+        # Polled homes that register together share an expiry, although they leave at any time. So
+        # its second missed poll also bounds the time that stands for a home's departure.
+        polled = timing.polled
+        self._spare_s = max(polled.lease_s - 2 * polled.renewal_s, 0) if polled else 0
+        self._latest_left_s = np.full(len(has_devices), np.inf)
         self.observed = np.zeros(2)  # independent departures, and the homes' online time in s
         self._rounds: deque[tuple[float, int, float]] = deque()  # each time, and its `observed`
 
@@ -54,6 +59,7 @@ class UsualLapses:
             self._rounds.append((now_s, len(departed_homes), online_s))
         self._learn_rate(now_s - timing.baseline_memory_s)
         self.is_usual &= is_offline
+        self._latest_left_s[departed_homes] = now_s + self._spare_s
         expiry_s = evidence.leases.latest_expiry_s[homes]
         is_recent = expiry_s > now_s - timing.baseline_memory_s
         count = self._estimate_rate(homes[~is_recent]) * len(is_offline) * timing.renewal_s
@@ -63,6 +69,7 @@ class UsualLapses:
         is_reported = self._telemetry.status[homes] == OFFLINE
         if count and len(homes := homes[is_reported]):
             left_s = expiry_s[is_reported] - self._lease_s[self._telemetry.find_cells(homes)]
+            left_s = np.minimum(left_s, self._latest_left_s[homes])
             rounds = (left_s // timing.renewal_s).astype(np.int64)
             rounds -= rounds.min()
             fractions = compute_usual_fractions(np.bincount(rounds), count)
