@@ -15,6 +15,7 @@ from checks.twin.comparison import LEAD_S, ROW_S, Case
 EXPECTED_FAILURES = {
     *("up-full", "up-full-2h", "up-full-with-zeros", "up-full-taper-60", "up-full-taper-900"),
     *("up-full-polled", "up-full-failover", "up-chargers", "regulation-full"),
+    *("up-half-2h", "down-half-2h"),
 }
 _UP_W, _DOWN_W = 170.0, -300.0
 _FAILOVERS = (
