@@ -11,4 +11,7 @@
 
 **Cost.** A Stop beside a later block changes the schedule's version, and a Stop in a block posts 0 MW twice.
 
-**Tests.** The last four of `tests/api/test_console_schedule.py`.
+**Tests.** The last five of `tests/api/test_console_schedule.py`.
+
+**A regression,** found by the independent test of this fix: a post during an unanswered Stop ended the Stop before its cancellation, and was added to the block.
+The cancellation now continues after a post, and the console stays on its resource until the answer (`test_post_during_a_pending_stop_does_not_keep_the_block`).

@@ -7,7 +7,15 @@ from playwright.sync_api import expect
 
 from cellvpp.protocol.schedule import Block
 from cellvpp.runtime.credentials import read_client_config
-from tests.api.browser import call_client, click_button, edit_responses, get_card, open_page
+from tests.api.browser import (
+    call_client,
+    click_button,
+    edit_responses,
+    expect_post,
+    get_card,
+    open_page,
+    post_target,
+)
 
 PATH = "/v1/resources/default/schedule"
 
@@ -126,3 +134,26 @@ def test_duration_and_ramp_take_a_decimal_comma(page, running_cluster):
 
     expect(get_card(page, "Schedule")).to_contain_text("running")
     assert [(each.duration_s, each.ramp_s) for each in list_blocks(running_cluster)] == [(510, 8.5)]
+
+
+def test_post_during_a_pending_stop_does_not_keep_the_block(page, running_cluster):
+    set_blocks(running_cluster, 0)
+    expect(get_card(page, "Schedule")).to_contain_text("running")
+    page.evaluate(
+        """() => {
+            const [previousFetch, released] = [fetch, Promise.withResolvers()];
+            window.releaseSchedule = released.resolve;
+            window.fetch = async (url, options) => {
+                if (url.endsWith("/schedule")) await released.promise;
+                return previousFetch(url, options);
+            };
+        }"""
+    )
+    with expect_post(page, 0):
+        click_button(page, "Stop")
+    with expect_post(page, -0.05):
+        post_target(page, -0.05)
+
+    page.evaluate("releaseSchedule()")
+
+    expect(get_card(page, "Schedule")).to_contain_text("No block is scheduled.")

@@ -43,6 +43,10 @@ function cancelCommands(cause) {
 }
 
 function leaveResource() {
+  if (controller.isStopPending) {
+    showNotice("The Stop has no answer yet. Wait, or open the other resource in another tab.");
+    return false;
+  }
   if (controller.renewedTarget) {
     showNotice("Stop the renewed target first, or open the other resource in another tab.");
     return false;

@@ -51,13 +51,17 @@ export class TargetController {
     }
     this.#timer.onmessage = () => this.#renewTarget();
     addEventListener("beforeunload", (event) => {
-      if (this.renewedTarget || this.#pendingStop) event.preventDefault();
+      if (this.renewedTarget || this.isStopPending) event.preventDefault();
     });
   }
 
   /** Other desks show this, so it names the person of a personal token. */
   get clientId() {
     return this.store.operator ? `${this.store.operator} (${this.#loadId})` : this.#loadId;
+  }
+
+  get isStopPending() {
+    return this.#pendingStop !== null;
   }
 
   get renewedTarget() {
@@ -116,11 +120,11 @@ export class TargetController {
     const replacedReport = this.store.reports.findLast((report) => this.getForeignReport(report));
     this.#setTarget(null);
     const isCurrent = () => commandNumber === this.#commandCount;
-    this.#pendingStop = { isStop: true, expiresAtMs: deadlineMs };
-    const sent = await this.#sendStop(isCurrent, deadlineMs).finally(() => {
-      if (isCurrent()) this.#pendingStop = null;
+    const stop = (this.#pendingStop = { isStop: true, expiresAtMs: deadlineMs });
+    const sent = await this.#sendStop(stop, isCurrent).finally(() => {
+      if (this.#pendingStop === stop) this.#pendingStop = null;
     });
-    if (!isCurrent()) return;
+    if (!isCurrent()) return this.#clearRetry();
     const { report, expiresAtMs } = sent;
     this.stopProgress = new StopProgress(this.store, report, replacedReport);
     this.#setTarget(ZERO_CHANGE, report.sequence, expiresAtMs);
@@ -130,6 +134,7 @@ export class TargetController {
   cancelCommands(cause) {
     const wasRenewing = this.isRenewalEnabled && this.#getReloadState().target;
     this.#startCommand();
+    this.#pendingStop = null;
     this.#acceptedSequence = 0;
     if (wasRenewing) this.#endRenewal(cause);
     else this.#setTarget(null);
@@ -162,20 +167,24 @@ export class TargetController {
     showFailure("The page was reloaded before the answer. Press Stop again.");
   }
 
-  /** Retry through an outage, until every target from before the Stop has expired. */
-  async #sendStop(isCurrent, deadlineMs) {
-    while (isCurrent()) {
+  /**
+   * Retry through an outage, until every target from before the Stop has expired. A later post
+   * replaces the change of 0 MW, but it would add to the block, so the cancellation continues.
+   */
+  async #sendStop(stop, isCurrent) {
+    const isPending = () => this.#pendingStop === stop;
+    while (isPending()) {
       try {
-        const sent = await this.#sendTarget(ZERO_CHANGE);
-        await this.#cancelBlock(isCurrent);
-        const hadBlock = sent.report.block_starts_at && isCurrent();
+        const sent = isCurrent() && (await this.#sendTarget(ZERO_CHANGE));
+        await this.#cancelBlock(isPending);
+        const hadBlock = isCurrent() && sent.report.block_starts_at;
         return hadBlock ? await this.#sendTarget(ZERO_CHANGE) : sent;
       } catch (error) {
-        if (!isCurrent() || (error.status < 500 && ![409, 429].includes(error.status))) throw error;
+        if (!isPending() || (error.status < 500 && ![409, 429].includes(error.status))) throw error;
         this.#showRetry("Stop", error);
         await sleep(STOP_RETRY_DELAY_MS);
-        if (getMonotonicTimeMs() < deadlineMs) continue;
-        if (isCurrent()) this.#clearRetry();
+        if (getMonotonicTimeMs() < stop.expiresAtMs) continue;
+        if (isPending()) this.#clearRetry();
         throw error;
       }
     }
@@ -185,10 +194,10 @@ export class TargetController {
    * A posted change is added to the running block, so a change of 0 does not end that. Only the
    * cluster knows whether a block has started.
    */
-  async #cancelBlock(isCurrent) {
+  async #cancelBlock(isPending) {
     const { store } = this;
     let schedule = await store.api.getFresh(SCHEDULE_PATH);
-    if (schedule.blocks.length && isCurrent()) {
+    if (schedule.blocks.length && isPending()) {
       const path = `${SCHEDULE_PATH}/cancel?read_version=${schedule.version}`;
       schedule = await store.api.sendOnce("POST", path, {});
     }
@@ -196,7 +205,7 @@ export class TargetController {
   }
 
   #startCommand() {
-    this.stopProgress = this.#interrupted = this.#pendingPost = this.#pendingStop = null;
+    this.stopProgress = this.#interrupted = this.#pendingPost = null;
     return ++this.#commandCount;
   }
 
