@@ -19,6 +19,7 @@ from cellvpp.protocol.requests import ListIntervals, ListReports
 from cellvpp.protocol.settlement import SettlementPage
 from cellvpp.protocol.views import Report, ReportPage
 from tests.control.dispatcher.resources import support
+from tests.control.dispatcher.schedule.support import skew_wall_clocks
 from tests.control.model_change.support import (
     apply_change,
     compile_change,
@@ -26,6 +27,7 @@ from tests.control.model_change.support import (
     start_change,
     wait_for_stage,
 )
+from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=600, cells=12, feeders=6)
 STEP_S = 0.25
@@ -293,6 +295,32 @@ def test_one_wrong_wall_clock_moves_no_report_final_value_or_row(offset_s, is_he
     assert row.requested_mwh == pytest.approx((4 * sum(changes_mw) - 8 * 0.05) / 3600, rel=0.01)
     finals_mw = [each.final_mw for each in run.list_reports("default")]
     assert finals_mw == pytest.approx(changes_mw, abs=0.005)
+
+
+@pytest.mark.parametrize(
+    ("offset_s", "has_earlier_target"),
+    [
+        (1, True),
+        (-1, True),
+        pytest.param(-60, False, marks=mark_known_issue("R81: the log has no time to compare")),
+    ],
+)
+def test_wrong_clock_of_a_new_head_beside_a_lost_node_dates_no_report(offset_s, has_earlier_target):
+    cluster = AccountRun().cluster
+    offsets_s = skew_wall_clocks(cluster)
+    cluster.run_for(10)
+    if has_earlier_target:
+        cluster.post_target(0)
+    cluster.kill_node(old_head := cluster.find_head_node(DISPATCHER_GROUP))
+    cluster.run_for(5)
+    new_head = cluster.find_head_node(DISPATCHER_GROUP)
+    offsets_s[new_head] = offset_s
+    cluster.run_for(10)
+
+    target, other_node = cluster.create_target(-0.1), 3 - old_head - new_head
+    report = cluster.send_request(target, Report, other_node)
+
+    assert abs((report.issued_at - target.issued_at).total_seconds()) < 0.15
 
 
 def test_change_of_feeders_stays_in_the_past_if_all_clocks_step_back():

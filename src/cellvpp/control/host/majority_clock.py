@@ -35,9 +35,13 @@ class MajorityClock:
                 logged.unix_s - time_s for time_s in instant
             )
             # Without an upper bound, the estimate rests on this node's own wall clock.
-            is_bounded = math.isfinite(self._max_offset_s)
+            is_bounded = self._is_logged_time_bounded
             self._logged_offset_s = expected_s if is_bounded else self._min_offset_s
         self.request_readings()
+
+    @property
+    def _is_logged_time_bounded(self) -> bool:
+        return math.isfinite(self._max_offset_s)
 
     def request_readings(self) -> None:
         context = self._context
@@ -56,16 +60,16 @@ class MajorityClock:
     def read_time(self) -> datetime | None:
         """Return None without a majority of clocks.
 
-        A reading's delay makes its clock seem early, so of two that agree the later one counts.
+        A reading's delay makes its clock seem early, so without a logged time the later one of two
+        that agree counts.
         """
         if not (offsets_s := self._list_middle_offsets_s()):
             return None
         earlier_s, later_s = offsets_s
-        is_later = (
-            later_s - earlier_s <= TOLERANCE_S
-            or earlier_s < self._min_offset_s - TOLERANCE_S
-            or self._logged_offset_s > (earlier_s + later_s) / 2
-        )
+        is_later = self._logged_offset_s > (earlier_s + later_s) / 2
+        if not self._is_logged_time_bounded:
+            is_later |= later_s - earlier_s <= TOLERANCE_S
+        is_later |= earlier_s < self._min_offset_s - TOLERANCE_S
         offset_s = later_s if is_later else earlier_s
         return datetime.fromtimestamp(self._context.now_s + offset_s, UTC)
 
@@ -81,7 +85,11 @@ class MajorityClock:
         ]
         lows_s, highs_s = map(sorted, zip(*ranges_s, strict=True))
         low_s, high_s = lows_s[(len(ranges_s) - 1) // 2], highs_s[len(ranges_s) // 2]
-        if len(ranges_s) % 2 or lows_s[len(ranges_s) // 2] - low_s <= TOLERANCE_S:
+        middle = len(ranges_s) // 2
+        is_agreed = lows_s[middle] - low_s <= TOLERANCE_S
+        if self._is_logged_time_bounded:
+            is_agreed = lows_s[middle] <= highs_s[middle - 1]
+        if len(ranges_s) % 2 or is_agreed:
             return low_s, high_s
         # The two middle clocks disagree, and `read_time` has chosen one.
         return min(ranges_s, key=lambda each: abs(each[0] - time.timestamp()))
