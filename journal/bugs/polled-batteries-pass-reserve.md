@@ -12,3 +12,8 @@ By reading, and then in a test: two adjacent blocks also got the same share each
 **Cost.** Terms of unreachable homes, and limits on chargers, also count as discharge.
 
 **Test.** `tests/control/dispatcher/resources/test_polled_batteries.py`.
+
+**A regression,** found by the independent test of this fix: after an edit, the removed block's commitment was added to the new block's time, and a block delivered 1.19 MW of 2.
+The time is now the union of both, without the clock allowance (`test_edit_of_a_block_withholds_no_more_energy`).
+
+**Still open (R83),** from that test too. Before a block that has a higher reserve of its own, targets may use the energy of its terms, and the block then discharges below it until the homes poll. No fix was tried.

@@ -2,15 +2,23 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.endurance import RESERVE_TAPER_S
 from cellvpp.protocol.messages import BlockOrder
-from cellvpp.protocol.requests import GetCapacity
-from cellvpp.protocol.views import Capacity
+from cellvpp.protocol.requests import GetCapacity, GetSchedule
+from cellvpp.protocol.views import Capacity, ScheduleView
 from cellvpp.simulator.field_settings import FieldSettings
-from tests.control.dispatcher.resources.support import list_reports, set_schedule, start_cluster
+from tests.control.dispatcher.resources.support import (
+    hold_targets,
+    list_reports,
+    measure_change_mw,
+    set_schedule,
+    start_cluster,
+)
 from tests.control.dispatcher.schedule.support import create_block
+from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages
 
 SPARE_MWH = 0.001
@@ -49,6 +57,31 @@ def test_direct_batteries_are_not_offered_the_energy_of_held_terms():
 
     assert min(direct_mwh, held_mwh) > 0.05 * SPARE_MWH
     assert direct_mwh + held_mwh < capacity.stored_mwh - reserve_mwh
+
+
+def test_edit_of_a_block_withholds_no_more_energy():
+    offers_mw = []
+    for is_edited in (False, True):
+        cluster, reserve_mwh = start_blocks(1)
+        cluster.run_for(38)
+        (block,) = cluster.send_request(GetSchedule("default"), ScheduleView).blocks
+        block = replace(block, export_change_mw=0.2 + 0.01 * is_edited)
+        set_schedule(cluster, "default", block, minimum_stored_mwh=reserve_mwh)
+        cluster.run_for(4)
+        offers_mw.append(cluster.send_request(GetCapacity(), Capacity).bands[0].up_mw)
+    assert offers_mw[1] == pytest.approx(offers_mw[0], rel=0.1)
+
+
+@mark_known_issue("R83: a target before the block uses the energy of its terms")
+def test_held_terms_do_not_discharge_below_the_reserve_of_their_block():
+    cluster = start_polled_cluster(0.5, 300, 10, grid=GridSpec(homes=120, cells=2, feeders=2))
+    reserve_mwh = cluster.send_request(GetCapacity(), Capacity).stored_mwh - SPARE_MWH
+    block = create_block(cluster, 100, export_change_mw=0.2, minimum_stored_mwh=reserve_mwh)
+    set_schedule(cluster, "default", block)
+    hold_targets(cluster, 22, default=0.2)
+    cluster.run_for(25)
+    stored_mwh = cluster.send_request(GetCapacity(), Capacity).stored_mwh
+    assert stored_mwh >= reserve_mwh or measure_change_mw(cluster, "default") < 1e-4
 
 
 def test_next_block_is_not_offered_the_energy_of_the_running_one():

@@ -97,6 +97,26 @@ def compute_commitment(
     return Commitment(max(held[0].starts_at, now), min(held[-1].ends_at + margin, last_end))
 
 
+def compute_term_duration_s(schedule: Schedule, now: datetime, timing: Timing) -> float:
+    """Return the time within one lease from `now` that has a present or a removed block.
+
+    A home holds one block's terms at a time, and a late clock does not lengthen them.
+    """
+    if not (terms := timing.polled):
+        return 0.0
+    lease_end = now + timedelta(seconds=terms.lease_s)
+    periods = [(each.starts_at, each.ends_at) for each in schedule.blocks]
+    if removed := schedule.commitment:
+        margin = timedelta(seconds=timing.compute_lifetime_s(terms) - terms.lease_s)
+        periods.append((removed.starts_at, removed.ends_at - margin))
+    duration_s, counted_until = 0.0, now
+    for starts_at, ends_at in sorted(periods):
+        start, end = max(starts_at, counted_until), min(ends_at, lease_end)
+        if start < end:
+            duration_s, counted_until = duration_s + (end - start).total_seconds(), end
+    return duration_s
+
+
 def join_commitments(*commitments: Commitment | None, now: datetime) -> Commitment | None:
     """Return the span of the `commitments` that have not ended."""
     if not (live := [each for each in commitments if each and each.ends_at > now]):

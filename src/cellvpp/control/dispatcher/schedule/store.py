@@ -12,6 +12,7 @@ from typing import Final
 
 from cellvpp.control.dispatcher.schedule.blocks import (
     compute_commitment,
+    compute_term_duration_s,
     find_error,
     find_running_block,
     join_commitments,
@@ -89,16 +90,8 @@ class ScheduleStore:
 
     def compute_commitment_s(self, resource: str) -> float:
         """Return for how long polled homes may follow the terms that they hold or fetch now."""
-        if not (terms := self._context.timing.polled):
-            return 0.0
-        schedule, now = _get_schedule(self._state.schedules, resource), self.read_time()
-        lease_end = now + timedelta(seconds=terms.lease_s)
-        durations_s = (
-            (min(each.ends_at, lease_end) - max(each.starts_at, now)).total_seconds()
-            for each in (*schedule.blocks, schedule.commitment)
-            if each and each.starts_at < lease_end and each.ends_at > now
-        )
-        return min(sum(durations_s), terms.lease_s)
+        schedule = _get_schedule(self._state.schedules, resource)
+        return compute_term_duration_s(schedule, self.read_time(), self._context.timing)
 
     def has_blocks(self, resource: str) -> bool:
         now = self.read_time()
