@@ -34,6 +34,11 @@ def test_wait_blocks_until_a_restarted_host_has_its_replicas_again(capsys, state
     assert message in capsys.readouterr().err
 
 
+def test_wait_blocks_while_a_replica_moves_off_a_host():
+    with pytest.raises(typer.Exit):
+        run_wait("aabbcc", [0, 2, 3, 4], {})
+
+
 @pytest.mark.parametrize(
     ("hosts", "replicas", "states", "drained_node_id"),
     [

@@ -129,8 +129,9 @@ def test_backfill_bridges_twelve_hours_at_a_homes_power(tmp_path, mean_w, final_
     assert backfill_wh == pytest.approx(12 * mean_w, rel=0.01)
 
 
-def test_counter_that_may_have_wrapped_gives_no_backfill(tmp_path):
-    assert sum_backfill_after_outage_wh(tmp_path, 40_000, 20_000, 12 * 3600) == 0
+@pytest.mark.parametrize(("mean_w", "final_w", "hours"), [(40_000, 20_000, 12), (25_000, 0, 14)])
+def test_counter_that_may_have_wrapped_gives_no_backfill(tmp_path, mean_w, final_w, hours):
+    assert sum_backfill_after_outage_wh(tmp_path, mean_w, final_w, hours * 3600) == 0
 
 
 @mark_known_issue("K22: a counter of 31 bits cannot show 12 hours of a large customer")

@@ -104,7 +104,8 @@ def _find_host_majority(status: Status) -> str | None:
         minority_count = (replica_count - 1) // 2
         capacity = sum(min(count, minority_count) for count in node_counts.values())
         for host, count in Counter(map(hosts.get, group.replicas)).items():
-            if count > minority_count and capacity >= replica_count:
+            # A group has an even number of replicas only while it moves one.
+            if count > minority_count and capacity > 2 * minority_count:
                 return (
                     f"host {host} has {count} of the {replica_count} replicas of group {group.id}"
                 )

@@ -280,4 +280,5 @@ def _is_plausible(step_ws: Float64Array, elapsed_s: Float64Array, power_w: Int32
     is_jump = abs(step_ws) > (2 * sampled_w + _SURGE_W) * (elapsed_s + _TIME_TOLERANCE_S)
     max_mean_w = sampled_w + np.maximum(sampled_w, _SUSTAINED_W)
     may_have_wrapped = max_mean_w * elapsed_s >= COUNTER_MODULUS - abs(step_ws)
+    may_have_wrapped |= _SUSTAINED_W * elapsed_s >= COUNTER_MODULUS // 2  # after 12.4 hours
     return np.asarray(~is_jump & ~may_have_wrapped)
