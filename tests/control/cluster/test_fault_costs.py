@@ -84,7 +84,8 @@ def test_shares_are_actuated_on_disks_that_are_too_slow_for_the_report():
 @pytest.mark.parametrize(
     ("loads", "has_model_change"),
     [
-        ([0.8], True),
+        ([0.7], True),
+        pytest.param([0.8, 0.82, 0.84], True, marks=SLOW_RECOVERY),
         pytest.param([1.4, 1.5, 1.6], False, marks=SLOW_RECOVERY),
     ],
     ids=str,
