@@ -3,6 +3,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import cellvpp
 
 CALLER = """
@@ -38,6 +40,18 @@ def test_change_in_an_imported_module_invalidates_the_cache(tmp_path):
         (package / "constants.py").write_text(f"VALUE = {value}")
         outputs.append(run_script(tmp_path, SCRIPT))
     assert outputs == ["1 0", "1 1", "2 0"]
+
+
+@pytest.mark.parametrize("pattern", ["*.nbi", "*.nbc"])
+@pytest.mark.parametrize("length", [0, 100])
+def test_truncated_file_is_compiled_again(tmp_path, pattern, length):
+    package = copy_package(tmp_path)
+    (package / "caller.py").write_text(CALLER)
+    (package / "middle.py").write_text("VALUE = 1")
+    run_script(tmp_path, SCRIPT)
+    (path,) = package.rglob(pattern)
+    path.write_bytes(path.read_bytes()[:length])
+    assert [run_script(tmp_path, SCRIPT) for _ in range(2)] == ["1 0", "1 1"]
 
 
 RACE_KERNEL = """

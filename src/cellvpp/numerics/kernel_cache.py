@@ -4,11 +4,14 @@ Numba checks only the file that defines a kernel. After an upgrade that changes 
 callee in another file, it would go on running the old machine code.
 """
 
+import os
 import re
 import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 import xxhash
 from numba.core import caching, types
@@ -47,13 +50,40 @@ def _get_mangling_arguments(record: types.Record) -> tuple[str, tuple[int]]:
 types.Record.mangling_args = property(_get_mangling_arguments)  # type: ignore[method-assign, assignment]
 
 
-def _create_data_name(files: caching.IndexDataCacheFile, _number: int) -> str:
-    return str(files._data_name_pattern.format(number=secrets.randbits(63)))
+class _CacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """A file that cannot be read or written costs a compilation, and never stops the process."""
+
+    def load(self, key: object) -> object:
+        with suppress(Exception):  # unpickling damaged bytes can raise any type
+            return super().load(key)
+        return None
+
+    def save(self, key: object, data: object) -> None:
+        with suppress(OSError):
+            super().save(key, data)
+
+    def _load_index(self) -> object:
+        with suppress(Exception):
+            return super()._load_index()
+        return {}
+
+    @contextmanager
+    def _open_for_write(self, filepath: str) -> Iterator[BinaryIO]:
+        """Numba renames the file into place without a sync, so a power failure could tear it."""
+        with super()._open_for_write(filepath) as file:
+            yield file
+            file.flush()
+            os.fsync(file.fileno())
+
+    def _data_name(self, _number: int) -> str:
+        """Numba takes the first number that its index lacks, without a lock.
+
+        Two processes that compile two signatures of a kernel could then take one file.
+        """
+        return str(self._data_name_pattern.format(number=secrets.randbits(63)))
 
 
-# Numba gives machine code the first number that its index lacks, without a lock. Two processes that
-# compile two signatures of a kernel could take one file, and the index would name the wrong code.
-caching.IndexDataCacheFile._data_name = _create_data_name
+caching.IndexDataCacheFile = _CacheFile
 
 
 class _DependencyKey:
