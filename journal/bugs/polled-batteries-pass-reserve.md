@@ -9,7 +9,7 @@ By reading, and then in a test: two adjacent blocks also got the same share each
 
 **A wrong guess:** that `committed_until` bounds that time. It includes a home's clock allowance and settle time, which nearly tripled the energy, and left direct batteries nothing.
 
-**Cost.** Terms of unreachable homes, and limits on chargers, also count as discharge.
+**Cost.** Terms of unreachable homes, and limits on chargers, also count as discharge. Owners' own use can still reach the reserve while homes hold terms: 0.9 kWh of a spare 100 came after that, from 9.3 to 9.8.
 
 **Test.** `tests/control/dispatcher/resources/test_polled_batteries.py`.
 
