@@ -5,7 +5,7 @@ import polars as pl
 import pytest
 
 from cellvpp.grid.spec import GridSpec
-from cellvpp.numerics.arrays import EXPORT, IMPORT
+from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.messages import LimitProgress
@@ -13,7 +13,7 @@ from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
-from tests.control.limits.test_emergency_stop import STOP, measure_generation_w
+from tests.control.limits.test_emergency_stop import STOP, get_homes, measure_generation_w
 from tests.control.limits.test_enforcement import list_limits, set_limit
 from tests.control.model_change.support import (
     compile_change,
@@ -265,3 +265,25 @@ def test_stop_is_not_met_while_an_offline_home_that_moves_under_it_may_generate(
     assert {home.id for home in view.unacknowledged_homes} >= set(homes)
     assert view.unacknowledged_home_count == len(view.unacknowledged_homes)
     cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 80)
+
+
+@pytest.mark.parametrize("is_stop_first", [True, False])
+@pytest.mark.parametrize("polled_fraction", [0.0, 1.0])
+def test_stop_reaches_the_homes_that_gain_their_first_generator(polled_fraction, is_stop_first):
+    field = FieldSettings(polled_fraction=polled_fraction, poll_interval_s=10)
+    cluster = start_cluster(grid=GRID, field=field)
+    if is_stop_first:
+        set_limit(cluster, feeders=(0,), **STOP)
+        cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 60)
+        assert (get_homes(cluster, 0).leases.state.held_w[EXPORT] >= 0).any()
+    index = compile_tables(cluster, homes=[pl.col("solar_kw").fill_null(0).clip(1)])
+    start_change(cluster, index, activation="on_confirmation")
+    change = wait_for_stage(cluster, "prepared")
+    if not is_stop_first:
+        set_limit(cluster, feeders=(0,), **STOP)
+        cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 60)
+
+    state = get_homes(cluster, 0).leases.state
+    assert max(state.held_w[EXPORT].max(), state.default_w[EXPORT].max()) <= NO_GENERATION_W
+    cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
+    wait_for_stage(cluster, "active")

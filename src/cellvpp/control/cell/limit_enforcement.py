@@ -65,7 +65,9 @@ class LimitEnforcer:
         model: ShardModel,
         telemetry: TelemetryStore,
         issuer: EnvelopeIssuer,
+        mark_generator_homes: Callable[[Int64Array], BoolArray],
     ) -> None:
+        self._mark_generator_homes = mark_generator_homes
         self._context, self._state, self._model = context, state, model
         self._telemetry, self._issuer = telemetry, issuer
         self._proposed_version = state.limit_table.version
@@ -286,7 +288,7 @@ class LimitEnforcer:
         """A home that cannot be de-energised may generate nothing."""
         can_switch = self._telemetry.capabilities[homes] & ENERGISATION_CONTROL > 0
         ceiling_w = np.where(can_switch, DE_ENERGISED_W, NO_GENERATION_W)
-        ceiling_w[self._model.register.installed_w[EXPORT, homes] == 0] = NO_CEILING
+        ceiling_w[~self._mark_generator_homes(homes)] = NO_CEILING
         return ceiling_w.astype(np.int32)
 
     def _compute_import_reserve_w(

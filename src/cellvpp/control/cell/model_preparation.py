@@ -24,7 +24,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import Int64Array, UInt8Array
+from cellvpp.numerics.arrays import EXPORT, BoolArray, Int64Array, UInt8Array
 from cellvpp.protocol.entries import AbortModel, LimitTable, PrepareModel
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress
@@ -120,6 +120,14 @@ class ModelPreparation:
         transition = self._limit_transitions.get(pending.change_id) if pending else None
         return transition.list_next_homes() if transition else {}
 
+    def mark_generator_homes(self, homes: Int64Array) -> BoolArray:
+        """Mark the `homes` that have a generator in the active model, or in the next if loaded."""
+        has_generator = self._model.register.installed_w[EXPORT, homes] > 0
+        pending = self._state.model.pending
+        if pending and (next_model := self._next_models.get(pending.change_id)):
+            has_generator |= next_model.gains_generator[homes]
+        return np.asarray(has_generator)
+
     def _screen_old_defaults(self) -> Task:
         for next_model in list(self._next_models.values()):
             if next_model.old_defaults.has_request:
@@ -183,7 +191,9 @@ class ModelPreparation:
         ):
             next_model = NextModel(self._model, model, self._context.topology.index, index)
             self._next_models = {pending.change_id: next_model}
-            transition = LimitTransition(self._context.topology.index, index, self._model.shard)
+            transition = LimitTransition(
+                self._context.topology.index, index, self._model.shard, next_model.gains_generator
+            )
             self._limit_transitions = {pending.change_id: transition}
         return self._next_models.get(pending.change_id)
 

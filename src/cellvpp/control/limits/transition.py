@@ -46,6 +46,7 @@ class _EnteringLoad(NamedTuple):
 class _NextPart(NamedTuple):
     is_kept: BoolArray  # under the limit and in this shard, in both models
     is_entering: BoolArray  # under it in the next model, and now outside it or in another shard
+    is_newly_stopped: BoolArray  # a stop covers its generators only in the next model
     fractions: Float64Array  # (2,)
     is_shrinking: BoolArray  # (2,)
     entering_load: _EnteringLoad
@@ -73,7 +74,10 @@ class _Budget(NamedTuple):
 class LimitTransition:
     """Exists for one change, in one shard."""
 
-    def __init__(self, index: ModelIndex, next_index: ModelIndex, shard: Shard) -> None:
+    def __init__(
+        self, index: ModelIndex, next_index: ModelIndex, shard: Shard, gains_generator: BoolArray
+    ) -> None:
+        self._gains_generator = gains_generator
         self._index, self._next_index, self._shard = index, next_index, shard
         self._next_homes = next_index.shards[shard.id].homes
         self._is_staying = self._next_homes.find_positions(np.asarray(shard.homes)) != ABSENT
@@ -107,7 +111,7 @@ class LimitTransition:
         for version, limit in limits.items():
             part = self._parts[version]
             if limit.stops_inverters:
-                fits &= _stop_entering_homes(np.flatnonzero(part.is_entering), caps, homes)
+                fits &= _stop_entering_homes(np.flatnonzero(part.is_newly_stopped), caps, homes)
             is_added = is_arriving & mark_covered_ids(limit, self._next_index, departures.ids)
             for row, limit_mw in (EXPORT, limit.export_limit_mw), (IMPORT, limit.import_limit_mw):
                 if limit_mw is None:
@@ -155,7 +159,8 @@ class LimitTransition:
         part = self._parts[version]
         is_tighter = part.is_shrinking.any() or part.has_arrivals
         is_tighter |= len(part.entering_load.homes) > 0 or part.entering_load.other_bound_w > 0
-        return not (part.is_entering.any() or (is_tighter and part.is_kept.any()))
+        is_entering = part.is_entering | part.is_newly_stopped
+        return not (is_entering.any() or (is_tighter and part.is_kept.any()))
 
     def list_next_homes(self) -> dict[int, Int64Array]:
         """Return, by version, the positions of the homes under each limit in the next model."""
@@ -176,6 +181,7 @@ class LimitTransition:
         return _NextPart(
             is_kept,
             is_covered & ~is_kept,
+            is_covered & (~is_kept | self._gains_generator) & limit.stops_inverters,
             next_fractions,
             next_fractions < fractions,
             self._locate_entering_load(limit),
