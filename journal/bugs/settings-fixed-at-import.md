@@ -13,6 +13,6 @@ Converting the stored grid was rejected. Earlier releases kept no count of skipp
 
 **Cost.** Such a change needs the network file. An old model with any MV load needs it once for a change of the bound, even if no cell was skipped.
 
-**Not covered.** An old model's unbalanced source cannot be inferred. Tables that were exported under other values than the active ones are not recognised if `--settings` replaces their `model.toml`.
+**Not covered.** An old model's unbalanced source cannot be inferred. Tables that were exported under other values than the active ones are not recognised if their `model.toml` is deleted.
 
 **Test.** `tests/model/test_imported_keys.py` changes every planning key on three networks. Each change must be refused, or a new import must give the same grid. A new key fails it until it has a value there.

@@ -27,6 +27,7 @@ ELEMENTS = {
         *(f"new line.ring{i} bus1=ring{i} bus2=ring{(i + 1) % 3} {CABLE}" for i in range(3)),
         *(f"new load.flat{i} bus1=ring1 kv=0.4 kw=0.3" for i in range(20)),
     ],
+    "group of customers": ["new load.flats bus1=street kv=0.4 kw=1 numcust=12"],
     "area without homes": [
         f"new transformer.plant buses=[source plant] {TRANSFORMER}",
         "new storage.battery bus1=plant kv=0.4 kwrated=200 kva=200 kwhrated=400",
@@ -78,8 +79,12 @@ def test_every_planning_key_has_another_value():
     assert OTHER_VALUES.keys() | set_by_import == set(Planning.__struct_fields__)
 
 
-@pytest.mark.parametrize("is_recorded", [True, False], ids=["recorded", "release 0.6.0"])
-@pytest.mark.parametrize("kind", ELEMENTS)
+# Release 0.6.0 recorded no keys, and reserved no bound for a group of customers.
+@pytest.mark.parametrize(
+    ("kind", "is_recorded"),
+    [(kind, True) for kind in ELEMENTS]
+    + [(kind, False) for kind in ELEMENTS if kind != "group of customers"],
+)
 def test_stored_grid_accepts_only_values_that_an_import_would_not_use(tmp_path, kind, is_recorded):
     path, active, store = compile_network(tmp_path, kind, Planning(load_kw=1), is_recorded)
     accepted_keys = []
@@ -115,6 +120,18 @@ def test_nominal_voltage_changes_with_the_network_file_but_not_with_exported_tab
 
     expected_ratio = grid.lv.voltage_ratio * 230 / 240
     assert load_whole_grid(index, store).lv.voltage_ratio == pytest.approx(expected_ratio)
+
+
+def test_tables_that_were_exported_with_another_nominal_voltage_are_refused(tmp_path):
+    path, old, store = compile_network(tmp_path, "street", Planning(nominal_voltage_v=240))
+    (tables := tmp_path / "tables").mkdir()
+    write_tables(tabulate_grid(load_whole_grid(old, store)), tables)
+    (tables / "model.toml").write_text("[planning]\nnominal_voltage_v = 240\n")
+    assert apply_settings(tables, old, store, policy="equal")
+    active = apply_settings(path, old, store, nominal_voltage_v=230)
+
+    with pytest.raises(InputError, match=r"converted with planning\.nominal_voltage_v"):
+        apply_settings(tables, active, store, policy="equal")
 
 
 def test_unknown_imported_key_is_refused():

@@ -20,13 +20,14 @@ _BOUND_KEYS: Final = ("load_kw", "load_diversity_kw", "load_appliance_kw", "powe
 def list_imported_keys(
     *,
     has_skipped_homes: bool,
+    has_customer_groups: bool,
     has_uncontrolled_areas: bool,
     has_file_loads: bool,
     has_unbalanced_source: bool,
 ) -> tuple[str, ...]:
     """`has_uncontrolled_areas` is whether a transformer that is in no cell supplies any power."""
     keys: list[str] = [*_BASE_KEYS]
-    keys += _BOUND_KEYS * has_skipped_homes
+    keys += _BOUND_KEYS * (has_skipped_homes or has_customer_groups)
     keys += ("voltage_min_pu", "voltage_max_pu") * has_uncontrolled_areas
     keys += ("power_factor",) * has_file_loads  # their var beyond the bound's is reserved
     keys += ("source_voltage_pu", "source_tolerance_pu") * has_unbalanced_source
@@ -57,6 +58,7 @@ def _infer_imported_keys(grid: Grid) -> tuple[str, ...]:
     """Releases up to 0.6.0 recorded no keys, so any MV load may be that of a skipped cell."""
     return list_imported_keys(
         has_skipped_homes=bool(grid.mv.fixed_power[FIXED_LOAD_W].any()),
+        has_customer_groups=False,  # those releases reserved no bound for a group
         has_uncontrolled_areas=bool(grid.mv.fixed_power.any()),
         has_file_loads=bool(grid.names.lv_branches.size),  # a preset has no such names
         has_unbalanced_source=False,

@@ -93,9 +93,12 @@ def read_proposal(
     if network is None:
         return Proposal(None, settings)
     if is_model_directory(network):
-        return Proposal(
-            StoredGrid(assemble_grid(read_tables(network))), settings, is_from_tables=True
-        )
+        source = StoredGrid(assemble_grid(read_tables(network)))
+        # The tables may be older than the active model, and `settings` may replace their file.
+        values = {"planning": read_settings_file(None, network).get("planning", {})}
+        exported = update_settings(settings, values).planning
+        check_imported_keys(exported, settings.planning, [source.grid])
+        return Proposal(source, settings, is_from_tables=True)
     imported = import_cluster_grid(network, spec, settings.planning)
     settings = msgspec.structs.replace(settings, planning=imported.planning)
     return Proposal(imported.source, settings, imported.notes, is_imported=True)

@@ -71,10 +71,12 @@ class Connections:
         self.loads: list[Load] = []
         self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
         self._controlled_devices: list[tuple[Device, int]] = []  # with the watts under control
+        self.has_customer_groups = False
         loads_by_root = defaultdict(list)
         for load in map(self._scale_to_max_voltage, network.loads):
             root = radial.find_cell_root(load.bus)
             is_aggregate = load.customer_count > 1 and root not in (None, -1)
+            self.has_customer_groups |= is_aggregate
             loads_by_root[root].append(
                 self._cover_customers(load, compute_load_bound_va) if is_aggregate else load
             )

@@ -96,6 +96,7 @@ def import_network(network: Network, planning: Planning, options: ImportOptions)
     too_large = list(map(is_too_large, connections.loads))
     keys = list_imported_keys(
         has_skipped_homes=connections.has_skipped_homes,
+        has_customer_groups=connections.has_customer_groups,
         has_uncontrolled_areas=connections.has_uncontrolled_areas,
         has_file_loads=load.covers_file_loads and any(each.power_va for each in connections.loads),
         has_unbalanced_source=any(each.imbalance_pu > 1e-9 for each in network.sources),
