@@ -1,5 +1,7 @@
 import csv
 import errno
+import os
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
@@ -131,3 +133,14 @@ def test_default_planning_is_that_of_a_cluster(tmp_path, options):
     study = study_network(EXAMPLE_DIRECTORY, planning=Planning())
     limits_kw = [float(row["export_limit_kw"]) for row in read_rows(tmp_path / "envelopes.csv")]
     assert limits_kw == [envelope.export_limit_kw for envelope in study.envelopes]
+
+
+def test_output_may_be_a_pipe(tmp_path):
+    assert run_envelopes(EXAMPLE_DIRECTORY, "--output expected.csv") == 0
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor, "rb") as reader, ThreadPoolExecutor() as executor:
+        content = executor.submit(reader.read)
+        with os.fdopen(write_descriptor, "wb"):
+            assert run_envelopes(EXAMPLE_DIRECTORY, f"--output /dev/fd/{write_descriptor}") == 0
+
+        assert content.result() == (tmp_path / "expected.csv").read_bytes()

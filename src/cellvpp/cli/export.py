@@ -31,10 +31,17 @@ Timestamp = Annotated[
 
 @contextmanager
 def stage_output(output_path: Path, option: str = "--output") -> Iterator[Path]:
-    """Yield a temporary path, which replaces `output_path` unless the block raises."""
-    if output_path.exists() and not output_path.is_file():
+    """Yield a temporary path, which replaces `output_path` unless the block raises.
+
+    A pipe or a character device, such as /dev/stdout, cannot be replaced, so it is yielded itself.
+    """
+    is_stream = output_path.is_fifo() or output_path.is_char_device()
+    if output_path.exists() and not (is_stream or output_path.is_file()):
         raise InputError(f"{option} {output_path} is not a regular file")
     try:
+        if is_stream:
+            yield output_path
+            return
         with tempfile.TemporaryDirectory(dir=output_path.resolve().parent) as staging_directory:
             yield (staging_path := Path(staging_directory, "output.csv"))
             staging_path.replace(output_path.resolve())

@@ -164,3 +164,44 @@ def test_running_total_that_restarts_daily_is_refused(tmp_path, restart_hour):
     ]
     with pytest.raises(InputError, match="falls at most once a day, so it seems to be a cumul"):
         read_text(tmp_path, "\n".join(["interval_start,load_kwh", *rows]))
+
+
+@pytest.mark.parametrize(("hour", "offset"), [(12, ""), (12, "+10:00"), (2, "+10:00")])
+def test_row_that_is_an_hour_longer_is_no_clock_change_by_day_or_with_offsets(
+    tmp_path, hour, offset
+):
+    rows = [
+        f"{start}{offset},{end}{offset},{compute_energy_kwh(start, end)}"
+        for start, end in list_intervals([30] * (2 * hour - 1) + [90] + [30] * 4)
+    ]
+
+    profiles = read_text(tmp_path, "\n".join(["interval_start,interval_end,load_kwh", *rows]))
+
+    assert profiles.power_w == pytest.approx(1200)
+
+
+@pytest.mark.parametrize("length_s", [10, 60, 120])
+def test_short_interval_may_end_at_its_last_second(tmp_path, length_s):
+    rows = [
+        f"{start},{end - timedelta(seconds=1)},{compute_energy_kwh(start, end)}"
+        for start, end in list_intervals([length_s / 60] * 10)
+    ]
+
+    profiles = read_text(tmp_path, "\n".join(["interval_start,interval_end,load_kwh", *rows]))
+
+    assert profiles.times_s.tolist() == list(range(0, 10 * length_s, length_s))
+    assert profiles.power_w == pytest.approx(1200)
+
+
+@pytest.mark.parametrize("day", ["2026-04-04", "2026-10-03"])
+@pytest.mark.parametrize("late_s", [1, 60])
+def test_starts_after_the_previous_end_are_read_at_a_clock_change(tmp_path, day, late_s):
+    rows = [
+        f"{start + timedelta(seconds=late_s)},{end},0.5"
+        for start, end in list_local_intervals("Australia/Sydney", day, 30)
+    ]
+
+    profiles = read_text(tmp_path, "\n".join(["interval_start,interval_end,load_kwh", *rows]))
+
+    assert np.isnan(profiles.power_w).sum() == (2 if day == "2026-10-03" else 0)
+    assert profiles.power_w[~np.isnan(profiles.power_w)] == pytest.approx(1000)

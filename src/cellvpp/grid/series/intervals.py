@@ -13,6 +13,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.series.gaps import are_alternating, check_interval_count, insert_gaps
 from cellvpp.grid.series.options import MissingOptionsError, TableOptions
 from cellvpp.grid.series.readings import (
+    CLOCK_CHANGE_HOURS,
     DAY_S,
     HOUR_S,
     WATTS_BY_UNIT,
@@ -33,6 +34,7 @@ class Readings(NamedTuple):
     unit: str
     is_interval_end: bool
     lengths_s: Float64Array | None  # (readings,) if the file states them
+    has_offsets: bool  # from UTC, so no length includes a clock change
     parts: list[Series]  # all series of this meter and quantity
 
 
@@ -40,7 +42,9 @@ def convert_to_power(path: Path, readings: Readings, interval_min: float | None)
     series, is_energy = readings.series, readings.unit.endswith("h")
     series = series._replace(power_w=series.power_w * WATTS_BY_UNIT[readings.unit])
     if readings.lengths_s is not None:
-        lengths_s = _correct_clock_changes(readings.lengths_s)
+        lengths_s = readings.lengths_s
+        if not readings.has_offsets:
+            lengths_s = _correct_clock_changes(series.times_s, lengths_s)
         _check_lengths(path, series, lengths_s, interval_min)
     elif (interval_s := _find_interval_s(path, readings, interval_min)) is not None:
         lengths_s = np.full(len(series.times_s), interval_s, np.float64)
@@ -108,12 +112,16 @@ def _check_stated_interval(
     )
 
 
-def _correct_clock_changes(lengths_s: Float64Array) -> Float64Array:
+def _correct_clock_changes(starts_s: Float64Array, lengths_s: Float64Array) -> Float64Array:
     """In local time, an interval that ends at a clock change is an hour off both neighbours."""
     padded_s = np.pad(lengths_s, 1, "reflect")
     before_s, after_s = padded_s[:-2], padded_s[2:]
-    is_hour_off = np.isin((lengths_s - before_s) % DAY_S, (HOUR_S, DAY_S - HOUR_S))
-    return np.where(is_hour_off & (before_s == after_s) & (before_s <= HOUR_S), before_s, lengths_s)
+    is_repeated = (before_s - lengths_s) % DAY_S == HOUR_S
+    is_hour_off = is_repeated | ((lengths_s - before_s) % DAY_S == HOUR_S)
+    # A clock changes at the start of the hour that it skips, or at the end of one that it repeats.
+    hour, since_hour_s = np.divmod((starts_s + before_s - HOUR_S * is_repeated) % DAY_S, HOUR_S)
+    is_change = is_hour_off & np.isin(hour, CLOCK_CHANGE_HOURS) & (since_hour_s < before_s)
+    return np.where(is_change & (before_s == after_s) & (before_s <= HOUR_S), before_s, lengths_s)
 
 
 def _check_lengths(

@@ -136,7 +136,10 @@ def read_series_table(cells: Cells, options: TableOptions, is_relative: bool) ->
             if axis.lengths_s is not None and (is_sampled or unit.endswith("h")):
                 lengths_s = axis.lengths_s[cells.line_numbers.searchsorted(series.line_numbers)]
             (parts := parts_by_quantity[series.name.casefold(), quantity]).append(series)
-            all_readings.append(Readings(series, unit, axis.is_interval_end, lengths_s, parts))
+            has_offsets = axis.has_dates and not axis.is_naive
+            all_readings.append(
+                Readings(series, unit, axis.is_interval_end, lengths_s, has_offsets, parts)
+            )
     powers = [convert_to_power(cells.path, each, options.interval_min) for each in all_readings]
     return SeriesFile(powers, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
 

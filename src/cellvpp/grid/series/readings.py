@@ -16,7 +16,7 @@ WATTS_BY_UNIT: Final = {"w": 1.0, "kw": 1e3, "mw": 1e6, "wh": 1.0, "kwh": 1e3, "
 METER_QUANTITIES: Final = ("load", "import", "export", "solar")
 QUANTITY_BY_NMI_PREFIX: Final = {"e": "import", "b": "export"}
 _REPEATED_HOUR: Final = "assumed: daylight saving repeats an hour, which takes its larger readings"
-_CLOCK_CHANGE_HOURS: Final = 23, 0, 1, 2, 3  # the hours of the day that some zone repeats
+CLOCK_CHANGE_HOURS: Final = 23, 0, 1, 2, 3  # the hours of the day that some zone repeats
 
 
 class Series(NamedTuple):
@@ -86,7 +86,8 @@ def _is_repeated_hour(times_s: Float64Array, rows: Int64Array, is_interval_end: 
     if not (len(steps_s) and steps_s.min() == interval_s):
         return False
     return any(
-        start_s % DAY_S / HOUR_S in _CLOCK_CHANGE_HOURS
+        start_s % DAY_S // HOUR_S in CLOCK_CHANGE_HOURS
+        and start_s % HOUR_S < interval_s
         and np.array_equal(np.diff(times_s[rows]), np.full(len(rows) - 1, interval_s))
         for start_s in (times_s[rows[0]], times_s[rows[0]] - is_interval_end * interval_s)
     )

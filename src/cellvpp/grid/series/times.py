@@ -28,6 +28,7 @@ _DATE_FORMATS: Final = (
 _MIN_LAST_START_S: Final = DAY_S * 2 / 3  # a day's last interval starts after this
 _MINUTE_S: Final = 60
 _METER_STEP_S: Final = 300  # longer intervals of meters are multiples of this
+_SHORT_STEP_S: Final = 10  # and most shorter ones are multiples of this
 _MAX_OFFSET_COUNT: Final = 2  # standard time and daylight saving time
 
 
@@ -102,6 +103,7 @@ def parse_lengths_s(cells: Cells, start_column: Column, end_column: Column) -> F
     lengths_s = ends.times_s - starts.times_s + (ends.origin - starts.origin).total_seconds()
     is_time_of_day = (lengths_s <= 0) | (starts.has_dates != ends.has_dates)
     lengths_s = np.where(is_time_of_day, DAY_S - -lengths_s % DAY_S, lengths_s)
+    lengths_s += -lengths_s % _SHORT_STEP_S == 1
     missing_s = -lengths_s % _METER_STEP_S
     return np.asarray(np.where(missing_s <= _MINUTE_S, lengths_s + missing_s, lengths_s).round(6))
 
