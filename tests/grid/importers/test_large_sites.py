@@ -40,3 +40,22 @@ def test_load_of_several_customers_is_reserved(tmp_path, load_kw, customer_count
     grid = import_site(tmp_path, command)
 
     assert grid.lv.fixed_power[FIXED_LOAD_W].sum() == pytest.approx(expected_w)
+
+
+@pytest.mark.parametrize(
+    ("home_count", "customer_count", "inverter_count", "is_controlled"),
+    [(1, 1, 15, False), (1, 2, 1, False), (15, 1, 15, True)],
+)
+def test_plant_is_judged_by_its_power_for_each_load_on_its_bus(
+    tmp_path, home_count, customer_count, inverter_count, is_controlled
+):
+    load = f"bus1=site kv=0.4 kw=2 numcust={customer_count}"
+    inverter = f"bus1=site kv=0.4 kw={750 / inverter_count} pf=1 vmaxpu=1.3"
+    commands = [f"new load.site{index} {load}" for index in range(home_count)]
+    commands += [f"new generator.solar{index} {inverter}" for index in range(inverter_count)]
+
+    grid = import_site(tmp_path, "\n".join(commands))
+
+    assert grid.homes.solar_w.sum() == 750_000 * is_controlled
+    expected_w = 750_000 * (not is_controlled)
+    assert grid.lv.fixed_power[FIXED_GENERATION_W].sum() == pytest.approx(expected_w)

@@ -269,12 +269,18 @@ class Connections:
         rating_w = np.zeros((KIND_COUNT, len(self.loads)), np.int32)
         battery_wh = np.zeros(len(self.loads), np.int32)
         free_range_w = np.full(len(self.loads), MAX_HOME_POWER_W)
+        unassigned_w: dict[tuple[int | None, int], float] = defaultdict(float)  # by bus and kind
         for device in devices:
+            if device.home is None:
+                unassigned_w[self._radial.find_bus(device.bus), device.kind] += device.power_w
+        for device in devices:
+            homes = homes_by_bus[device_bus := self._radial.find_bus(device.bus)]
+            mean_w = unassigned_w[device_bus, device.kind] / max(len(homes), 1)
             candidates = [
                 home
-                for home in homes_by_bus[self._radial.find_bus(device.bus)]
+                for home in homes
                 if self.loads[home].phases == device.phases
-                and _may_belong_to(device, self.loads[home])
+                and _may_belong_to(device, self.loads[home], mean_w)
             ]
             if not candidates:
                 self.assumptions.add(_UNCONTROLLED, device.name)
@@ -326,11 +332,15 @@ class Connections:
             self._add_fixed_load(Load(device.name, device.bus, -power_w, device.phases))
 
 
-def _may_belong_to(device: Device, load: Load) -> bool:
-    """A small load on the bus of a large device is a plant's auxiliary supply, and not its home."""
+def _may_belong_to(device: Device, load: Load, mean_w: float) -> bool:
+    """A small load on the bus of a large device is a plant's auxiliary supply, and not its home.
+
+    A plant may have many inverters, so `mean_w` is the bus's power of that kind for each load.
+    """
     if device.home is not None:
         return device.home == load.name
-    return device.power_w <= _MAX_HOME_DEVICE_W or is_too_large(load)
+    is_small = max(device.power_w, mean_w) <= _MAX_HOME_DEVICE_W
+    return is_small or abs(load.power_va.real) > MAX_HOME_LOAD_W
 
 
 def _compute_excess_va(loads: list[Load], bounds_va: ComplexArray) -> ComplexArray:
