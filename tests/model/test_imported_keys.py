@@ -1,8 +1,11 @@
 """A setting that an import converts into the grid changes only with a new import."""
 
+from contextlib import suppress
+
 import msgspec
 import pytest
 
+from cellvpp.deployment.cluster_file import encode_toml
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
@@ -12,6 +15,7 @@ from cellvpp.model.compiler import compile_in_memory, load_whole_grid
 from cellvpp.model.tables.files import write_tables
 from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.protocol.timing import Timing
+from tests.known_issues import mark_known_issue
 
 CABLE = "r1=0.12 x1=0.07 r0=0.5 x0=0.3 c1=0 c0=0 length=0.03 units=km normamps=900"
 TRANSFORMER = "conns=[delta wye] kvs=[11 0.4] kvas=[500 500] xhl=4 %loadloss=1"
@@ -132,6 +136,20 @@ def test_tables_that_were_exported_with_another_nominal_voltage_are_refused(tmp_
 
     with pytest.raises(InputError, match=r"converted with planning\.nominal_voltage_v"):
         apply_settings(tables, active, store, policy="equal")
+
+
+@mark_known_issue("an unedited export cannot be told from one with an edited model.toml")
+def test_unedited_export_restores_its_own_nominal_voltage(tmp_path):
+    path, old, store = compile_network(tmp_path, "street", Planning(nominal_voltage_v=240))
+    (tables := tmp_path / "tables").mkdir()
+    write_tables(tabulate_grid(load_whole_grid(old, store)), tables)
+    (tables / "model.toml").write_bytes(encode_toml(proposal.ModelSettings(old.planning, Timing())))
+    index = apply_settings(path, old, store, nominal_voltage_v=230)
+
+    with suppress(InputError):
+        index = apply_settings(tables, index, store, nominal_voltage_v=240)
+
+    assert index.planning.nominal_voltage_v == 240
 
 
 def test_unknown_imported_key_is_refused():
