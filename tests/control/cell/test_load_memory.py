@@ -7,6 +7,7 @@ import pytest
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.gateway_frames import OFFLINE, Telemetry
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.load import Loads
@@ -34,6 +35,20 @@ def test_new_head_continues_from_the_last_loads_of_offline_homes():
         old_sample.readings.unknown_load_w[old_sample.is_offline],
         atol=100,
     )
+
+
+def test_unconfirmed_load_is_not_logged_for_later_heads():
+    cluster, reported_w = start_cluster(), 30_000
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    alter_frames(cluster, Telemetry, lambda frame: set_values(frame, 0, load_w=reported_w))
+    cluster.run_for(6)
+    assert head.telemetry.load_w[0] == reported_w
+
+    reported_w = UNKNOWN
+    cluster.run_for(6)
+
+    assert 0 <= head.state.offline_loads.load_w[0] < 20_000
+    assert head.envelopes.sample.readings.unknown_load_w[0] < 20_000
 
 
 @mark_known_issue("the log has only the loads of homes that were already offline")

@@ -13,7 +13,7 @@ from cellvpp.protocol.gateway_frames import OFFLINE
 
 
 class LoadMemory:
-    """Keeps each home's last load reading, and logs those that a new head could not ask for."""
+    """Keeps each home's last accepted load, and logs those that a new head could not ask for."""
 
     def __init__(
         self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
@@ -24,9 +24,14 @@ class LoadMemory:
         homes = model.shard.homes.find_positions(self._logged.ids)
         self.last_load_w[homes[homes != ABSENT]] = self._logged.load_w[homes != ABSENT]
 
+    def accept_readings(self, is_accepted: BoolArray) -> None:
+        """Store the present load readings of the homes that `is_accepted` marks."""
+        is_stored = self._mark_metered_homes() & is_accepted
+        np.copyto(self.last_load_w, self._telemetry.load_w, where=is_stored)
+
     def record_readings(self) -> None:
+        """Log the last loads of the homes that have no reading, if they have changed."""
         is_metered = self._mark_metered_homes()
-        np.copyto(self.last_load_w, self._telemetry.load_w, where=is_metered)
         homes = np.flatnonzero(~is_metered & (self.last_load_w != UNKNOWN))
         ids, load_w = self._model.shard.homes.select_ids(homes), self.last_load_w[homes]
         if not np.array_equal((ids, load_w), (self._logged.ids, self._logged.load_w)):

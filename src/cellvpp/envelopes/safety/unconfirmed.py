@@ -39,31 +39,43 @@ class UnconfirmedReadings:
         self._unconfirmed_va: Phasors | None = None
         # The homes whose power is removed, and each direction that a cell then has no room for.
         self.is_withheld: BoolArray = np.zeros(len(self._largest_va), np.bool_)  # or (2, homes)
+        # The homes whose power is not removed, and whose load is confirmed or below the threshold.
+        self.is_load_accepted: BoolArray = ~self.is_withheld
 
-    def remove_powers(self, readings: Readings) -> Readings:
-        """Return `readings`, in which each suspect power that is not confirmed is unknown."""
+    def remove_powers(
+        self, readings: Readings, has_shown_load: BoolArray | bool = False
+    ) -> Readings:
+        """Return `readings`, in which each suspect power that is not confirmed is unknown.
+
+        `has_shown_load` marks the homes whose `unread_load_w` comes from their net import.
+        """
         is_suspect, is_new = np.empty((2, len(self._largest_va)), np.bool_)
         _find_suspects(
             readings.uncontrolled_va.view(np.float32),
             (readings.unknown_load_w, readings.load_w, readings.voltage_pu, self._largest_va),
-            readings.has_load,
+            readings.has_load | has_shown_load,
             self._previous,
             (is_suspect, is_new),
         )
         self.is_withheld, self._unconfirmed_va = is_suspect, None
+        # A load that the net power does not show is no suspect, so no voltage can confirm it.
+        self.is_load_accepted = is_suspect | (readings.load_w <= self._largest_va)
         if not (suspects := self._samples.add_sample(is_suspect, is_new)):
             return readings
         cells, is_confirmed, is_working = suspects
         power_va = self._previous[0] + np.complex64(1j) * self._previous[1]
-        excess_w = readings.uncontrolled_va.real - power_va.real
+        # A shown load is in `power_va`, but in no phasor of `readings`.
+        shown_w = readings.unread_load_w * is_suspect
+        excess_w = readings.uncontrolled_va.real - power_va.real - shown_w
         other_va = readings.uncontrolled_va - np.complex64(1j) * readings.absorbed_var
-        other_va = other_va + readings.device_va - power_va * is_suspect
+        other_va = other_va + readings.device_va - power_va * is_suspect - shown_w
         is_shown, is_absent = self._compare_voltages(
             readings.voltage_pu, (other_va, power_va * is_suspect), cells, is_working
         )
         is_kept, is_unconfirmed = ~is_suspect, np.zeros_like(is_suspect)
         is_kept[cells.homes] |= is_shown | (is_confirmed & ~is_absent)
         self.is_withheld = ~is_kept
+        self.is_load_accepted &= is_kept
         is_unconfirmed[cells.homes] = self.is_withheld[cells.homes] & ~is_absent
         if is_unconfirmed.any():
             self._unconfirmed_va = power_va * is_unconfirmed
@@ -71,6 +83,7 @@ class UnconfirmedReadings:
         return readings._replace(
             load_w=readings.load_w * is_kept,
             unknown_load_w=np.where(is_kept, readings.unknown_load_w, bound_w),
+            unread_load_w=np.where(is_kept | readings.has_load, readings.unread_load_w, bound_w),
             uncontrolled_va=readings.uncontrolled_va * is_kept,
             device_va=readings.device_va + excess_w * ~is_kept,
             absorbed_var=readings.absorbed_var * is_kept,
@@ -154,7 +167,7 @@ def _add_flow(state: TierState, flow_va: Phasors) -> TierState:
 def _find_suspects(
     uncontrolled: Float32Array,
     sample: tuple[Float32Array, Float32Array, Float32Array, Float32Array],
-    has_load: BoolArray,
+    has_power: BoolArray,
     previous: tuple[Float32Array, ...],
     masks: tuple[BoolArray, BoolArray],
 ) -> None:
@@ -173,7 +186,7 @@ def _find_suspects(
         # Import beyond an envelope is in `device_va` and `unknown_load_w`, which also has export's.
         power_w = own_w - (unknown_load_w[home] - own_w - load_w[home])
         squared_va = power_w * power_w + power_var * power_var
-        is_suspect = (squared_va > largest_va[home] * largest_va[home]) & has_load[home]
+        is_suspect = (squared_va > largest_va[home] * largest_va[home]) & has_power[home]
         has_new_power = (power_w != previous_w[home]) | (power_var != previous_var[home])
         has_new_voltage = abs(voltage_pu - previous_pu[home]) > 0
         suspects[home], is_new[home] = is_suspect, has_new_power if is_suspect else has_new_voltage

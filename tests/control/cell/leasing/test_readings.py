@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -9,15 +11,18 @@ from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.residuals import gather_voltages
 from cellvpp.envelopes.safety.tier_flows import solve_tiers
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.unconfirmed import UnconfirmedReadings
 from cellvpp.grid.model import FIXED_LOAD_W, FIXED_ROW_COUNT
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.devices import build_device_table
 from cellvpp.model.register import get_register
-from cellvpp.numerics.arrays import EXPORT
+from cellvpp.numerics.arrays import EXPORT, UNKNOWN
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.timing import Timing
 from tests.envelopes.safety.test_estimation import HOME_COUNT, Shard
+
+FALSE_LOAD_W = 250_000
 
 
 def test_offline_home_counts_with_its_load_beyond_the_planning_bound():
@@ -96,3 +101,68 @@ def test_polled_import_beyond_the_devices_ratings_is_reserved_as_load():
     readings = sampler.sample_readings(np.zeros(HOME_COUNT, np.float32), limits_w, limits_w)
 
     assert readings.unknown_load_w[0] == 9000
+
+
+def create_sampler(shard):
+    """Return a function that samples `shard` with a screen of unconfirmed readings."""
+    sampler = ReadingSampler(shard.tiers, get_register(shard.grid), shard.telemetry, Timing())
+    arguments = np.zeros(HOME_COUNT, np.float32), shard.no_power_w, shard.no_power_w
+    return partial(
+        sampler.sample_readings, *arguments, unconfirmed=UnconfirmedReadings(shard.tiers)
+    )
+
+
+def test_offline_load_rises_toward_the_shards_mean_and_never_falls():
+    shard = Shard()
+    sample_readings, telemetry = create_sampler(shard), shard.telemetry
+    shard.measure_homes()
+    sample_readings()
+    telemetry.status[0], reserved_w = OFFLINE, []
+
+    for load_w in 2500, 500:
+        telemetry.load_w[:], telemetry.net_export_w[:] = load_w, -load_w
+        reserved_w += [sample_readings().unknown_load_w[0] for _ in range(300)]
+
+    assert 2350 < reserved_w[-1] <= 2500
+    assert reserved_w == sorted(reserved_w)
+
+
+@pytest.mark.parametrize("status", [OFFLINE, LEASED], ids=["offline", "unknown-load"])
+def test_unconfirmed_load_is_not_remembered_and_raises_no_offline_load(status):
+    shard = Shard()
+    sample_readings, telemetry = create_sampler(shard), shard.telemetry
+    shard.measure_homes()
+    sample_readings()
+    telemetry.status[-1] = OFFLINE
+    telemetry.load_w[0], telemetry.net_export_w[0] = FALSE_LOAD_W, -FALSE_LOAD_W
+    sample_readings()
+    shard.measure_homes()
+    telemetry.status[[0, -1]], telemetry.has_load_reading[0] = (status, OFFLINE), False
+    telemetry.net_export_w[0] = UNKNOWN
+
+    readings = sample_readings()
+
+    assert readings.unknown_load_w[0] == (
+        500 if status == OFFLINE else shard.tiers.planned_load_w[0]
+    )
+    assert readings.unknown_load_w[-1] == 500
+
+
+def test_unconfirmed_polled_import_counts_as_an_unknown_load():
+    shard = Shard(polled_homes=[0], solar_w=[5000] * HOME_COUNT)
+    shard.measure_homes()
+    telemetry = shard.telemetry
+    telemetry.has_load_reading[0], telemetry.net_export_w[0] = False, -FALSE_LOAD_W
+
+    readings = create_sampler(shard)()
+
+    assert readings.unknown_load_w[0] == readings.unread_load_w[0] == shard.tiers.planned_load_w[0]
+    assert readings.device_va[0] == 0
+
+
+def test_large_polled_import_that_other_voltages_confirm_is_reserved():
+    shard = Shard(polled_homes=[0], solar_w=[5000] * HOME_COUNT)
+    shard.measure_homes(added_load_w=24_500)
+    shard.telemetry.has_load_reading[0] = False
+
+    assert create_sampler(shard)().unknown_load_w[0] == 25_000
