@@ -30,20 +30,20 @@ from tests.control.model_change.support import (
 from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=600, cells=12, feeders=6)
-STEP_S = 0.25
 
 
 class AccountRun:
     """Starts with a settlement period, and integrates the true change of each resource."""
 
-    def __init__(self, **resources):
+    def __init__(self, step_s=0.25, **resources):
         cluster = support.start_cluster(grid=GRID, start_time="11:59:30", is_watched=False)
         for name, feeders in resources.items():
             support.set_resource(cluster, name, *feeders)
         self.cluster, self.true_wh, self.feeders = cluster, {}, resources
+        self._step_s, self._samples = step_s, {}
         self.start = datetime(2000, 1, 1, 12, tzinfo=UTC)
         self.run_until(0)
-        cluster.loop.call_later(STEP_S / 2, self._take_sample)
+        cluster.loop.call_later(step_s / 2, self._take_sample)
 
     @property
     def time_s(self):
@@ -79,6 +79,15 @@ class AccountRun:
                 break
         return reports
 
+    def compute_true_means_mw(self, name, reports):
+        """Average from each report's `issued_at` until 4 s later or the next report."""
+        starts_s = np.array([(each.issued_at - self.start).total_seconds() for each in reports])
+        ends_s = np.minimum(starts_s + 4, [*starts_s[1:], np.inf])
+        times_s, energies_wh = np.array(self._samples[name]).T
+        edges_s = times_s + np.array([[-0.5], [0.5]]) * self._step_s
+        overlaps_s = np.diff(edges_s.clip(starts_s[:, None, None], ends_s[:, None, None]), axis=1)
+        return overlaps_s[:, 0] @ energies_wh * 3600 / self._step_s / (ends_s - starts_s) / 1e6
+
     def check_rows(self, tolerance_wh):
         """Run until the period is settled, and return the rows by resource."""
         self.run_until(350)
@@ -105,10 +114,11 @@ class AccountRun:
             )
             for name in set(owners.tolist()):
                 meter.set_cut_off_homes((owners != name).repeat(counts))
-                energy_wh = meter.measure_interval().reachable_w * STEP_S / 3600
+                energy_wh = meter.measure_interval().reachable_w * self._step_s / 3600
                 self.true_wh[name] = self.true_wh.get(name, 0) + energy_wh
-        if self.time_s + STEP_S < 300:
-            self.cluster.loop.call_later(STEP_S, self._take_sample)
+                self._samples.setdefault(name, []).append((self.time_s, energy_wh))
+        if self.time_s + self._step_s < 300:
+            self.cluster.loop.call_later(self._step_s, self._take_sample)
 
 
 @pytest.mark.parametrize("name", ["north", "default"])
@@ -151,10 +161,8 @@ def test_moved_cells_are_settled_in_the_resource_that_had_them(moved_cells):
     run.check_rows(tolerance_wh=25)
 
 
-@pytest.mark.parametrize("feeders", [[0], [0, 1]])
-def test_homes_that_two_resources_swap_are_settled_in_the_one_that_had_them(feeders):
-    """Neither resource's number of homes changes."""
-    run = AccountRun(north=feeders)
+def swap_homes(run, **changes_mw):
+    """Swap 15 homes of feeder 0 with 15 of feeder 3, between 12 targets and 6 more."""
     grid = load_whole_grid(run.cluster.topology.index, run.cluster.settings.store)
     homes = tabulate_grid(grid).homes
     swapped = pl.concat(homes.filter(cell=cell).tail(15) for cell in ("cell-0", "cell-7"))
@@ -169,15 +177,37 @@ def test_homes_that_two_resources_swap_are_settled_in_the_one_that_had_them(feed
         activation="on_confirmation",
     )
     wait_for_stage(run.cluster, "prepared")
-    support.hold_targets(run.cluster, 12, north=-0.1)
+    support.hold_targets(run.cluster, 12, **changes_mw)
     start_change(run.cluster, index, activation="at_once")
     wait_for_stage(run.cluster, "active")
-    support.hold_targets(run.cluster, 6, north=-0.1)
+    support.hold_targets(run.cluster, 6, **changes_mw)
+
+
+@pytest.mark.parametrize("feeders", [[0], [0, 1]])
+def test_homes_that_two_resources_swap_are_settled_in_the_one_that_had_them(feeders):
+    """Neither resource's number of homes changes."""
+    run = AccountRun(north=feeders)
+    swap_homes(run, north=-0.1)
 
     run.check_rows(tolerance_wh=15)
 
     ranges_mw = [each.final_range_mw for each in run.list_reports("north")[1:12]]
     assert all(low_mw < -0.1 < high_mw for low_mw, high_mw in ranges_mw)
+
+
+@pytest.mark.parametrize("feeders", [[0], [0, 1]])
+@pytest.mark.parametrize("default_mw", [0, -0.5])
+def test_final_ranges_hold_the_true_power_while_two_resources_swap_homes(feeders, default_mw):
+    run = AccountRun(step_s=0.05, north=feeders)
+    swap_homes(run, north=-0.1, default=default_mw)
+    run.cluster.run_for(20)
+
+    for name in "north", "default":
+        reports = run.list_reports(name)
+        true_mw = run.compute_true_means_mw(name, reports)
+        low_mw, high_mw = np.array([each.final_range_mw for each in reports]).T
+        assert len(reports) == 18
+        assert np.flatnonzero((true_mw < low_mw) | (true_mw > high_mw)).tolist() == [], name
 
 
 @pytest.mark.parametrize("seed", range(6))
