@@ -379,3 +379,18 @@ def test_block_limit_that_0_6_0_stored_is_restored(tmp_path):
     rows = Gateway(tmp_path, [CLIENT], gateway.now_s, home_count=1).homes.rows
 
     assert compute_lowest_blocks_w(rows).tolist() == [[1000, 1500, -np.inf]]
+
+
+def test_held_block_uses_no_energy_before_it_starts(tmp_path):
+    gateway = create_gateway(tmp_path, solar_w=0, meter_count=1)
+    run_poll(gateway, 0, 0, charge_percent=13)  # 120% of the block's energy
+    start_s = gateway.now_s + 350.5
+    for delay_s in (0, 80, 80):
+        gateway.now_s += delay_s
+        start_ms = round(1000 * (start_s - gateway.now_s))
+        terms = {"block_start_ms": start_ms, "block_end_ms": start_ms + 300_000}
+        gateway.send_lease(int(gateway.now_s), 5000 - delay_s, **terms, block_battery_w=3000)
+
+        controls = [each for each in gateway.list_controls() if each.EventStatus_.currentStatus < 2]
+        percents = {each.DERControlBase_.opModFixedW for each in controls}
+        assert percents == {None, 6000}

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from pymodbus.client import AsyncModbusTcpClient
 
-from cellvpp.gateways.sunspec.modbus import DeviceError, Endpoint
+from cellvpp.gateways.sunspec.modbus import DeviceError, Endpoint, _SilentUnits
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
@@ -87,6 +87,14 @@ async def test_silent_units_leave_most_of_a_shared_connection_to_the_others():
     home.close()
 
     assert request_times_s[20] - request_times_s[12] > 8 * 3 * timeout_s
+
+
+@run_async
+async def test_pause_during_a_read_does_not_delay_retries():
+    silent_units = _SilentUnits(timeout_s=0.01)
+    silent_units.record_failure(1, started_s=read_monotonic_s() - 3600)
+    async with asyncio.timeout(30), silent_units.schedule_retry(1):
+        assert silent_units.failure_counts == {1: 1}
 
 
 @mark_known_issue("units that fall silent together block their connection for one timeout each")

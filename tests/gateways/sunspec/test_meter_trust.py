@@ -7,6 +7,7 @@ import pytest
 
 from cellvpp.gateways.sunspec.meter_trust import MAX_UNCONFIRMED_W, PROBE_W, MeterTrust
 from cellvpp.gateways.sunspec.planning import Limits, Sample, plan_powers
+from tests.known_issues import mark_known_issue
 
 EXPORT_LIMIT_W = 1500
 STEP_COUNT = 3600
@@ -18,7 +19,9 @@ def step_battery(trust, time_s, battery_w, reading_w, export_limit_w, change_w, 
     credit_w = trust.compute_probe_load_w(export_limit_w) if np.isnan(load_w) else max(load_w, 0)
     sample = Sample(credit_w, 0, 0, battery_w, -9000, 9000, trust.get_probe_w())
     target_w = plan_powers(sample, Limits(export_limit_w, 0), change_w).battery_w
-    return battery_w + (target_w - battery_w) / time_constant_s
+    battery_w += (target_w - battery_w) / time_constant_s
+    trust.estimate.record_settings([(battery_w, target_w)])
+    return battery_w
 
 
 def run_loop(seed, read_meter, change_w, lag_count=0, time_constant_s=1):
@@ -85,3 +88,54 @@ def test_meter_that_fails_cannot_hold_a_home_outside_its_limit(
     exports_w, is_trusted = run_loop(seed, read_meter, change_w, lag_count, time_constant_s)
     assert is_trusted[599]
     assert (exports_w[680:] > EXPORT_LIMIT_W + MAX_UNCONFIRMED_W).sum() == 0
+
+
+def run_solar_loop(loads_w, sunshine_w, rating_w, stuck_s=np.inf, inverter_lag_count=0):
+    """Return the net exports under a limit of 0, with solar power and a battery of `rating_w`."""
+    trust, battery_w, solar_limit_w = MeterTrust(False, 1.0, 0.0), 0.0, 0.0
+    powers_w, exports_w = [(0.0, 0.0)] * inverter_lag_count, []
+    for time_s, (load_w, available_w) in enumerate(zip(loads_w, sunshine_w, strict=True)):
+        powers_w.append((min(solar_limit_w, available_w), battery_w))
+        exports_w.append(sum(powers_w[-1]) - load_w)
+        solar_w, read_battery_w = powers_w[time_s]
+        reading_w = exports_w[min(time_s, stuck_s)]
+        trust.estimate.record_settings([(solar_w, solar_limit_w), (read_battery_w, battery_w)])
+        credit_w = trust.credit_load_w(time_s, solar_w + read_battery_w, reading_w, 0)
+        credit_w = trust.compute_probe_load_w(0) if np.isnan(credit_w) else max(credit_w, 0)
+        battery_powers_w = read_battery_w, -rating_w, rating_w
+        sample = Sample(credit_w, solar_w, 5000, *battery_powers_w, trust.get_probe_w())
+        battery_w, solar_limit_w, _ = plan_powers(sample, Limits(0, 0), 0)
+    return np.array(exports_w)
+
+
+@pytest.mark.parametrize("period_s", [7, 13, 20])
+@pytest.mark.parametrize("amplitude_w", [0, 500, 1500])
+def test_stuck_meter_hides_a_fall_for_at_most_70_s_under_varying_sunshine(period_s, amplitude_w):
+    times_s = np.arange(400)
+    sunshine_w = 2500 + amplitude_w * np.sin(2 * np.pi * times_s / period_s)
+    for stuck_s in range(59, 89, 3):
+        loads_w = np.where(times_s <= stuck_s, 3000, 500)
+        exports_w = run_solar_loop(loads_w, sunshine_w, 5000, stuck_s)
+        assert exports_w[stuck_s + 1] > MAX_UNCONFIRMED_W
+        assert exports_w[stuck_s + 70 :].max() <= MAX_UNCONFIRMED_W + 50
+
+
+@pytest.mark.parametrize("rating_w", [0, 5000])
+@pytest.mark.parametrize("lag_count", [1, 2, 3])
+def test_inverter_that_is_later_than_the_meter_stays_inside_its_limit(rating_w, lag_count):
+    exports_w = run_solar_loop([2000] * 900, [4000] * 900, rating_w, inverter_lag_count=lag_count)
+    assert exports_w.max() <= MAX_UNCONFIRMED_W
+
+
+@pytest.mark.parametrize("rating_w", [0, 5000])
+@pytest.mark.parametrize("lag_count", [1, 2])
+def test_inverter_that_is_later_than_the_meter_supplies_its_home(rating_w, lag_count):
+    exports_w = run_solar_loop([2000] * 900, [4000] * 900, rating_w, inverter_lag_count=lag_count)
+    assert exports_w[60:].mean() > -PROBE_W
+
+
+@mark_known_issue("a cloud that the meter shows before 701.W counts as a rise of the load")
+def test_inverter_that_is_later_than_the_meter_stays_inside_its_limit_after_a_cloud():
+    sunshine_w = [4000] * 100 + [500] * 2 + [4000] * 20
+    exports_w = run_solar_loop([2000] * len(sunshine_w), sunshine_w, 0, inverter_lag_count=2)
+    assert exports_w.max() <= MAX_UNCONFIRMED_W

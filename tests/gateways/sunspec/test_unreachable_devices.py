@@ -1,5 +1,7 @@
 """An inverter that does not answer, or is not the expected one, counts for what it can do."""
 
+import json
+
 import pytest
 
 from cellvpp.gateways.sunspec.timing import DeviceTiming
@@ -44,12 +46,19 @@ async def test_homes_that_exchange_addresses_are_refused_until_the_table_changes
         await wait_until(lambda: first.by_kind["solar"].get_control("") > 0)
 
 
+@pytest.mark.parametrize("has_addresses", [True, False], ids=["current store", "store of 0.6.0"])
 @run_async
-async def test_corrected_table_moves_an_inverter_to_another_home(tmp_path):
+async def test_corrected_table_moves_an_inverter_to_another_home(tmp_path, has_addresses):
     homes = FaultyHome("first", battery_w=0), FaultyHome("second", battery_w=0)
     async with run_gateway(tmp_path, *homes) as gateway:
         await gateway.settle_lease(export_w=6000, has_load=False)
         gateway.rows["first"], gateway.rows["second"] = reversed(gateway.rows.values())
+        if not has_addresses:
+            (path,) = tmp_path.rglob("*.json")
+            records = json.loads(path.read_text())
+            for stored in records.values():
+                del stored["inverters"]["solar"]["address"]
+            path.write_text(json.dumps(records))
         gateway.restart()
         await gateway.settle_lease(export_w=6000, has_load=False)
         record = gateway.controllers.store.records[0].inverters["solar"]

@@ -92,17 +92,29 @@ def record_baseline(row: np.void, terms: LeaseClass) -> None:
         row["baseline_battery_w"] = np.clip(row["baseline_battery_w"], *range_w)
 
 
-def compute_sustained_w(row: np.void, span_s: tuple[float, float], earlier_w: float) -> float:
+def compute_sustained_w(
+    row: np.void, span_s: tuple[float, float], earlier_blocks: list[tuple[float, float, float]]
+) -> float:
     """Return the highest discharge that keeps the reserve until the end of `span_s`.
 
-    From its state of charge until that span, the battery is taken to discharge at the highest of
-    its last reading, the blocks that it holds, and `earlier_w`.
+    From its state of charge until that span, the battery is taken to discharge at its last reading.
+    From the first to the last of the blocks that it holds and `earlier_blocks` (start, end, power),
+    it is taken to discharge at their highest power.
     """
     start_s, end_s = span_s
     spans_s, charge_s = row["served_block_spans_s"], row["charge_fraction_s"]
-    is_held = (spans_s[:, 0] < start_s) & (spans_s[:, 1] > charge_s)
-    used_w = np.nanmax([0, earlier_w, row["battery_w"], *row["served_block_battery_w"][is_held]])
-    used_ws = used_w and used_w * (start_s - charge_s)
+    # A control that replaces a running block starts at its fetch, but `block_period_s` does not.
+    held_blocks = [
+        (min(span[0], row["block_period_s"][0]), span[1], power_w)
+        for span, power_w in zip(spans_s, row["served_block_battery_w"], strict=True)
+        if span[0] < start_s and span[1] > charge_s
+    ]
+    free_w = np.nanmax([0, row["battery_w"]])
+    used_ws = free_w and free_w * (start_s - charge_s)
+    if blocks := [block for block in (*held_blocks, *earlier_blocks) if block[2] > free_w]:
+        starts_s, ends_s, powers_w = zip(*blocks, strict=True)
+        duration_s = min(max(ends_s), start_s) - max(min(starts_s), charge_s)
+        used_ws += (max(powers_w) - free_w) * max(duration_s, 0)
     return float(max(3600 * compute_energies_wh(row)[0] - used_ws, 0) / max(end_s - start_s, 1))
 
 

@@ -128,7 +128,7 @@ class ControlPlanner:
         limits_w = np.minimum(row["limits_w"], row["default_w"].clip(0) + row["ramp_span_w"])
         envelope = Limits(int(limits_w[0]), int(limits_w[1]), bool(row["is_energised"]))
         periods: list[_Period] = []
-        earlier_w = 0  # the battery's power in the previous block
+        earlier_blocks: list[tuple[float, float, float]] = []  # start, end, battery power
         for slot, ((start_s, end_s), block_w) in enumerate(
             zip(row["block_spans_s"], row["block_limits_w"], strict=True)
         ):
@@ -139,9 +139,9 @@ class ControlPlanner:
                 block = Limits(int(export_w), int(import_w), envelope.is_energised)
                 change_w = UNKNOWN if envelope.forbids_generation else row["block_battery_w"][slot]
                 span_s = max(start_s, now_s), min(end_s, row["expiry_s"])
-                max_w = batteries.compute_sustained_w(row, span_s, earlier_w)
+                max_w = batteries.compute_sustained_w(row, span_s, earlier_blocks)
                 battery_w = batteries.plan_target_w(row, int(change_w), *block[:2], max_w)
-                earlier_w = battery_w or 0
+                earlier_blocks.append((*span_s, battery_w or 0))
                 if (block_w != UNKNOWN).any() or battery_w is not None:
                     periods += _Period(start_s, envelope), _Period(end_s, block, slot, battery_w)
         controls: list[Control] = []

@@ -181,6 +181,8 @@ class Equipment:
 
     def _credit_load_w(self, meter: Meter, now_s: float, power_w: float, limits: Limits) -> float:
         trust = self.meter_trust
+        inverters = self.ready_inverters.values()
+        trust.estimate.record_settings((each.power_w, each.written_w) for each in inverters)
         load_w = trust.credit_load_w(now_s, power_w, meter.power_w, limits.export_w)
         self._record.trusted_meter = self._meter_key * trust.is_trusted
         if not trust.is_trusted:

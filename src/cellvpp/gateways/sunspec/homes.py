@@ -92,10 +92,13 @@ class Homes:
             self._tasks[home_id] = self._task_group.create_task(home.run())
 
     def _find_owner(self, kind: str, identity: str) -> str:
-        """Return the home that has this inverter, unless its row has changed since it answered."""
+        """Return the home that has this inverter, unless its row has changed since it answered.
+
+        A record of 0.6.0 has no address and proves nothing: that release stored any inverter.
+        """
         for home in self.by_id.values():
             inverter = home.equipment.inverters.get(kind)
-            is_current = inverter and inverter.record.address in ("", inverter.row.address)
+            is_current = inverter and inverter.record.address == inverter.row.address
             if inverter and is_current and inverter.record.has_same_serial(identity):
                 return inverter.row.home
         return ""

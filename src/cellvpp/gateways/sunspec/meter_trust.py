@@ -49,6 +49,7 @@ class MeterTrust:
         self._trusted_s = now_s
         # The net export and the inverters' power, and since when each has been constant.
         self._constant_w, self._changed_s = [math.inf, math.inf], [now_s, now_s]
+        self._may_be_stuck = False  # the reading has not changed since a timeout
 
     @property
     def is_trusted(self) -> bool:
@@ -85,15 +86,16 @@ class MeterTrust:
         for index, value_w in enumerate((net_export_w, power_w)):
             if abs(value_w - self._constant_w[index]) > _CONSTANT_TOLERANCE_W:
                 self._constant_w[index], self._changed_s[index] = value_w, now_s
+        self._may_be_stuck &= self._changed_s[0] < now_s
         rests_on_load = power_w > max(export_w, 0) + MAX_UNCONFIRMED_W
         if rests_on_load and now_s > min(self._changed_s) + _CONSTANT_TIMEOUT_S:
             lower_load_w = max(power_w - export_w - PROBE_W, 0)
             self._confirmed_load_w = min(self._confirmed_load_w, lower_load_w)
-            self._changed_s = [now_s, now_s]
+            self._changed_s, self._may_be_stuck = [now_s, now_s], True
         is_capped = now_s > self._excess_s + self._window_s
         if power_w > max(export_w + self._confirmed_load_w, 0) + MAX_UNCONFIRMED_W:
             self._excess_s = min(self._excess_s, now_s)
-        elif not is_capped:
+        elif not (is_capped or self._may_be_stuck):  # a dip in solar power confirms nothing
             self._excess_s = math.inf
         if now_s > self._excess_s + 2 * self._window_s and self.is_trusted:
             self._score = 0

@@ -36,7 +36,8 @@ class ExceptionResponseError(DeviceError):
 class _SilentUnits:
     """Schedules the retries of one connection's silent units, which block it until a timeout."""
 
-    def __init__(self) -> None:
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
         self.failure_counts = Counter[int]()  # of consecutive unanswered reads, by unit id
         self._failed_s, self._blocked_s = -math.inf, 0.0  # the last one's end and duration
         self._queues = asyncio.Lock(), asyncio.Lock()  # for first retries, and for later ones
@@ -45,7 +46,8 @@ class _SilentUnits:
     def record_failure(self, unit_id: int, started_s: float) -> None:
         self.failure_counts[unit_id] += 1
         self._failed_s = read_monotonic_s()
-        self._blocked_s = self._failed_s - started_s
+        # The elapsed time includes any pause of this process.
+        self._blocked_s = min(self._failed_s - started_s, self._timeout_s)
 
     @asynccontextmanager
     async def schedule_retry(self, unit_id: int) -> AsyncIterator[None]:
@@ -68,7 +70,7 @@ class Endpoint:
         self._host, self._port, self._timeout_s = host, port, timeout_s
         self._lock = asyncio.Lock()
         self._client: AsyncModbusTcpClient | None = None
-        self._silent_units = _SilentUnits()
+        self._silent_units = _SilentUnits(timeout_s)
 
     async def connect_unit(self, unit_id: int) -> "Unit":
         """One of several silent units must first answer a scheduled read."""
