@@ -144,7 +144,7 @@ async def test_send_queue_to_a_peer_that_does_not_read_is_bounded(port, monkeypa
 @pytest.mark.parametrize(
     ("changes", "reason"),
     [
-        ({"version": 2}, b"uses wire version 2, but node-0 uses 6"),
+        ({"version": 2}, b"uses wire version 2, but node-0 uses 7"),
         ({"version": 1, "kind": "gateway", "id": 0}, b"gateway-0 uses wire version 1"),
         ({"cluster_id": "other"}, b"different clusters"),
         ({"fingerprint": "other"}, b"cluster files differ"),
