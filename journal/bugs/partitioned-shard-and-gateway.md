@@ -13,6 +13,6 @@ a target of -0.2 MW and a lapse of -0.8 MW, in virtual time:
 | with the offset (kept) | +0.60 MW | -0.20 MW |
 | without it | 0.00 MW | -0.81 MW |
 
-**Expected failure:** `test_no_lapse_is_offset_while_a_shard_and_its_gateway_are_partitioned`.
+**Expected failure:** `test_plant_does_not_reverse_while_a_shard_and_its_gateway_are_partitioned`.
 
 **Cost.** None, because no fix is in the product.
