@@ -9,8 +9,8 @@
 | 0.6.0 | 5 of 18 | 2 | 74, 78, 82, 84% |
 | after the fixes | 8 of 18 | 3 | 74, 76, 78, 79, 80, 81, 82, 84% |
 
-A node's steady work is the same within 0.3%. Eighteen runs cannot tell whether the rise is real.
+A node's steady work is the same within 0.3%. An independent check added 72%, where only the new code fails. So five loads got worse and none better, and the rise is probably real.
 
 **Cause,** by reading. The survivors then have over their capacity, and a new head offers nothing until its first round has ended. No fix was tried: it needs offers from the log.
 
-**Tests.** The case at 80% is now an expected failure, together with 82 and 84%, so that no one load can pass by chance. A case at 70% asserts the bound.
+**Tests.** The case at 80% is now an expected failure, together with 82 and 84%, so that no one load can pass by chance. A case at 70% asserts the bound, and one at 80% asserts three intervals.

@@ -96,7 +96,11 @@ def test_loss_of_a_busy_node_costs_at_most_one_interval(loads, has_model_change)
         check_loss_of_busy_node(load, has_model_change)
 
 
-def check_loss_of_busy_node(load, has_model_change):
+def test_loss_of_a_busy_node_in_a_model_change_costs_at_most_three_intervals():
+    check_loss_of_busy_node(0.8, has_model_change=True, max_lost_count=3)
+
+
+def check_loss_of_busy_node(load, has_model_change, max_lost_count=1):
     lost_counts = []
     for node_id in (1, 2):
         cluster = start_twelve_shards("realistic")
@@ -107,7 +111,7 @@ def check_loss_of_busy_node(load, has_model_change):
             start_change(cluster, index)
         cluster.loop.call_later(2 if has_model_change else 7.5, cluster.kill_node, node_id)
         lost_counts.append(count_lost_intervals(cluster))
-    assert max(lost_counts) <= 1
+    assert max(lost_counts) <= max_lost_count
 
 
 @pytest.mark.parametrize("load", [0.8])

@@ -9,6 +9,7 @@ from cellvpp.control.dispatcher.limit_expiry import LOG_PERIOD_S
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.dispatcher.schedule.support import skew_wall_clocks
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
+from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -97,4 +98,21 @@ def test_slow_clock_of_the_head_does_not_lengthen_a_limit():
     cluster.run_for((expires_at - cluster.read_wall_clock()).total_seconds() - 1)
     assert list_limits(cluster).limits
     cluster.run_for(3)
+    assert not list_limits(cluster).limits
+
+
+@mark_known_issue("O49: a limit's duration is computed once, from cached offsets of the clocks")
+def test_limit_that_is_set_just_after_slow_clocks_are_corrected_ends_on_time():
+    cluster = start_cluster()
+    offsets_s = skew_wall_clocks(cluster)
+    node_ids = [node.id for node in cluster.settings.nodes]
+    head_id = cluster.find_head_node(DISPATCHER_GROUP)
+    for node_id in node_ids:
+        offsets_s[node_id] = -600 * (node_id != head_id)
+    cluster.run_for(10)
+    for node_id in node_ids:
+        offsets_s[node_id] = 0
+    expires_at = cluster.read_wall_clock() + timedelta(seconds=15)
+    set_limit(cluster, cells=(0,), export_limit_mw=0, expires_at=expires_at)
+    cluster.run_for(30)
     assert not list_limits(cluster).limits
