@@ -273,8 +273,6 @@ async def test_battery_serves_the_home_while_its_solar_inverter_sleeps(tmp_path)
         await gateway.settle_lease(export_w=2000, has_load=False)
 
         assert read_monotonic_s() > silent_s + SETTLE_S - 1  # its timer may have been running
-        # The unread fall of solar power can look like a reversed meter, until two steps confirm it.
-        await wait_until(lambda: gateway.controllers.by_id[0].equipment.meter_trust.is_trusted)
         assert await gateway.send_setpoints(1000) == [1000]
         await wait_for_powers(home, solar=0, battery=1500)
 

@@ -139,7 +139,7 @@ class Equipment:
             kind: inverter for kind, inverter in self.inverters.items() if inverter in answered
         }
         if previous_kinds != set(self.ready_inverters):
-            self.meter_trust.clear_history()
+            self.meter_trust.clear_history(len(self.ready_inverters) == len(self.inverters))
         self._contact_s |= dict.fromkeys(self.ready_inverters, now_s)
         if not (self.ready_inverters if self.inverters else answered):
             return None

@@ -44,6 +44,7 @@ class MeterTrust:
         self.estimate = LoadEstimate()
         self._probe_w, self._probe_s = -PROBE_W, now_s - self._window_s  # and its start
         self._history = deque[_Reading]()
+        self._has_all_inverters = True
         self._confirmed_load_w = 0.0  # the lowest since the last confirmation
         self._excess_s = math.inf  # since when power has rested on a higher one
         self._trusted_s = now_s
@@ -65,8 +66,9 @@ class MeterTrust:
         """Return the untrusted load that counts, if `export_w` alone leaves no room for a step."""
         return max(min(self.estimate.load_w, MAX_UNCONFIRMED_W - max(export_w, 0)), 0)
 
-    def clear_history(self) -> None:
+    def clear_history(self, has_all_inverters: bool) -> None:
         """Call it when another set of inverters makes up their power."""
+        self._has_all_inverters = has_all_inverters
         self._history.clear()
         self.estimate = LoadEstimate()
 
@@ -79,7 +81,7 @@ class MeterTrust:
         if (sign := self._classify_step(now_s, power_w, net_export_w)) > 0:
             self._score = min(self._score + 1, _TRUSTED_SCORE + 1)
             self._confirmed_load_w, self._excess_s = max(load_w, 0), math.inf
-        elif sign < 0:
+        elif sign < 0 and self._has_all_inverters:  # an unread inverter can cause an opposite step
             self._score = max(self._score - 2, -1)
         if sign > 0 or now_s >= self._probe_s + self._step_timeout_s:
             self._probe_w, self._probe_s = -self._probe_w, now_s
