@@ -5,7 +5,7 @@
 | seed | finding | circumstances |
 | --- | --- | --- |
 | 98000081 | a phase of a branch at 100.4% of its rating, where load alone is at 99.7% | a model change that moves cells is being prepared |
-| 98000165 | 1.0716 pu for a limit of 1.07, where load alone gives 1.0298 | polled homes, and a partition between nodes |
+| 98000165 | 1.0716 pu for a limit of 1.07, where load alone gives 1.0298 | fixed curves, and the first round after a change of timing activates |
 
 **Open.** The causes are not traced.
 
