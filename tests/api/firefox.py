@@ -5,10 +5,18 @@ import shutil
 import subprocess
 
 import pytest
-from marionette_driver import By
+from marionette_driver import By, errors
 from marionette_driver.marionette import Marionette
 
 from tests.live_cluster import block_until
+
+# The element is absent, hidden or replaced, so the command had no effect.
+NOT_READY_ERRORS = (
+    errors.NoSuchElementException,
+    errors.ElementNotInteractableException,
+    errors.ElementClickInterceptedException,
+    errors.StaleElementException,
+)
 
 
 @contextlib.contextmanager
@@ -31,8 +39,26 @@ def open_firefox(url, profile_directory, locale):
             process.terminate()
 
 
+def retry_until_ready(action):
+    """Marionette, unlike Playwright, does not wait for an element to be rendered."""
+
+    def try_action():
+        with contextlib.suppress(*NOT_READY_ERRORS):
+            return action() is not False
+
+    block_until(try_action, timeout_s=60)
+
+
 def wait_for_text(browser, selector, text):
     def has_text():
         return any(text in match.text for match in browser.find_elements(By.CSS_SELECTOR, selector))
 
-    block_until(has_text, timeout_s=60)
+    retry_until_ready(has_text)
+
+
+def click_element(browser, method, target):
+    retry_until_ready(lambda: browser.find_element(method, target).click())
+
+
+def type_keys(browser, selector, *keys):
+    retry_until_ready(lambda: browser.find_element(By.CSS_SELECTOR, selector).send_keys(*keys))

@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from cellvpp.protocol.history import HistoryRow, HistoryView
 from cellvpp.runtime.credentials import read_client_config
 from tests.api.browser import click_button, get_card, open_page, open_view, type_text
-from tests.api.firefox import open_firefox, wait_for_text
+from tests.api.firefox import click_element, open_firefox, type_keys, wait_for_text
 from tests.live_cluster import start_cluster, write_scenario
 
 HOME_NAMES = [*(f"{number} Hill Road" for number in range(1, 20)), "3", "<b>A&B #1</b>"]
@@ -176,16 +176,16 @@ def test_firefox_posts_stops_and_searches(console_url, tmp_path):
         field.send_keys(Keys.END, Keys.BACK_SPACE, Keys.BACK_SPACE, ",5")
         assert browser.find_elements(By.CSS_SELECTOR, ".confirmation") == []
         field.send_keys(Keys.ENTER)
-        browser.find_element(By.XPATH, "//button[.='Post anyway']").click()
+        click_element(browser, By.XPATH, "//button[.='Post anyway']")
         wait_for_text(browser, ".tile:nth-child(2)", "\N{MINUS SIGN}8.5")
         wait_for_text(browser, "main", "Posted")
         browser.refresh()
         wait_for_text(browser, ".tile", "Renewing every 4 s")
-        browser.find_element(By.XPATH, "//button[.='Stop']").click()
+        click_element(browser, By.XPATH, "//button[.='Stop']")
         wait_for_text(browser, "main", "At baseline")
         assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 3
-        browser.find_element(By.LINK_TEXT, "Network").click()
-        browser.find_element(By.XPATH, "//option[.='Homes']").click()
+        click_element(browser, By.LINK_TEXT, "Network")
+        click_element(browser, By.XPATH, "//option[.='Homes']")
         wait_for_text(browser, "main", "Hill Road")
-        browser.find_element(By.NAME, "text").send_keys("8 hill road", Keys.ENTER)
+        type_keys(browser, "[name=text]", "8 hill road", Keys.ENTER)
         wait_for_text(browser, "h1", "8 Hill Road")

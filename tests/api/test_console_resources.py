@@ -21,7 +21,7 @@ from tests.api.browser import (
     post_target,
     type_text,
 )
-from tests.api.firefox import open_firefox, wait_for_text
+from tests.api.firefox import click_element, open_firefox, type_keys, wait_for_text
 from tests.live_cluster import run_command, start_cluster, write_scenario
 
 MARKUP = "<img src=x><b>name</b>"
@@ -210,8 +210,7 @@ def test_firefox_sets_a_reserve_with_a_limited_token(
     with open_firefox(url, tmp_path, locale="de-DE") as browser:
         block_until(lambda: "resource=east" in browser.get_url())
         wait_for_text(browser, "main", "No block is scheduled.")
-        field = browser.find_element(By.CSS_SELECTOR, "[aria-label='Reserve in MWh']")
-        field.send_keys("0,25", Keys.ENTER)
-        browser.find_element(By.XPATH, "//button[.='Confirm reserve']").click()
+        type_keys(browser, "[aria-label='Reserve in MWh']", "0,25", Keys.ENTER)
+        click_element(browser, By.XPATH, "//button[.='Confirm reserve']")
         wait_for_text(browser, "main", "Batteries keep 0.25 MWh")
     assert get_schedule(directory).minimum_stored_mwh == 0.25

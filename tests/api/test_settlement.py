@@ -21,7 +21,7 @@ from tests.api.browser import (
     open_page,
     open_view,
 )
-from tests.api.firefox import open_firefox, wait_for_text
+from tests.api.firefox import click_element, open_firefox, wait_for_text
 from tests.live_cluster import run_command
 
 PATH = "/v1/resources/default/intervals"
@@ -135,7 +135,7 @@ def test_firefox_shows_the_settlement_and_the_export_service(running_cluster, to
     url = read_client_config(running_cluster.data_directory).get_console_url()
     with open_firefox(url, tmp_path, locale="de-DE") as browser:
         wait_for_text(browser, "main", "Post a target")
-        browser.find_element(By.LINK_TEXT, "Settlement").click()
+        click_element(browser, By.LINK_TEXT, "Settlement")
         wait_for_text(browser, ".tile", "Of 2 measured intervals")
         browser.navigate(url.partition("#")[0] + "#/export-service")
         wait_for_text(browser, "main", "The first 15 of 15 cells.")
