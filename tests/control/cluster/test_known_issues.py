@@ -1,4 +1,4 @@
-"""Open bugs of full disks, old disks, large snapshots and `recover`."""
+"""Open bugs of full disks, old disks and `recover`."""
 
 import errno
 from unittest.mock import patch
@@ -8,18 +8,15 @@ import pytest
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import GatewayFrame
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
-from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import (
     ApplyModel,
     DecideChange,
     DerateFeeder,
     GetFeeder,
     ListReports,
-    LogOperation,
     RecoverGroups,
 )
 from cellvpp.protocol.views import FeederView, ReportPage, Status
-from cellvpp.runtime.wal import store as log_store
 from cellvpp.simulator.virtual.model_player import upload_model
 from tests.control.cell.test_validation import list_alarms
 from tests.control.cluster.test_recovery import forget_gateway_ids, lose_disks, start_all_nodes
@@ -86,35 +83,6 @@ def test_model_change_after_an_expired_dispatch_raises_no_alarm(cluster):
     cluster.run_for(12)
 
     assert list_alarms(cluster) == []
-
-
-@mark_known_issue("large-snapshot: a received snapshot is one log frame, whose length has 32 bits")
-def test_received_snapshot_is_stored_in_several_frames(cluster):
-    operation_count, operation_bytes = 128, 128 << 10
-    for number in range(operation_count):
-        terms = {"kind": "set_limit", "arguments": {"name": "x" * operation_bytes}}
-        now = cluster.read_wall_clock()
-        operation = Operation(id=str(number), requested_at=now, operator=None, **terms)
-        cluster.send_request(LogOperation(operation), object)
-    follower = (cluster.find_head_node(DISPATCHER_GROUP) + 1) % 3
-    cluster.kill_node(follower)
-    cluster.nodes[follower].damage_disk("empty")
-    encode_frame, frame_lengths = log_store.encode_frame, []
-
-    def record_frame(*arguments):
-        frame_lengths.append(len(frame := encode_frame(*arguments)))
-        return frame
-
-    def has_operations():
-        state = cluster.get_replicated_state(follower, DISPATCHER_GROUP)
-        return state and len(state.operator_log.operations) >= operation_count
-
-    with patch.object(log_store, "encode_frame", record_frame):
-        cluster.nodes[follower].start()
-        cluster.wait_until(has_operations)
-        cluster.run_for(1)
-
-    assert max(frame_lengths) < operation_count * operation_bytes / 2
 
 
 @mark_known_issue("K1: with restarted gateways, old disks cannot be told from a restart")

@@ -205,3 +205,20 @@ def test_copy_of_a_restored_log_overwrites_no_segment_of_a_log_that_started_empt
 
     assert [index for index, _, _ in expected] == [6, 7]
     assert read_group(live_path).list_commands() == expected
+
+
+@pytest.mark.parametrize("frame_count", range(4))
+def test_received_snapshot_is_stored_in_several_frames(tmp_path, frame_count):
+    """The earlier state replays until the last frame is on the disk."""
+    write_entries(tmp_path, [1, 2])
+    count = 2 * log_store.CHUNKS_PER_FRAME + 1
+    store = LogStore(tmp_path)
+    store.recover()
+    store.write(WriteBatch(0, [create_chunk_record(9, n, n == count - 1) for n in range(count)]))
+    data = (path := max(tmp_path.iterdir())).read_bytes()
+    frames = list(log_format.decode_frames(data, 2))
+    assert [len(frame.records) for frame in frames] == [count // 2, count // 2, 1]
+
+    path.write_bytes(data[: [0, *(frame.stop for frame in frames)][frame_count]])
+
+    assert read_group(tmp_path).log.last_index == (9 if frame_count == 3 else 2)

@@ -8,6 +8,7 @@ fsync that allocates no block takes half as long.
 import math
 import re
 from collections import deque
+from collections.abc import Iterator
 from io import BytesIO
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -26,6 +27,7 @@ from cellvpp.runtime.wal.format import decode_frames, encode_frame, read_checksu
 from cellvpp.runtime.wal.marker import LogMarker
 
 SEGMENT_BYTES: Final = 4 << 20
+CHUNKS_PER_FRAME: Final = 16  # a frame's length has 32 bits, and a batch can hold a whole snapshot
 MAX_OBSOLETE_PER_LIVE_SEGMENT: Final = 8
 SPARE_SEGMENT_COUNT: Final = 6  # enough to last until the first checkpoints free some
 # A restored log counts from 1. If it is copied again, it must not overwrite live segments.
@@ -94,7 +96,7 @@ class LogStore:
             self._file_system.sync_file(path)
 
     def write(self, batch: WriteBatch) -> None:
-        """Make `batch` durable with one write and one fsync.
+        """Make `batch` durable with one write and one fsync for each `CHUNKS_PER_FRAME` chunks.
 
         After an `OSError`, every later call raises it too: the kernel may have dropped the failed
         pages, so a second fsync that succeeds proves nothing.
@@ -102,18 +104,22 @@ class LogStore:
         if self._failure:
             raise self._failure
         try:
-            if self._path is None or self._offset >= SEGMENT_BYTES:
-                self._path, self._offset = self._start_segment(), 0
-            frame = encode_frame(batch.records, self._segments[-1])
-            self._file_system.write_file(self._path, self._offset, frame)
-            self._file_system.sync_file(self._path)
-            self.marker.add_frame(self._segments[-1], read_checksum(frame))
+            for records in _split_into_frames(batch.records):
+                self._write_frame(records)
         except OSError as error:
             self._failure = error
             self.marker.clear_record()
             raise
+
+    def _write_frame(self, records: list[Record]) -> None:
+        if self._path is None or self._offset >= SEGMENT_BYTES:
+            self._path, self._offset = self._start_segment(), 0
+        frame = encode_frame(records, self._segments[-1])
+        self._file_system.write_file(self._path, self._offset, frame)
+        self._file_system.sync_file(self._path)
+        self.marker.add_frame(self._segments[-1], read_checksum(frame))
         self._offset += len(frame)
-        self._track_records(batch.records, self._segments[-1])
+        self._track_records(records, self._segments[-1])
 
     def _replay_segment(self, segment: int, state: RecoveredState) -> int:
         """Return the offset after the last valid frame."""
@@ -186,3 +192,15 @@ class LogStore:
 
     def _get_path(self, segment: int) -> Path:
         return self._directory / f"{segment:010d}.wal"
+
+
+def _split_into_frames(records: list[Record]) -> Iterator[list[Record]]:
+    """A crash between two frames leaves an incomplete checkpoint, which does not replay."""
+    start = chunk_count = 0
+    for index, record in enumerate(records):
+        chunk_count += isinstance(record, ChunkRecord)
+        if chunk_count > CHUNKS_PER_FRAME:
+            yield records[start:index]
+            start, chunk_count = index, 1
+    if records:
+        yield records[start:]
