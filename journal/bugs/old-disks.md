@@ -25,6 +25,10 @@ the target waits for one retry. With no gateway, targets time out for `envelope_
 of the copy. A cluster that serves after that restart also serves here, so the loss goes unnoticed. Only the rejected option would
 keep sequences apart. A log of 0.4.0 has no round ids, so its first start is not compared.
 
+**The homes' leases.** That argument overlooked the homes. A restarted gateway's first report now proves a loss if more than half of its online homes, and at least two, have
+settled in a lease that the log lacks (`test_homes_show_old_disks_if_their_gateways_have_restarted`). A single home would let one faulty device stop the cluster at every full restart.
+The cost is that a restarted gateway which falsifies most homes' ids can do so. A loss with no round in it, or a gateway whose homes' ids were only in its memory, still leaves no evidence (K1).
+
 **Tests.** `test_old_copies_on_every_disk_wait_for_recover`, `test_sequences_rise_after_each_start_that_no_gateway_witnesses`,
 `test_empty_cluster_waits_for_recover_after_a_model_change`,
 `test_output_of_restore_that_is_deployed_again_on_every_node_reuses_no_sequence`, and `checks.recovery.lost_disks` on real

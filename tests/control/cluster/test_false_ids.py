@@ -16,7 +16,12 @@ from tests.control.cell.test_validation import (
     set_values,
     start_cluster,
 )
-from tests.control.cluster.test_recovery import accept_lost_disks, lose_disks, start_all_nodes
+from tests.control.cluster.test_recovery import (
+    accept_lost_disks,
+    forget_gateway_ids,
+    lose_disks,
+    start_all_nodes,
+)
 from tests.control.support import restart_every_node
 from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID
@@ -97,6 +102,33 @@ def test_gateway_without_checksums_shows_old_disks():
     assert list_alarms(cluster) == []
     lose_next_dispatch(cluster)
     accept_lost_disks(cluster, DISPATCHER_GROUP)
+
+
+def test_homes_show_old_disks_if_their_gateways_have_restarted():
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        node.back_up_disk()
+    cluster.post_target(TARGET_MW)
+    cluster.run_for(3 * cluster.settings.timing.renewal_s)
+    lose_disks(cluster, range(3), "stale")
+    forget_gateway_ids(cluster)
+    start_all_nodes(cluster)
+    accept_lost_disks(cluster, DISPATCHER_GROUP)
+
+
+@pytest.mark.parametrize("false_home_count", [0, 1, 3])
+def test_few_false_homes_of_a_restarted_gateway_do_not_stop_the_cluster(false_home_count):
+    cluster = start_cluster()
+    homes = slice(false_home_count)
+    alter_frames(
+        cluster, Telemetry, lambda frame: set_values(frame, homes, settled_sequence=2**31 - 1)
+    )
+    for node in cluster.nodes:
+        node.kill(False)
+    forget_gateway_ids(cluster)
+    start_all_nodes(cluster)
+    cluster.run_for(30)
+    assert {group.state for group in cluster.get_status().groups} == {"healthy"}
 
 
 def test_gateway_with_false_ids_alone_cannot_cause_the_reuse_of_a_sequence():

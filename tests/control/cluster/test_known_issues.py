@@ -85,7 +85,7 @@ def test_model_change_after_an_expired_dispatch_raises_no_alarm(cluster):
     assert list_alarms(cluster) == []
 
 
-@mark_known_issue("K1: with restarted gateways, old disks cannot be told from a restart")
+@mark_known_issue("K1: with restarted gateways, nothing shows a loss that has no round of leases")
 def test_old_disks_with_restarted_gateways_do_not_lose_a_dispatch_silently(cluster):
     sequence = cluster.post_target(-0.01).sequence
     lose_disks(cluster, range(3), "stale")

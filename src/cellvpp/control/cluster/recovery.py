@@ -12,7 +12,8 @@ Invariants:
    from the floors of `cellvpp.counters`.
 2. A group with a known loss serves only after a forced election, which `Reformation` records.
 3. A head logs each round and dispatch before it sends it, so a gateway that has a later one than a
-   re-formed log proves a loss. That log is read before its new head adds to it.
+   re-formed log proves a loss, as do most homes of a gateway that has restarted. That log is read
+   before its new head adds to it.
 
 `consensus.recovery` runs the elections, and `consensus.high_water` compares the nodes' epochs.
 """
@@ -65,10 +66,25 @@ class _ReformedLog:
         # A dispatch of an earlier epoch is either in the log, or in a loss that was accepted.
         if setpoints_id.epoch >= self.sent_id.epoch and setpoints_id.sequence > self.last_sequence:
             epochs.append(setpoints_id.epoch)
-        if self.sent_id == NO_LEASE_ID and frame.settled_epoch.shape == frame.status.shape:
-            is_credible = (frame.status != OFFLINE) & (frame.settled_epoch <= head_epoch)
-            epochs.append(int(frame.settled_epoch.max(initial=0, where=is_credible)))
+        if NO_LEASE_ID in (self.sent_id, lease_id):
+            epochs.append(self._find_settled_epoch(frame, head_epoch))
         return max(epochs, default=0)
+
+    def _find_settled_epoch(self, frame: Telemetry, head_epoch: int) -> int:
+        """Return the newest epoch of the homes' leases that the log lacks, or 0.
+
+        These ids have no checksum, so only a majority of the homes refutes a log that has rounds.
+        """
+        if not frame.status.shape == frame.settled_epoch.shape == frame.settled_sequence.shape:
+            return 0
+        has_id = (frame.status != OFFLINE) & (frame.settled_epoch > 0)
+        is_ahead = has_id & (frame.settled_epoch <= head_epoch)
+        if self.sent_id != NO_LEASE_ID:
+            is_ahead &= frame.settled_epoch < head_epoch
+            is_ahead &= frame.pack_settled_ids() > self.sent_id.pack()
+            if is_ahead.sum() <= max(1, has_id.sum() // 2):
+                return 0
+        return int(frame.settled_epoch.max(initial=0, where=is_ahead))
 
 
 def _remove_false_ids(frame: Telemetry, head_epoch: int) -> Telemetry:
