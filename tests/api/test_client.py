@@ -28,6 +28,26 @@ async def test_post_is_hedged_past_a_frozen_node_with_the_same_identity():
 
 
 @run_async
+async def test_hedge_delay_grows_with_the_open_writes(monkeypatch):
+    monkeypatch.setattr("cellvpp.api.session.WRITE_SERVICE_S", 600)
+    async with (
+        start_fake_cluster(2) as cluster,
+        Client(cluster.config, hedge_delay_s=0.01, timeout_s=60) as client,
+    ):
+        frozen, healthy = cluster.nodes
+        frozen.is_frozen = True
+        posts = [asyncio.create_task(client.post_target(-800)) for _ in range(2)]
+        while len(frozen.requests) < len(posts):
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.2)
+        assert not healthy.requests
+        for post in posts:
+            post.cancel()
+        await asyncio.wait(posts)
+        assert (await client.post_target(-700)).target_mw == -700
+
+
+@run_async
 async def test_dead_or_refusing_node_fails_over_without_the_hedge_delay():
     async with start_fake_cluster(3) as cluster, Client(cluster.config, hedge_delay_s=60) as client:
         await client.get_status()

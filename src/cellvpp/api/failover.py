@@ -2,13 +2,15 @@
 
 A frozen node neither answers nor closes its connections, and a timeout long enough for a slow
 dispatch would cost the whole interval. So after `hedge_delay_s` without an answer the request
-also goes to the next node, while the first attempt stays open. The first answer wins.
+also goes to the next node, while the first attempt stays open. The first answer wins. The delay
+grows with the client's open writes, because copies of a whole burst would slow a healthy cluster.
 
 A node's rejection says nothing about the attempts at other nodes, which may hold other tokens. So
 the caller gets a rejection only if no attempt can have taken effect.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Final
 
@@ -16,6 +18,7 @@ from cellvpp.api.errors import ApiError, NodeConnectionError
 
 TIMEOUT_S: Final = 4.0
 HEDGE_DELAY_S: Final = 0.15
+WRITE_SERVICE_S: Final = 0.003  # added to the hedge delay for each other open write
 RETRY_DELAY_S: Final = 0.2  # between two attempts at the same node
 LIMIT_ATTEMPT_COUNT: Final = 5  # of a request that conflicts with changes of the limit table
 
@@ -44,12 +47,12 @@ class HedgedRequest:
         self._rejection: ApiError | None = None  # an error that a retry at its node would repeat
 
     async def run(
-        self, urls: Sequence[str], hedge_delay_s: float, timeout_s: float
+        self, urls: Sequence[str], compute_hedge_delay_s: Callable[[], float], timeout_s: float
     ) -> tuple[str, bytes]:
         """Return the URL of the node that answered first, and its response body."""
         self._unused_urls = list(urls)
         self._undecided_urls = set(urls)
-        self._hedge_periodically(hedge_delay_s)
+        self._hedge_periodically(compute_hedge_delay_s, -math.inf)
         try:
             async with asyncio.timeout(timeout_s):
                 return await self._result
@@ -60,9 +63,15 @@ class HedgedRequest:
             for task in self._tasks:
                 task.cancel()
 
-    def _hedge_periodically(self, delay_s: float) -> None:
-        self._start_next_node()
-        self._hedge_timer = self._loop.call_later(delay_s, self._hedge_periodically, delay_s)
+    def _hedge_periodically(self, compute_delay_s: Callable[[], float], hedged_s: float) -> None:
+        """`hedged_s` is the time of the previous hedge. The delay may have grown since."""
+        now_s, delay_s = self._loop.time(), compute_delay_s()
+        if now_s >= hedged_s + delay_s:
+            hedged_s = now_s
+            self._start_next_node()
+        self._hedge_timer = self._loop.call_at(
+            hedged_s + delay_s, self._hedge_periodically, compute_delay_s, hedged_s
+        )
 
     def _start_next_node(self) -> None:
         if self._unused_urls and not self._result.done():

@@ -12,9 +12,10 @@ import aiohttp
 import msgspec
 
 from cellvpp.api.errors import ApiError, NodeConnectionError
-from cellvpp.api.failover import HedgedRequest
+from cellvpp.api.failover import WRITE_SERVICE_S, HedgedRequest
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.errors import InputError
+from cellvpp.protocol.resources import MAX_RESOURCE_COUNT
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import parse_revoked_node_ids
 
@@ -97,6 +98,7 @@ class ClusterSession:
         self._tokens = config.token, *config.previous_tokens
         self._timeout_s = timeout_s
         self._hedge_delay_s = hedge_delay_s
+        self._open_write_count = 0
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
                 ssl=_create_tls_context(config),
@@ -133,9 +135,17 @@ class ClusterSession:
             async with self._open_response(url, path, body) as response:
                 return await response.read()
 
-        urls = self.order_urls()
-        request = HedgedRequest(send_attempt, body is not None, is_conflict_permanent)
-        answering_url, content = await request.run(urls, self._hedge_delay_s, self._timeout_s)
+        def compute_hedge_delay_s() -> float:
+            other_count = min(self._open_write_count - is_write, MAX_RESOURCE_COUNT)
+            return self._hedge_delay_s + WRITE_SERVICE_S * other_count
+
+        urls, is_write = self.order_urls(), body is not None
+        request = HedgedRequest(send_attempt, is_write, is_conflict_permanent)
+        self._open_write_count += is_write
+        try:
+            answering_url, content = await request.run(urls, compute_hedge_delay_s, self._timeout_s)
+        finally:
+            self._open_write_count -= is_write
         if answering_url != urls[0]:
             self.preferred_url = answering_url
         return content

@@ -146,11 +146,12 @@ class Sequencer:
         ):
             self._finish_inherited(plan)
         while self._targets and not (self._is_busy or self.is_paused):
-            if not self._starter.try_acquire_slot(name, self._schedule_start):
+            shard_ids = self._market.region.shard_indices
+            if not self._starter.try_acquire_slots(name, shard_ids, self._schedule_start):
                 break
             self._start_dispatch(next(iter(self._targets.values())))
         if not self._is_busy:
-            self._starter.release_slot(name)
+            self._starter.release_slots(name)
         plan = self._state.reported_plan
         if plan and self._may_resend(plan) and self.is_idle and not self.corrector:
             self.corrector = resume_corrections(
@@ -294,7 +295,7 @@ class Sequencer:
             self._targets.pop(report.request_id).respond(report)
             self._on_report(report.sequence)
             self._is_busy = False
-            self._starter.release_slot(plan.resource)
+            self._starter.release_slots(plan.resource)
             self.start_next()
 
         if self.execution:

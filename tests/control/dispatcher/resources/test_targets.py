@@ -112,16 +112,26 @@ def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
         check_targets(cluster, {"north": report})
 
 
-def test_burst_starts_in_turns_that_a_silent_shard_cannot_hold(monkeypatch):
-    monkeypatch.setattr(plan_starter, "MAX_SLOT_COUNT", 2)
+def test_burst_starts_in_turns_in_each_shard(monkeypatch):
+    monkeypatch.setattr(plan_starter, "MAX_SLOT_COUNT", 1)
     resources = {"a": [2], "b": [3], "c": [0], "d": [1]}
     cluster = start_cluster(resources=resources)
     reports = post_targets(cluster, **dict.fromkeys(resources, -0.02))
-    assert reports["c"].latency_ms > 1.5 * reports["a"].latency_ms
+    first_ms, second_ms = ([reports[name].latency_ms for name in turn] for turn in ("ac", "bd"))
+    assert min(second_ms) > 1.3 * max(first_ms)
+    check_targets(cluster, reports)
+
+
+@pytest.mark.parametrize("order", ["abcd", "cabd", "dabc"])
+def test_silent_shard_delays_no_turn_in_another_shard(monkeypatch, order):
+    monkeypatch.setattr(plan_starter, "MAX_SLOT_COUNT", 1)
+    resources = {"a": [2], "b": [3], "c": [0, 4], "d": [1]}  # only `d` is outside shard 1
+    cluster = start_cluster(resources=resources)
     hold_packets(cluster, lambda each: isinstance(each.message, Outcome) and each.message.shard)
-    reports = post_targets(cluster, **dict.fromkeys(resources, -0.03))
-    assert 250 < reports["d"].latency_ms < 300 < reports["a"].latency_ms
-    check_targets(cluster, {name: reports[name] for name in "cd"})
+    reports = post_targets(cluster, **dict.fromkeys(order, -0.03))
+    assert reports["d"].latency_ms < 20
+    assert min(reports[name].latency_ms for name in "abc") > 2000
+    check_targets(cluster, {"d": reports["d"]})
 
 
 def test_full_queue_and_client_sequences_apply_to_one_resource():
