@@ -8,6 +8,7 @@ disk. Equal digests show that two checkouts gave the same reports.
 """
 
 import argparse
+import gc
 import time
 from collections import Counter
 
@@ -113,6 +114,7 @@ def main():
     cluster, targets_mw = start_cluster(*counts, arguments)
     for interval in range(4):  # loads the kernels, and starts the meter feedback
         run_interval(cluster, targets_mw, interval, timer)
+    gc.freeze()  # as a node does
     reports = measure_intervals(cluster, targets_mw, arguments.intervals, timer)
     for (part, phase), cpu_s in sorted(timer.cpu_s.items()):
         print(f"{part}, {phase}: {1000 * cpu_s / len(reports):.2f} ms for each target")
