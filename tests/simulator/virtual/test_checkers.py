@@ -4,13 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.audit.network.live_box import LiveBoxChecker
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.errors import SafetyError
 from cellvpp.numerics.arrays import EV_CHARGER, IMPORT, SOLAR
-from cellvpp.protocol.gateway_frames import Envelopes, Setpoints, Telemetry
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, Setpoints, Telemetry
 from cellvpp.protocol.requests import DerateFeeder
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import FeederView
@@ -20,7 +19,6 @@ from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, ScenarioBlock, Target
 from cellvpp.simulator.virtual.checkers.device_bounds import measure_uncontrollable_w
-from cellvpp.simulator.virtual.checkers.headroom import HeadroomChecker
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import PendingLeaseMonitor, find_recovery_failures
@@ -112,23 +110,31 @@ def test_home_that_reports_a_lower_default_as_settled_and_keeps_the_old_one_brea
         cluster.run_for(1)
 
 
-@pytest.mark.parametrize("held_var_per_kw", [0, 500])
-def test_new_model_counts_only_the_absorption_that_homes_hold(monkeypatch, held_var_per_kw):
+@pytest.mark.parametrize("is_new_model", [False, True])
+@pytest.mark.parametrize(("has_lease", "expected_var_per_kw"), [(False, 500), (True, 0)])
+def test_absorption_lasts_until_its_lease_ends_or_another_is_sent(
+    has_lease, expected_var_per_kw, is_new_model
+):
     cluster = VirtualCluster(Scenario(grid=replace(GRID, phases=3)), gateway_count=CELL_COUNT)
     cluster.wait_until_ready()
-    frame, rounds = capture_frame(cluster, Envelopes), []
-    live = LiveEnvelopes(cluster, cluster.topology.shards[0])
-    live.homes.leases.absorption.var_per_kw[:] = held_var_per_kw
-    monkeypatch.setattr(HeadroomChecker, "_check_sums", lambda _: None)
-    monkeypatch.setattr(LiveBoxChecker, "check_round", lambda _, each: rounds.append(each) or ())
-    HeadroomChecker(cluster, live)
+    frame, shard = capture_frame(cluster, Envelopes), cluster.topology.shards[0]
+    cluster.network.drop_rules.append(lambda packet: True)
+    live = LiveEnvelopes(cluster, shard)
+    first = replace(frame, absorbed_var_per_kw=np.full_like(frame.export_limit_w, 500))
+    cluster.network.send_packet(Packet(0, GATEWAY, first))
+    if is_new_model:
+        live = LiveEnvelopes(cluster, shard, [live])
+    export_w = frame.export_limit_w if has_lease else np.full_like(frame.export_limit_w, NO_LEASE)
 
-    cluster.network.send_packet(Packet(0, GATEWAY, replace(frame, absorbed_var_per_kw=None)))
+    second = replace(frame, export_limit_w=export_w, absorbed_var_per_kw=None)
+    cluster.network.send_packet(Packet(0, GATEWAY, second))
 
     is_sent = np.zeros(GRID.homes, np.bool_)
     is_sent[cluster.fleet.machine.simulations[0].gateways.scopes[frame.gateway].homes] = True
-    assert (rounds[0].absorbed_var_per_kw == held_var_per_kw * ~is_sent).all()
     assert not is_sent.all()
+    np.testing.assert_array_equal(live.compute_absorbed_var_per_kw(), expected_var_per_kw * is_sent)
+    cluster.loop.now_s += 100
+    assert not live.compute_absorbed_var_per_kw().any()
 
 
 def test_polled_lease_that_outlasts_its_charge_breaks_p2():

@@ -68,7 +68,6 @@ def test_final_range_is_for_the_interval_of_its_own_model():
     assert [each for each in run_variant(96201044).failures if "final_value" in each] == []
 
 
-@mark_known_issue("on an imported network, the worst case of the held envelopes passes a limit")
 @pytest.mark.parametrize("seed", [98000081, 98000165], ids=["rating", "voltage"])
 def test_held_envelopes_keep_the_limits_of_an_imported_network(seed):
     result = run_seed(seed, has_blocks=True, has_resources=True, has_variants=True)

@@ -35,11 +35,6 @@ class HeadroomChecker:
         )
         self._published = max(earlier, key=lambda record: record.lease_id, default=None)
         self._previous_limits_w = create_closed_limits_w(grid.home_count)
-        self._scopes = cluster.fleet.machine.simulations[live.shard.id].gateways.scopes
-        # Like its limits, an envelope's absorption counts from the time that it is sent.
-        self._absorbed_var_per_kw = np.zeros(grid.home_count, np.int32)
-        if (held := self._network.world.absorbed_var_per_kw) is not None:  # from the previous model
-            self._absorbed_var_per_kw[:] = held
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
 
@@ -56,8 +51,6 @@ class HeadroomChecker:
     def _observe_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
         if self._live.covers(frame):
-            homes, ratios = self._scopes[frame.gateway].homes, frame.absorbed_var_per_kw
-            self._absorbed_var_per_kw[homes] = 0 if ratios is None else ratios.clip(min=0)
             self._check_sums()
             self._check_voltages(frame.token.time_s)
 
@@ -82,6 +75,7 @@ class HeadroomChecker:
         self._previous_limits_w = limits_w
         if (limits_w <= previous_w).all():
             return
-        lease_round = LeaseRound(limits_w, previous_w, polled_s, self._absorbed_var_per_kw)
+        ratios = self._live.compute_absorbed_var_per_kw()
+        lease_round = LeaseRound(limits_w, previous_w, polled_s, ratios)
         for failure in filter(None, self._live_box.check_round(lease_round)):
             raise SafetyError(f"P2: with the envelopes that were sent, {failure.detail}")

@@ -33,6 +33,7 @@ class _SentRound(NamedTuple):
     limits_w: Int32Array  # (2, homes)
     live_until_s: Float64Array  # (homes,) in true time
     kind: Literal["lease", "default", "previous_default"] = "lease"
+    absorbed_var_per_kw: Int32Array | None = None  # (homes,) None for a default
 
 
 class LiveEnvelopes:
@@ -76,6 +77,15 @@ class LiveEnvelopes:
             limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], live_w)
         return limits_w
 
+    def compute_absorbed_var_per_kw(self) -> Int32Array:
+        """Return each home's ratio in the last live lease that it was sent, or 0 without one."""
+        ratios = np.zeros(len(self._settled_ids), np.int32)
+        for sent in self._rounds:
+            if sent.absorbed_var_per_kw is not None:
+                is_live = self._find_live(sent)
+                ratios[sent.homes] = np.where(is_live, sent.absorbed_var_per_kw, ratios[sent.homes])
+        return ratios
+
     def _find_settled_defaults(self) -> BoolArray:
         """Mark the homes whose settled lease carried a default.
 
@@ -99,9 +109,13 @@ class LiveEnvelopes:
             limits_w[:, sent.homes] = sent.limits_w
             end_s[sent.homes] = np.where(old._find_live(sent), sent.live_until_s, -np.inf)
             lease_id, kind = (sent.lease_id, sent.kind) if is_same_shard else (0, "lease")
-            self._rounds.append(
-                _SentRound(lease_id, match.new, limits_w[:, match.old], end_s[match.old], kind)
-            )
+            ratios = None
+            if sent.absorbed_var_per_kw is not None:
+                ratios = np.zeros(match.old_count, np.int32)
+                ratios[sent.homes] = sent.absorbed_var_per_kw
+                ratios = ratios[match.old]
+            limits_w, end_s = limits_w[:, match.old], end_s[match.old]
+            self._rounds.append(_SentRound(lease_id, match.new, limits_w, end_s, kind, ratios))
 
     def _find_live(self, sent: _SentRound) -> BoolArray:
         is_unreleased = self._settled_ids[sent.homes] <= sent.lease_id
@@ -120,7 +134,9 @@ class LiveEnvelopes:
         is_offered = frame.export_limit_w != NO_LEASE
         limits_w = np.stack((frame.export_limit_w, frame.import_limit_w))
         end_s[~is_offered] = -np.inf
-        self._rounds.append(_SentRound(lease_id, homes, limits_w, end_s))
+        ratios = frame.absorbed_var_per_kw
+        ratios = np.zeros(len(end_s), np.int32) if ratios is None else ratios.clip(min=0)
+        self._rounds.append(_SentRound(lease_id, homes, limits_w, end_s, "lease", ratios))
         if frame.default_export_w is not None and frame.default_import_w is not None:
             defaults_w = np.stack((frame.default_export_w, frame.default_import_w))
             offered_homes = np.arange(len(self._settled_ids))[homes][is_offered]
