@@ -11,6 +11,7 @@ from cellvpp.control.cell.evidence.restoration import compile_restoration_kernel
 from cellvpp.control.cell.polled.issuer import compile_order_kernels
 from cellvpp.control.cell.tracking.division import divide_pulse
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
+from cellvpp.control.limits.allocation import compile_allocation_kernels
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.curves.energisation import compile_screen_kernels
 from cellvpp.envelopes.planning import Planning
@@ -81,6 +82,7 @@ def compile_kernels(phase_count: int) -> None:
     _compile_pulse_kernels()
     compile_restoration_kernels()
     compile_order_kernels()
+    compile_allocation_kernels()
 
 
 def _compile_pulse_kernels() -> None:

@@ -1,8 +1,10 @@
 """A cell head's part in operator limits: it logs the table, caps each round, and reports usage."""
 
 import itertools
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass
+from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,8 +20,10 @@ from cellvpp.control.limits.allocation import (
     cap_homes,
     fill_equally,
 )
+from cellvpp.control.limits.pacing import StepPacer
+from cellvpp.control.limits.ranges import Ranges
 from cellvpp.control.limits.recovery import find_lost_limits
-from cellvpp.control.limits.scope import divide_limit, select_homes
+from cellvpp.control.limits.scope import divide_limit, locate_homes, select_homes
 from cellvpp.control.limits.transition import ShardHomes
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import NO_CEILING
@@ -48,11 +52,19 @@ class _ShardLimit:
 
     limit: OperatorLimit
     number: int  # unique in this epoch; unlike its version, it fits an int32
-    homes: Int64Array
+    homes: Ranges
     total_home_count: int  # in all shards
     fractions: Float64Array  # (2,)
     is_acknowledged: BoolArray  # (homes,) its charge has been inside its caps in this epoch
     import_reserve_w: float = np.inf  # for the load of all shards, in the newest round
+
+
+class _Budget(NamedTuple):
+    """What one direction of a `_ShardLimit` leaves for its homes."""
+
+    total_w: int
+    number: int  # of the limit
+    default_w: float
 
 
 class LimitEnforcer:
@@ -142,39 +154,40 @@ class LimitEnforcer:
             self._compute_stop_ceilings_w,
         )
 
-    def measure_next_usages(self, next_homes: dict[int, Int64Array]) -> None:
+    def measure_next_usages(self, next_homes: dict[int, Ranges]) -> Iterator[None]:
         """`next_homes` has the homes under each limit in the next model. `cap_round` reports."""
-        self._next_usages = {}
+        usages, pacer = {}, StepPacer()
         if next_homes and (pending := self._state.model.pending):
             charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
-            self._next_usages = {
-                version: self._measure_next_usage(pending.change_id, limit, homes, charges_w)
-                for version, homes in next_homes.items()
-                if len(homes) and (limit := self._state.limit_table.limits.get(version))
-            }
+            for version, homes in next_homes.items():
+                if homes and (limit := self._state.limit_table.limits.get(version)):
+                    usage = self._measure_next_usage(pending.change_id, limit, homes, charges_w)
+                    usages[version] = usage
+                    yield from pacer.count_limit(len(homes))
+        self._next_usages = usages
 
     def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
         """Return what the next round may aim for. `need_w` does not depend on the homes' load."""
-        table, usages = self._state.limit_table, {}
-        parts, started_s = {}, self._context.now_s
+        table, usages = self._state.limit_table, dict[int, LimitUsage]()
+        parts, started_s, pacer = {}, self._context.now_s, StepPacer()
         for version, limit in table.limits.items():
             if version not in self._parts:
-                yield
+                yield from pacer.count_limit()
             parts[version] = self._parts.get(version) or self._locate_limit(limit)
         self.loads.record_readings()
-        caps, numbers = target, self._no_caps_w
         # The narrowest go first, so that a wider limit gives what they withhold to other homes.
+        groups: dict[bytes, dict[int, _ShardLimit]] = {}
         for version, part in sorted(parts.items(), key=lambda item: len(item[1].homes)):
-            if len(part.homes):
-                if caps is target:
-                    caps = Caps(target.defaults.copy(), np.maximum(*target))
-                    shard_homes = self.describe_homes(need_w)
-                    numbers = np.zeros_like(caps.limits)
-                previous_w = caps.limits[:, part.homes]
-                usages[version] = self._apply_limit(version, part, caps, shard_homes)
-                is_lowered = caps.limits[:, part.homes] < previous_w
-                numbers[:, part.homes] = np.where(is_lowered, part.number, numbers[:, part.homes])
-                yield
+            if part.homes:
+                groups.setdefault(part.homes.edges.tobytes(), {})[version] = part
+        caps, numbers = target, self._no_caps_w
+        if groups:
+            caps = Caps(target.defaults.copy(), np.maximum(*target))
+            shard_homes, numbers = self.describe_homes(need_w), np.zeros_like(caps.limits)
+            for group in groups.values():
+                usages |= self._apply_limits(group, caps, numbers, shard_homes)
+                yield from pacer.count_limit(len(next(iter(group.values())).homes))
+            yield
         self._parts, self._usages, self.cap_numbers = parts, usages, numbers
         self._measured_s = started_s
         self.caps_w = self.uncapped_w = self._no_caps_w
@@ -186,17 +199,16 @@ class LimitEnforcer:
         return caps
 
     def _measure_next_usage(
-        self, change_id: int, limit: OperatorLimit, homes: Int64Array, charges_w: Int32Array
+        self, change_id: int, limit: OperatorLimit, homes: Ranges, charges_w: Int32Array
     ) -> NextUsage:
-        unstopped = homes[:0]
-        if limit.stops_inverters:
-            unstopped = homes[charges_w[EXPORT, homes] > self._compute_stop_ceilings_w(homes)]
-        if len(unstopped):  # the active model's usage counts those that the stop already covers
-            covered = select_homes(limit, self._context.topology.index, self._model.shard)
-            unstopped = unstopped[~np.isin(unstopped, covered)]
+        unstopped = np.zeros(0, np.int64)
+        if limit.stops_inverters:  # the active model's usage counts the homes that it covers
+            covered = locate_homes(limit, self._context.topology.index, self._model.shard)
+            added = (homes - covered).list_members()
+            unstopped = added[charges_w[EXPORT, added] > self._compute_stop_ceilings_w(added)]
         return NextUsage(
             change_id,
-            charges_w[:, homes].clip(0).sum(axis=1, dtype=np.int64),
+            homes.gather(charges_w).clip(0).sum(axis=1, dtype=np.int64),
             self.loads.estimate_load_w(homes),
             self.loads.count_unread_cells(homes),
             len(unstopped),
@@ -210,12 +222,12 @@ class LimitEnforcer:
             version
             for version, limit in self._state.limit_table.limits.items()
             if version in self._usages
-            or (version not in self._parts and len(select_homes(limit, index, shard)))
+            or (version not in self._parts and locate_homes(limit, index, shard))
         }
 
     def _locate_limit(self, limit: OperatorLimit) -> _ShardLimit:
         index, shard = self._context.topology.index, self._model.shard
-        homes, division = select_homes(limit, index, shard), divide_limit(limit, index)
+        homes, division = locate_homes(limit, index, shard), divide_limit(limit, index)
         return _ShardLimit(
             limit,
             next(self._limit_numbers),
@@ -225,64 +237,81 @@ class LimitEnforcer:
             np.zeros(len(homes), np.bool_),
         )
 
-    def _apply_limit(
-        self, version: int, part: _ShardLimit, caps: Caps, shard_homes: ShardHomes
-    ) -> LimitUsage:
-        """Lower `caps` in place."""
-        telemetry, homes = self._telemetry, part.homes
-        is_online, is_reachable = (
-            telemetry.status[homes] != OFFLINE,
-            shard_homes.is_reachable[homes],
+    def _apply_limits(
+        self,
+        parts: dict[int, _ShardLimit],
+        shard_caps: Caps,
+        shard_numbers: Int32Array,
+        shard_homes: ShardHomes,
+    ) -> dict[int, LimitUsage]:
+        """Lower `shard_caps` for `parts`, which have the same homes, and update `shard_numbers`."""
+        homes = next(iter(parts.values())).homes
+        caps, numbers = Caps(*map(homes.gather, shard_caps)), homes.gather(shard_numbers)
+        signed_w, is_reachable = map(
+            homes.gather, (shard_homes.charges_w, shard_homes.is_reachable)
         )
-        bound_w = float(self._context.settings.planning.compute_load_bound_w(part.total_home_count))
-        load_w = self.loads.estimate_load_w(homes)
         # A negative export limit permits no net export, but does not guarantee any import.
-        need_w, charges_w = shard_homes.need_w[:, homes], shard_homes.charges_w[:, homes].clip(0)
-        part.import_reserve_w = self._compute_import_reserve_w(version, part, load_w, charges_w)
-        for direction, limit_mw, reserve_w, default_reserve_w in (
-            (EXPORT, part.limit.export_limit_mw, 0.0, 0.0),
-            (IMPORT, part.limit.import_limit_mw, part.import_reserve_w, bound_w),
-        ):
-            if limit_mw is None:
-                continue
-            fraction, limit_w = part.fractions[direction], 1e6 * limit_mw
-            defaults_w = fill_equally(
-                np.zeros(len(homes), np.int32),
-                self._model.cells.default_limits_w[direction, homes],
-                DEFAULT_BUDGET_FRACTION * fraction * (limit_w - default_reserve_w),
-            )
-            defaults_w = np.minimum(defaults_w, caps.defaults[direction, homes].clip(0))
-            target = Caps(defaults_w, caps.limits[direction, homes].clip(0))
-            capped = cap_homes(
-                LimitedHomes(target, need_w[direction], charges_w[direction], is_reachable),
-                int(fraction * max(limit_w - reserve_w, 0)),
-            )
-            for array_w, cap_w in zip(caps, capped, strict=True):
-                array_w[direction, homes] = np.minimum(array_w[direction, homes], cap_w)
+        need_w, charges_w = homes.gather(shard_homes.need_w), signed_w.clip(0)
+        usage = self._measure_usage(homes, charges_w)
+        for version, part in parts.items():
+            part.import_reserve_w = self._compute_import_reserve_w(version, part, usage)
         is_stopped: BoolArray | bool = True
-        if part.limit.stops_inverters:
-            is_stopped = self._stop_inverters(homes, caps, shard_homes.charges_w)
-        self._record_acknowledgements(part, caps, charges_w)
-        part.is_acknowledged &= is_stopped
-        pending_homes = homes[~part.is_acknowledged]
-        readings_w = telemetry.net_export_w[homes[is_online]]
-        readings_w = readings_w[readings_w != UNKNOWN]
+        if stop := next((part for part in parts.values() if part.limit.stops_inverters), None):
+            ceiling_w = self._compute_stop_ceilings_w(homes.list_members())
+            _lower_caps(caps, numbers, EXPORT, Caps(ceiling_w, ceiling_w), stop.number)
+            is_stopped = signed_w[EXPORT] <= ceiling_w
+        for direction in (EXPORT, IMPORT):
+            if not (budgets := self._list_budgets(parts.values(), direction)):
+                continue
+            # The least budgets imply the others.
+            default_budget_w, least = min(each.default_w for each in budgets), min(budgets)
+            defaults_w = homes.gather(self._model.cells.default_limits_w[direction])
+            defaults_w = fill_equally(np.zeros_like(defaults_w), defaults_w, default_budget_w)
+            defaults_w = np.minimum(defaults_w, caps.defaults[direction].clip(0))
+            target = Caps(defaults_w, caps.limits[direction].clip(0))
+            limited = LimitedHomes(target, need_w[direction], charges_w[direction], is_reachable)
+            _lower_caps(caps, numbers, direction, cap_homes(limited, least.total_w), least.number)
+        for values, gathered in zip((*shard_caps, shard_numbers), (*caps, numbers), strict=True):
+            homes.scatter(values, gathered)
+        is_inside = charges_w <= caps.limits.clip(0)
+        is_inside &= homes.gather(self._issuer.ledger.default_charges) <= caps.defaults.clip(0)
+        describe_home = cache(self._describe_home)
+        return {
+            version: self._record_acknowledgements(
+                part, is_inside, is_stopped, usage, describe_home
+            )
+            for version, part in parts.items()
+        }
+
+    def _measure_usage(self, homes: Ranges, charges_w: Int32Array) -> LimitUsage:
+        """The result has no unacknowledged home."""
+        readings_w = homes.gather(self._telemetry.net_export_w)
+        is_read = (homes.gather(self._telemetry.status) != OFFLINE) & (readings_w != UNKNOWN)
         return LimitUsage(
             charges_w.sum(axis=1, dtype=np.int64),
-            load_w,
-            len(pending_homes),
-            [self._describe_home(home) for home in pending_homes[:MAX_NAMED_HOME_COUNT].tolist()],
-            int(readings_w.sum()),
-            len(readings_w),
+            self.loads.estimate_load_w(homes),
+            0,
+            [],
+            int((readings_w * is_read).sum()),
+            int(np.count_nonzero(is_read)),
             self.loads.count_unread_cells(homes),
         )
 
-    def _stop_inverters(self, homes: Int64Array, caps: Caps, charges_w: Int32Array) -> BoolArray:
-        """Lower `caps` in place, and mark the `homes` whose every lease and default is that low."""
-        ceiling_w = self._compute_stop_ceilings_w(homes)
-        for array_w in caps:
-            array_w[EXPORT, homes] = np.minimum(array_w[EXPORT, homes], ceiling_w)
-        return np.asarray(charges_w[EXPORT, homes] <= ceiling_w)
+    def _list_budgets(self, parts: Iterable[_ShardLimit], direction: int) -> list[_Budget]:
+        planning, budgets = self._context.settings.planning, []
+        for part in parts:
+            limit_mw = (part.limit.export_limit_mw, part.limit.import_limit_mw)[direction]
+            if limit_mw is None:
+                continue
+            fraction, limit_w = part.fractions[direction], 1e6 * limit_mw
+            reserve_w = bound_w = 0.0
+            if direction == IMPORT:
+                reserve_w = part.import_reserve_w
+                bound_w = float(planning.compute_load_bound_w(part.total_home_count))
+            default_w = DEFAULT_BUDGET_FRACTION * fraction * (limit_w - bound_w)
+            total_w = int(fraction * max(limit_w - reserve_w, 0))
+            budgets.append(_Budget(total_w, part.number, default_w))
+        return budgets
 
     def _compute_stop_ceilings_w(self, homes: Int64Array) -> Int32Array:
         """A home that cannot be de-energised may generate nothing."""
@@ -292,31 +321,42 @@ class LimitEnforcer:
         return ceiling_w.astype(np.int32)
 
     def _compute_import_reserve_w(
-        self, version: int, part: _ShardLimit, load_w: int, charges_w: Int32Array
+        self, version: int, part: _ShardLimit, usage: LimitUsage
     ) -> float:
-        """Return what the limit leaves for the load of all shards, of which `load_w` is this one's.
+        """Return what the limit leaves for the load of all shards. `usage` is this one's.
 
         While the others' load is unknown, import grows only beside their planning bound.
         """
+        load_w = usage.load_w
         if version in self._other_load_w and self._context.now_s < self._other_load_expiry_s:
             return LOAD_RESERVE_FACTOR * (load_w + self._other_load_w[version])
         other_count = part.total_home_count - len(part.homes)
         bound_w = load_w + float(self._context.settings.planning.compute_load_bound_w(other_count))
         expected_w = load_w * part.total_home_count / len(part.homes)
         limit_w = 1e6 * (part.limit.import_limit_mw or 0.0)
-        unused_w = float(limit_w - charges_w[IMPORT].sum() / part.fractions[IMPORT])
+        unused_w = float(limit_w - usage.charged_w[IMPORT] / part.fractions[IMPORT])
         return max(LOAD_RESERVE_FACTOR * expected_w, min(LOAD_RESERVE_FACTOR * bound_w, unused_w))
 
     def _record_acknowledgements(
-        self, part: _ShardLimit, caps: Caps, charges_w: Int32Array
-    ) -> None:
-        homes, limit = part.homes, part.limit
-        is_inside = charges_w <= caps.limits[:, homes].clip(0)
-        is_inside &= self._issuer.ledger.default_charges[:, homes] <= caps.defaults[:, homes].clip(
-            0
-        )
+        self,
+        part: _ShardLimit,
+        is_inside: BoolArray,
+        is_stopped: BoolArray | bool,
+        usage: LimitUsage,
+        describe_home: Callable[[int], UnacknowledgedHome],
+    ) -> LimitUsage:
+        """Return `usage` with the unacknowledged homes of `part`. `is_inside` is by direction."""
+        limit = part.limit
         is_limited = [limit.export_limit_mw is not None, limit.import_limit_mw is not None]
         part.is_acknowledged |= is_inside[is_limited].all(axis=0)
+        if limit.stops_inverters:
+            part.is_acknowledged &= is_stopped
+        pending = np.flatnonzero(~part.is_acknowledged)
+        named = part.homes.select_members(pending[:MAX_NAMED_HOME_COUNT]).tolist()
+        return usage._replace(
+            unacknowledged_home_count=len(pending),
+            unacknowledged_homes=list(map(describe_home, named)),
+        )
 
     def _describe_home(self, home: int) -> UnacknowledgedHome:
         name = self._model.grid.list_names("homes", slice(home, home + 1))[0].decode()
@@ -333,3 +373,10 @@ class LimitEnforcer:
                 DISPATCHER_GROUP, shard_id, table.version, usages, newer_table, next_usages
             )
         )
+
+
+def _lower_caps(caps: Caps, numbers: Int32Array, direction: int, lower: Caps, number: int) -> None:
+    """Lower one direction of `caps` to `lower`, and set `numbers` where a limit falls."""
+    numbers[direction] += (lower.limits < caps.limits[direction]) * (number - numbers[direction])
+    for array_w, lower_w in zip(caps, lower, strict=True):
+        np.minimum(array_w[direction], lower_w, out=array_w[direction])

@@ -17,6 +17,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.limits.identity import list_replaced_feeders
+from cellvpp.control.limits.ranges import Ranges
 from cellvpp.control.limits.transition import LimitTransition, ShardHomes
 from cellvpp.control.model_change.next_bounds import Observation
 from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
@@ -82,11 +83,12 @@ class ModelPreparation:
             self.send_progress()
             return Caps(*map(np.minimum, desired, (image.defaults, image.limits)))  # nothing grows
         neighbours = self._get_neighbours(pending)
-        desired, fits_limits = self._limit_transitions[pending.change_id].cap_entering_homes(
-            self._state.limit_table.limits, desired, describe_homes(), neighbours.departures
+        transition, table = self._limit_transitions[pending.change_id], self._state.limit_table
+        desired, fits_limits = yield from transition.cap_entering_homes(
+            table.limits, desired, describe_homes(), neighbours.departures
         )
         if fits_limits:
-            self._fitted_tables = {pending.change_id: self._state.limit_table}
+            self._fitted_tables = {pending.change_id: table}
         assessment = yield from next_model.assess_charges(
             image,
             desired,
@@ -107,14 +109,16 @@ class ModelPreparation:
             self.send_progress()
         return Caps(*map(np.minimum, desired, assessment.caps))
 
-    def cap_next_parts(self, desired: Caps, describe_homes: Callable[[], ShardHomes]) -> Caps:
+    def cap_next_parts(
+        self, desired: Caps, describe_homes: Callable[[], ShardHomes]
+    ) -> Generator[None, None, Caps]:
         """Return `desired`, which the limits have capped, inside their parts in the next model."""
         pending = self._state.model.pending
         if pending and (transition := self._limit_transitions.get(pending.change_id)):
-            return transition.cap_kept_homes(desired, describe_homes())
+            return (yield from transition.cap_kept_homes(desired, describe_homes()))
         return desired
 
-    def list_next_homes(self) -> dict[int, Int64Array]:
+    def list_next_homes(self) -> dict[int, Ranges]:
         """Return the homes under each limit in the next model, once that model is loaded."""
         pending = self._state.model.pending
         transition = self._limit_transitions.get(pending.change_id) if pending else None

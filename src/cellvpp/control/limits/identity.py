@@ -5,7 +5,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from cellvpp.control.limits.scope import list_covered_ids, mark_covered_ids
+from cellvpp.control.limits.ranges import Ranges
+from cellvpp.control.limits.scope import find_covered_ids
 from cellvpp.grid.ids import ABSENT, AXES, Axis
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import Int32Array
@@ -62,18 +63,17 @@ def _list_removed_ids(
 
 
 def _has_leaving_homes(limit: OperatorLimit, active: ModelIndex, index: ModelIndex) -> bool:
-    ids = list_covered_ids(limit, active)
-    ids = ids[index.ids.homes.find_positions(ids) != ABSENT]
-    return not mark_covered_ids(limit, index, ids).all()
+    staying_ids = find_covered_ids(limit, active) & Ranges.from_ids(index.ids.homes)
+    return bool(staying_ids - find_covered_ids(limit, index))
 
 
 def _list_renamed_homes(limit: OperatorLimit, active: ModelIndex, index: ModelIndex) -> Int32Array:
     """Return the named homes that are removed while one that may be the same is added outside."""
     if not len(removed := _list_removed_ids(limit, "homes", active, index)):
         return removed
-    ids = np.asarray(index.ids.homes)
-    added = ids[ids >= active.next_ids.homes]
-    cells = _find_cell_ids(added[~mark_covered_ids(limit, index, added)], index)
+    old_ids = Ranges(np.array([0, active.next_ids.homes]))
+    added = Ranges.from_ids(index.ids.homes) - old_ids - find_covered_ids(limit, index)
+    cells = _find_cell_ids(added.list_members().astype(np.int32), index)
     if (cells < active.next_ids.cells).all():  # a home can be the same in its own cell or a new one
         return np.asarray(removed[np.isin(_find_cell_ids(removed, active), cells)])
     return removed

@@ -4,19 +4,15 @@ Shards activate a model at different times, and each then uses its new part at o
 does, every shard falls to the smaller of its two parts. Arrays have shape (2, homes) or (homes,).
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Generator, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.control.limits.allocation import LOAD_RESERVE_FACTOR, LimitedHomes, cap_homes
-from cellvpp.control.limits.scope import (
-    divide_limit,
-    list_covered_ids,
-    mark_covered_ids,
-    select_homes,
-)
-from cellvpp.grid.ids import ABSENT
+from cellvpp.control.limits.pacing import StepPacer
+from cellvpp.control.limits.ranges import NO_RANGES, Ranges
+from cellvpp.control.limits.scope import divide_limit, find_covered_ids
 from cellvpp.leases.transition import Caps
 from cellvpp.model.index import ModelIndex, Shard
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
@@ -32,21 +28,26 @@ class ShardHomes(NamedTuple):
     default_charges_w: Int32Array
     is_reachable: BoolArray
     import_reserves_w: Mapping[int, float]  # for all shards' load, by the version of each limit
-    estimate_load_w: Callable[[Int64Array], int]  # of the homes at some positions
+    estimate_load_w: Callable[[Ranges], int]  # of the homes at some positions
     compute_stop_ceilings_w: Callable[[Int64Array], Int32Array]  # their export limits in a stop
 
 
 class _EnteringLoad(NamedTuple):
     """The homes that an import limit covers only in the next model, so its reserve lacks them."""
 
-    homes: Int64Array  # their positions in this shard of the active model
+    homes: Ranges  # their positions in this shard of the active model
     other_bound_w: float  # the load bound of the others, of which this shard has no reading
 
 
 class _NextPart(NamedTuple):
-    is_kept: BoolArray  # under the limit and in this shard, in both models
-    is_entering: BoolArray  # under it in the next model, and now outside it or in another shard
-    is_newly_stopped: BoolArray  # a stop covers its generators only in the next model
+    """Ranges have positions in this shard of the active model, unless they are ids."""
+
+    homes: Ranges  # under the limit in the next model
+    kept: Ranges  # under it and in this shard, in both models
+    entering: Ranges  # the other `homes`, which are now outside it or move to another shard
+    joining: Ranges  # those of `entering` that stay in this shard
+    newly_stopped: Int64Array  # a stop covers their generators only in the next model
+    next_ids: Ranges  # of all the homes of this shard's next part
     fractions: Float64Array  # (2,)
     is_shrinking: BoolArray  # (2,)
     entering_load: _EnteringLoad
@@ -58,7 +59,7 @@ class _Budget(NamedTuple):
 
     version: int  # of the limit
     row: int
-    is_kept: BoolArray
+    kept: Ranges
     fraction: float
     limit_w: float
     added_w: int  # the charges of the homes that join the part
@@ -79,10 +80,9 @@ class LimitTransition:
     ) -> None:
         self._gains_generator = gains_generator
         self._index, self._next_index, self._shard = index, next_index, shard
-        self._next_homes = next_index.shards[shard.id].homes
-        self._is_staying = self._next_homes.find_positions(np.asarray(shard.homes)) != ABSENT
-        next_ids = np.asarray(self._next_homes)
-        self._arriving_ids = next_ids[shard.homes.find_positions(next_ids) == ABSENT]
+        self._next_ids = Ranges.from_ids(next_index.shards[shard.id].homes)
+        self._staying = self._next_ids.find_positions(shard.homes)
+        self._arriving_ids = self._next_ids - Ranges.from_ids(shard.homes)
         self._parts: dict[int, _NextPart] = {}  # by the version of each limit
         self._budgets: list[_Budget] = []  # of the newest round
 
@@ -92,64 +92,76 @@ class LimitTransition:
         target: Caps,
         homes: ShardHomes,
         departures: MovedHomes,
-    ) -> tuple[Caps, bool]:
+    ) -> Generator[None, None, tuple[Caps, bool]]:
         """Return `target` without the entering homes, and whether the charges fit the next parts.
 
         A charge that no round and no expiry can lower does not count against that.
         """
-        self._parts = {
-            version: self._parts.get(version) or self._locate_limit(limit)
-            for version, limit in limits.items()
-        }
-        self._budgets = []
+        parts, pacer, self._budgets = {}, StepPacer(), []
+        for version, limit in limits.items():
+            if version not in self._parts:
+                yield from pacer.count_limit()
+            parts[version] = self._parts.get(version) or self._locate_limit(limit)
+        self._parts = dict(parts)
         if not limits:
             return target, True
         caps, fits = Caps(target.defaults.copy(), np.maximum(*target)), True
         charges_w = homes.charges_w.clip(0)
         is_releasing = charges_w > homes.default_charges_w.clip(0) * ~homes.is_reachable
-        is_arriving = self._next_homes.find_positions(departures.ids) != ABSENT
         for version, limit in limits.items():
-            part = self._parts[version]
+            if not (part := parts[version]).homes:
+                continue
+            yield from pacer.count_limit(len(part.homes))
             if limit.stops_inverters:
-                fits &= _stop_entering_homes(np.flatnonzero(part.is_newly_stopped), caps, homes)
-            is_added = is_arriving & mark_covered_ids(limit, self._next_index, departures.ids)
+                fits &= _stop_entering_homes(part.newly_stopped, caps, homes)
+            is_added = part.next_ids.mark_members(departures.ids)
+            entering = part.entering.list_members()
             for row, limit_mw in (EXPORT, limit.export_limit_mw), (IMPORT, limit.import_limit_mw):
                 if limit_mw is None:
                     continue
                 # No part has a budget for an entering home until the change is active.
                 for array_w in caps:
-                    np.minimum(array_w[row], 0, out=array_w[row], where=part.is_entering)
-                fits &= not is_releasing[row, part.is_entering].any()
-                added_w = int(charges_w[row, part.is_entering & self._is_staying].sum())
+                    array_w[row, entering] = array_w[row, entering].clip(max=0)
+                fits &= not is_releasing[row, entering].any()
+                added_w = int(part.joining.gather(charges_w[row]).sum())
                 added_w += int(departures.defaults_w[row, is_added].clip(0).sum())
                 reserve_w = _compute_reserve_w(part.entering_load, homes) if row == IMPORT else 0.0
                 is_tighter = part.is_shrinking[row] or added_w or reserve_w
-                if not (kept := part.is_kept).any() or not is_tighter:
+                if not (kept := part.kept) or not is_tighter:
                     continue
                 fraction, limit_w = part.fractions[row], 1e6 * limit_mw
                 budget = _Budget(version, row, kept, fraction, limit_w, added_w, reserve_w)
                 self._budgets.append(budget)
                 room_w = budget.compute_room_w(homes, 1 / LOAD_RESERVE_FACTOR)
-                fits &= charges_w[row, kept].sum() <= room_w or not is_releasing[row, kept].any()
+                is_inside = kept.gather(charges_w[row]).sum() <= room_w
+                fits &= is_inside or not kept.gather(is_releasing[row]).any()
         return caps, bool(fits)
 
-    def cap_kept_homes(self, target: Caps, homes: ShardHomes) -> Caps:
+    def cap_kept_homes(self, target: Caps, homes: ShardHomes) -> Generator[None, None, Caps]:
         """Return `target` inside the next parts that `cap_entering_homes` found in this round.
 
         The active parts must have capped `target`, so that the import reserves are current and
-        no budget goes to a home that another limit stops.
+        no budget goes to a home that another limit stops. Of the budgets of the same homes and
+        direction, the least implies the others.
         """
         if not self._budgets:
             return target
-        caps = Caps(target.defaults.copy(), np.maximum(*target))
-        for budget in sorted(self._budgets, key=lambda budget: int(budget.is_kept.sum())):
-            at = budget.row, budget.is_kept
-            kept_target = Caps(*(array_w[at].clip(0) for array_w in caps))
-            held = homes.need_w[at], homes.charges_w[at].clip(0), homes.is_reachable[budget.is_kept]
-            budget_w = max(int(budget.compute_room_w(homes, 1.0)), 0)
+        caps, pacer = Caps(target.defaults.copy(), np.maximum(*target)), StepPacer()
+        groups: dict[tuple[int, bytes], list[_Budget]] = {}
+        for budget in sorted(self._budgets, key=lambda budget: len(budget.kept)):
+            groups.setdefault((budget.row, budget.kept.edges.tobytes()), []).append(budget)
+        for budgets in groups.values():
+            row, kept = budgets[0].row, budgets[0].kept
+            yield from pacer.count_limit(len(kept))
+            *kept_w, need_w, charge_w = (
+                kept.gather(each_w[row]) for each_w in (*caps, homes.need_w, homes.charges_w)
+            )
+            kept_target = Caps(*(each_w.clip(0) for each_w in kept_w))
+            held = need_w, charge_w.clip(0), kept.gather(homes.is_reachable)
+            budget_w = max(int(min(budget.compute_room_w(homes, 1.0) for budget in budgets)), 0)
             capped = cap_homes(LimitedHomes(kept_target, *held), budget_w)
-            for array_w, cap_w in zip(caps, capped, strict=True):
-                array_w[at] = np.minimum(array_w[at], cap_w)
+            for array_w, previous_w, cap_w in zip(caps, kept_w, capped, strict=True):
+                kept.scatter(array_w[row], np.minimum(previous_w, cap_w))
         return caps
 
     def is_unaffected(self, version: int, limit: OperatorLimit) -> bool:
@@ -159,44 +171,39 @@ class LimitTransition:
         part = self._parts[version]
         is_tighter = part.is_shrinking.any() or part.has_arrivals
         is_tighter |= len(part.entering_load.homes) > 0 or part.entering_load.other_bound_w > 0
-        is_entering = part.is_entering | part.is_newly_stopped
-        return not (is_entering.any() or (is_tighter and part.is_kept.any()))
+        return not (part.entering or len(part.newly_stopped) or (is_tighter and part.kept))
 
-    def list_next_homes(self) -> dict[int, Int64Array]:
+    def list_next_homes(self) -> dict[int, Ranges]:
         """Return, by version, the positions of the homes under each limit in the next model."""
-        return {
-            version: np.flatnonzero(part.is_kept | part.is_entering)
-            for version, part in self._parts.items()
-        }
+        return {version: part.homes for version, part in self._parts.items()}
 
     def _locate_limit(self, limit: OperatorLimit) -> _NextPart:
-        shard, is_kept = self._shard, np.zeros(len(self._is_staying), np.bool_)
-        is_covered = mark_covered_ids(limit, self._next_index, np.asarray(shard.homes))
-        is_kept[select_homes(limit, self._index, shard)] = True
-        is_kept &= is_covered & self._is_staying
+        shard, indices = self._shard, (self._index, self._next_index)
+        ids, next_ids = (find_covered_ids(limit, index) for index in indices)
+        homes = next_ids.find_positions(shard.homes)
+        kept = homes & ids.find_positions(shard.homes) & self._staying
+        entering, newly_stopped = homes - kept, np.zeros(0, np.int64)
+        if limit.stops_inverters:
+            gaining = kept.select_members(np.flatnonzero(kept.gather(self._gains_generator)))
+            newly_stopped = np.append(entering.list_members(), gaining)
         fractions, next_fractions = (
-            divide_limit(limit, index).fractions[:, shard.id]
-            for index in (self._index, self._next_index)
+            divide_limit(limit, index).fractions[:, shard.id] for index in indices
         )
+        loaded_ids = NO_RANGES if limit.import_limit_mw is None else next_ids - ids
+        loaded = loaded_ids.find_positions(shard.homes)
+        bound_w = self._next_index.planning.compute_load_bound_w(len(loaded_ids) - len(loaded))
         return _NextPart(
-            is_kept,
-            is_covered & ~is_kept,
-            is_covered & (~is_kept | self._gains_generator) & limit.stops_inverters,
+            homes,
+            kept,
+            entering,
+            entering & self._staying,
+            newly_stopped,
+            next_ids & self._next_ids,
             next_fractions,
             next_fractions < fractions,
-            self._locate_entering_load(limit),
-            bool(mark_covered_ids(limit, self._next_index, self._arriving_ids).any()),
+            _EnteringLoad(loaded, float(bound_w)),
+            bool(next_ids & self._arriving_ids),
         )
-
-    def _locate_entering_load(self, limit: OperatorLimit) -> _EnteringLoad:
-        if limit.import_limit_mw is None:
-            return _EnteringLoad(np.zeros(0, np.int64), 0.0)
-        ids = list_covered_ids(limit, self._next_index)
-        ids = ids[~mark_covered_ids(limit, self._index, ids)]
-        positions = self._shard.homes.find_positions(ids).astype(np.int64)
-        other_count = np.count_nonzero(positions == ABSENT)
-        bound_w = self._next_index.planning.compute_load_bound_w(other_count)
-        return _EnteringLoad(positions[positions != ABSENT], float(bound_w))
 
 
 def _stop_entering_homes(entering: Int64Array, caps: Caps, homes: ShardHomes) -> bool:
