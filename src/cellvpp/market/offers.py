@@ -10,6 +10,7 @@ from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, Float64Array, Int32Arra
 
 UP: Final = 0  # more export
 DOWN: Final = 1
+_SIDE_SIGNS: Final = np.array([1.0, -1.0])
 
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
 HORIZONS_S: Final = (300, 600, 1200, 1800, 2400, 3600, 5100, 7200)
@@ -71,8 +72,8 @@ def compute_default_export_w(offers: Offers) -> Int64Array:
 def compute_baseline_range_w(offers: Offers) -> Int64Array:
     """Return the most that weather moves each row's baseline: its default export less its lapse."""
     lapse_w = offers.fallback_w + offers.lapse_change_w
-    lapse_range_w = offers.lapse_range_w[:, ::-1] + np.outer(lapse_w, (1, -1))
-    return np.asarray(offers.sun_range_w + lapse_range_w.clip(0))
+    lapse_range_w = offers.lapse_range_w[:, ::-1] + lapse_w[:, None] * (1, -1)
+    return np.asarray(offers.sun_range_w + np.maximum(lapse_range_w, 0))
 
 
 def scale_battery_offers(available_w: Int64Array, fraction: float) -> Int64Array:
@@ -85,7 +86,7 @@ def scale_battery_offers(available_w: Int64Array, fraction: float) -> Int64Array
 
 def split_by_side(change_w: ArrayLike) -> Float64Array:
     """Return each of `change_w` as its magnitudes up and down, in shape (changes, 2)."""
-    return np.outer(np.asarray(change_w), (1.0, -1.0)).clip(0)
+    return np.asarray(np.maximum(np.asarray(change_w).reshape(-1, 1) * _SIDE_SIGNS, 0))
 
 
 def map_fields(function: Callable[..., NDArray[Any]], *records: _Record) -> _Record:
@@ -100,7 +101,7 @@ def copy_rows(target: _Record, rows: slice | NDArray[Any], source: _Record) -> N
 
 def sum_rows(record: _Record) -> _Record:
     """Return the totals of `record`, whose fields then have no row axis."""
-    return map_fields(lambda values: values.sum(axis=0), record)
+    return map_fields(np.add.reduce, record)
 
 
 def sum_children(record: _Record, child_start: Int32Array) -> _Record:

@@ -219,6 +219,8 @@ class Market:
 
     def _list_metered_baselines(self) -> list[tuple[MeteredBaseline, float]]:
         """Return the valid ones of available shards, each with its age."""
+        if not self._metered_baselines:
+            return []
         now_s = self._context.now_s
         is_available = self.offers.find_available(now_s)
         return [

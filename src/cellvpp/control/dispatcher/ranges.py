@@ -20,14 +20,7 @@ import numpy as np
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.estimation.trend import BASELINE, SUN
 from cellvpp.market.clearing import HOME_TOLERANCE_W
-from cellvpp.market.offers import (
-    DOWN,
-    UP,
-    Offers,
-    compute_baseline_range_w,
-    split_by_side,
-    sum_rows,
-)
+from cellvpp.market.offers import DOWN, UP, Offers, compute_baseline_range_w, split_by_side
 from cellvpp.market.shortfall import HOME_PRECISION_W, combine_spans_w
 from cellvpp.numerics.arrays import Float64Array, Int64Array
 from cellvpp.protocol.forecast import Estimate
@@ -77,7 +70,7 @@ def compute_doubts(
     unavailable_counts: Int64Array,
 ) -> Doubts:
     """`estimate` has the totals. `unavailable_counts` has each feeder's number of such cells."""
-    totals, trend = sum_rows(offers), _read_trend(market, prediction.end_s)
+    totals, trend = market.offers.sum_offers(offers), _read_trend(market, prediction.end_s)
     clipping_w = _estimate_clipping_w(totals, estimate, trend, prediction.direct_w)
     response_w = _estimate_response_w(estimate, clipping_w, prediction, market.home_count)
     growth_w = _estimate_growth_w(totals, trend, prediction, bool(unavailable_counts.any()))
@@ -181,7 +174,7 @@ def _estimate_clipping_w(
     fall_w += np.minimum(trend.steps_w[:BASELINE, DOWN], trend.steps_w[SUN].max())
     side = UP if direct_w > 0 else DOWN
     spare_w = max(totals.available_w[side].sum() - abs(direct_w), 0)
-    loss_w = np.clip(fall_w[side] - spare_w, 0, abs(direct_w))
+    loss_w = min(max(fall_w[side] - spare_w, 0), abs(direct_w))
     return split_by_side(-np.sign(direct_w) * loss_w).ravel()
 
 

@@ -13,16 +13,14 @@ from cellvpp.market.endurance import (
     compute_spare_energy_wh,
     limit_to_reserve,
 )
-from cellvpp.market.offers import Offers, copy_rows, map_fields, scale_battery_offers
+from cellvpp.market.offers import Offers, map_fields, scale_battery_offers, sum_rows
 from cellvpp.model.index import ModelIndex
 from cellvpp.numerics.arrays import BoolArray, Float64Array, Int64Array, Selection
 from cellvpp.protocol.entries import ResourceChange, ShardMembers
-from cellvpp.protocol.forecast import Estimate, Forecast, create_estimate
+from cellvpp.protocol.forecast import Estimate, Forecast
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
-
-_ALL_ROWS: Final = slice(None)
 
 
 class Region:
@@ -60,10 +58,6 @@ class Region:
             )
             for shard, members, rows, home_count in parts
         )
-
-    def select_rows(self, record: _Record) -> _Record:
-        """Return the resource's rows of `record`, which has those of the plant."""
-        return record if self.is_whole else map_fields(lambda values: values[self.rows], record)
 
     def select_shard_rows(self, shard: int, record: _Record) -> _Record:
         """Return the resource's rows of `record`, which has those of its `shard`."""
@@ -113,6 +107,8 @@ class RegionOffers:
         self._table, self._region, self._rows = table, region, region.rows
         self._get_reserve_wh, self._compute_commitment_s = reserve
         self._spare = _SpareEnergy(0.0, 0.0, -np.inf)
+        self._selected: tuple[int | None, Offers] | None = None  # with the table's version
+        self._totals: tuple[Offers, Offers] | None = None  # some offers, and their sums
         self.cell_counts, self.home_counts = (
             table.cell_counts[region.rows],
             table.home_counts[region.rows],
@@ -133,7 +129,16 @@ class RegionOffers:
         return offers
 
     def get_unreserved_offers(self, now_s: float) -> Offers:
-        return self._region.select_rows(self._table.get_offers(now_s, self._region.members))
+        version = self._table.get_version(now_s, self._rows)
+        if version is None or not self._selected or self._selected[0] != version:
+            self._selected = version, self._table.get_offers(now_s, self._rows)
+        return self._selected[1]
+
+    def sum_offers(self, offers: Offers) -> Offers:
+        """Return `sum_rows(offers)`, which stays the same while `get_offers` returns one object."""
+        if not self._totals or self._totals[0] is not offers:
+            self._totals = offers, sum_rows(offers)
+        return self._totals[1]
 
     def compute_battery_fraction(self, now_s: float) -> float:
         """Return `PlanTerms.battery_fraction`."""
@@ -142,20 +147,19 @@ class RegionOffers:
         return 1.0
 
     def get_available_w(self, now_s: float) -> Int64Array:
-        available_w = self._table.get_available_w(now_s)[self._rows]
+        available_w = self._table.get_available_w(now_s, self._rows)
         return scale_battery_offers(available_w, self.compute_battery_fraction(now_s))
 
     def compute_forecast(
         self, now_s: float, times_s: Float64Array, is_prediction: bool = False
     ) -> Forecast:
-        forecast = self._table.compute_forecast(now_s, times_s, is_prediction, self._region.members)
-        return self._region.select_rows(forecast)
+        return self._table.compute_forecast(now_s, times_s, is_prediction, self._rows)
 
     def find_reachable(self, now_s: float) -> BoolArray:
-        return self._table.find_reachable(now_s)[self._rows]
+        return self._table.find_reachable(now_s, self._rows)
 
     def find_available(self, now_s: float) -> BoolArray:
-        return self._table.find_available(now_s)[self._rows]
+        return self._table.find_available(now_s, self._rows)
 
     def withdraw_offers(self, feeders: slice) -> None:
         self._table.withdraw_offers(self._locate_rows(feeders))
@@ -168,11 +172,7 @@ class RegionOffers:
     def complete_estimate(
         self, estimate: Estimate, has_answered: BoolArray, end_s: float, expiry_s: float
     ) -> None:
-        region = self._region
-        copy_rows(expanded := create_estimate(len(region.members)), self._rows, estimate)
-        has_answered = region.expand_rows(has_answered)
-        self._table.complete_estimate(expanded, has_answered, end_s, expiry_s, region.members)
-        copy_rows(estimate, _ALL_ROWS, region.select_rows(expanded))
+        self._table.complete_estimate(estimate, has_answered, end_s, expiry_s, self._rows)
 
     def _limit_to_reserve(
         self, offers: Offers, reserve_wh: float, now_s: float

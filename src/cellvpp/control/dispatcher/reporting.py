@@ -120,7 +120,7 @@ def build_report(
         planned_by_kind_mw=PowerByKind(
             **dict(zip(BAND_NAMES, map(convert_to_mega, kind_w), strict=True))
         ),
-        exhaustion_s=compute_exhaustion_s(sum_rows(offers), int(kind_w.sum())),
+        exhaustion_s=compute_exhaustion_s(market.offers.sum_offers(offers), int(kind_w.sum())),
         recovery_mwh=convert_to_mega(offers.recovery_wh.sum()),
         polled_mw=convert_to_mega(polled_w),
         capped_mw=convert_to_mega(offers.committed_w.sum()),

@@ -5,6 +5,7 @@ change. A child without a valid offer is unreachable, and is estimated cell by c
 shard renew together, and each one's leases end its own extension after the child's *base* expiry.
 """
 
+from operator import itemgetter
 from typing import Any, Final
 
 import numpy as np
@@ -37,10 +38,17 @@ from cellvpp.numerics.arrays import (
     Int64Array,
     Selection,
 )
-from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
+from cellvpp.protocol.forecast import (
+    FORECAST_STEP_COUNT,
+    Estimate,
+    Forecast,
+    compute_leads_s,
+    create_forecast,
+)
 from cellvpp.protocol.messages import Summary
 
 TIME_COLUMN_COUNT: Final = 5 + 2 * MAX_COHORT_COUNT  # the first of `describe_columns`
+_ALL_ROWS: Final = slice(None)
 
 
 class OfferTable:
@@ -59,7 +67,9 @@ class OfferTable:
         first_weights = sum_by_parent(self._cell_weights * is_first, cell_start)
         self._range_factors = is_first / first_weights.repeat(self.cell_counts)
         child_count = len(self.cell_counts)
-        self._offers, self._forecast = create_offers(child_count), create_forecast(child_count)
+        self._offers, self._indices = create_offers(child_count), np.arange(child_count)
+        self._forecast_w = np.array(create_forecast(child_count))  # (fields, children, steps)
+        self._versions, self._update_count = np.zeros(child_count, np.int64), 0
         self._step_s = compute_leads_s(index.timing)[1]
         self._setpoint_w, self._low_w, self._high_w = np.zeros((3, child_count))
         self._share_w = np.zeros(child_count)  # the newest, which slow devices go on approaching
@@ -78,10 +88,16 @@ class OfferTable:
         self._cohort_fractions = np.zeros((child_count, MAX_COHORT_COUNT))
         self._cohort_expiries_s = np.zeros((child_count, MAX_COHORT_COUNT, 2))  # earliest, latest
 
+    @property
+    def _forecast(self) -> Forecast:
+        return Forecast._make(self._forecast_w)
+
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
         present = slice(None) if summary.present.all() else summary.present
-        rows, offered_s = np.arange(len(self.offered_s))[children][present], now_s - summary.age_s
+        rows, offered_s = self._indices[children][present], now_s - summary.age_s
+        self._update_count += 1
+        self._versions[rows] = self._update_count
         copy_rows(self._offers, rows, map_fields(lambda values: values[present], summary.offers))
         copy_rows(self._forecast, rows, map_fields(lambda steps: steps[present], summary.forecast))
         # A summary follows a round of envelopes, and a cell can renew until its grant expires.
@@ -141,41 +157,48 @@ class OfferTable:
         has_answered: BoolArray,
         end_s: float,
         expiry_s: float,
-        members: BoolArray | bool = True,
+        rows: Selection = _ALL_ROWS,
     ) -> None:
-        """Store the `members`' own rows of `estimate`, and fill in those that gave no outcome."""
-        has_answered, is_silent = has_answered & members, ~has_answered & members
+        """Store the `estimate` of the children `rows`, and fill in those that gave no outcome."""
+        if not has_answered.all():
+            is_silent = ~has_answered
+            holders = self._list_holders(self._mark_rows(rows, is_silent))
+            count = int(is_silent.sum())
+            copy_rows(estimate, is_silent, estimate_holders(holders, count, self._timing, end_s))
+            is_late = is_silent & (self._setpoint_expiry_s[rows] > end_s)
+            estimate.late_w[is_late] = self._late_w[rows][is_late]
+            rows = self._indices[rows][has_answered]
+            estimate = map_fields(lambda values: values[has_answered], estimate)
         setpoint_w = estimate.expected_w - estimate.fallback_w - estimate.polled_w
         # Of the earlier shares, only what the child's unreachable homes may hold stays in doubt.
-        up_w, down_w = (estimate.common_w + estimate.independent_w).T[[UP, DOWN]]
-        low_w = np.minimum(np.maximum(self._low_w, setpoint_w - down_w), setpoint_w.clip(max=0))
-        high_w = np.maximum(np.minimum(self._high_w, setpoint_w + up_w), setpoint_w.clip(min=0))
-        low_w, high_w = np.minimum(low_w, self._share_w), np.maximum(high_w, self._share_w)
+        spans_w, share_w = estimate.common_w + estimate.independent_w, self._share_w[rows]
+        low_w = np.maximum(self._low_w[rows], setpoint_w - spans_w[:, DOWN])
+        high_w = np.minimum(self._high_w[rows], setpoint_w + spans_w[:, UP])
+        self._low_w[rows] = np.minimum(np.minimum(low_w, 0), np.minimum(setpoint_w, share_w))
+        self._high_w[rows] = np.maximum(np.maximum(high_w, 0), np.maximum(setpoint_w, share_w))
         doubt_w = combine_spans_w(estimate.squared_spans_w2[:, None], estimate.independent_w)
-        self._doubt_w[has_answered] = (doubt_w + estimate.common_w + estimate.bias_w)[has_answered]
-        self._late_w[has_answered] = estimate.late_w[has_answered]
-        np.copyto(self._setpoint_w, setpoint_w, where=has_answered)
-        np.copyto(self._low_w, low_w, where=has_answered)
-        np.copyto(self._high_w, high_w, where=has_answered)
-        self._setpoint_expiry_s[has_answered] = self._range_expiry_s[has_answered] = expiry_s
-        if is_silent.any():
-            holders, count = self._list_holders(is_silent), int(is_silent.sum())
-            copy_rows(estimate, is_silent, estimate_holders(holders, count, self._timing, end_s))
-            is_late = is_silent & (self._setpoint_expiry_s > end_s)
-            estimate.late_w[is_late] = self._late_w[is_late]
+        self._doubt_w[rows] = doubt_w + estimate.common_w + estimate.bias_w
+        self._late_w[rows], self._setpoint_w[rows] = estimate.late_w, setpoint_w
+        self._setpoint_expiry_s[rows] = self._range_expiry_s[rows] = expiry_s
 
-    def find_reachable(self, now_s: float) -> BoolArray:
-        return np.asarray(self._valid_until_s > now_s)
+    def find_reachable(self, now_s: float, rows: Selection = _ALL_ROWS) -> BoolArray:
+        return np.asarray(self._valid_until_s[rows] > now_s)
 
-    def find_available(self, now_s: float) -> BoolArray:
+    def find_available(self, now_s: float, rows: Selection = _ALL_ROWS) -> BoolArray:
         """Mark the reachable children that have a cell with a leased home."""
-        return self.find_reachable(now_s) & (self._offers.unavailable_cell_count < self.cell_counts)
+        has_lease = self._offers.unavailable_cell_count[rows] < self.cell_counts[rows]
+        return self.find_reachable(now_s, rows) & has_lease
+
+    def get_version(self, now_s: float, rows: Selection) -> int | None:
+        """Return a number that changes with the offers of `rows`, or None if any is estimated."""
+        return int(self._versions[rows].max()) if self.find_reachable(now_s, rows).all() else None
 
     def describe_surroundings(self, children: slice, now_s: float) -> tuple[float, ...] | None:
         """Return the weather of the other children, if no home of `children` reports any."""
         sums = self._offers.weather_sums
-        is_observed = self.find_reachable(now_s) & sums[:, 0].any(axis=1)
-        if is_observed[children].any() or not is_observed.any():
+        if sums[children, 0][self.find_reachable(now_s, children)].any():
+            return None
+        if not (is_observed := self.find_reachable(now_s) & sums[:, 0].any(axis=1)).any():
             return None
         values, counts = sums[is_observed].T  # each of shape (2, children)
         export_w = compute_default_export_w(self._offers) @ is_observed
@@ -185,16 +208,15 @@ class OfferTable:
             float((values[0] / counts[0].clip(1)).std()),
         )
 
-    def get_available_w(self, now_s: float) -> Int64Array:
-        return self._offers.available_w * self.find_reachable(now_s)[:, None, None]
+    def get_available_w(self, now_s: float, rows: Selection = _ALL_ROWS) -> Int64Array:
+        return self._offers.available_w[rows] * self.find_reachable(now_s, rows)[:, None, None]
 
-    def get_offers(self, now_s: float, members: BoolArray | bool = True) -> Offers:
-        """An unreachable child offers nothing, and has no baseline once its lapse expires.
-
-        Only the rows of `members` are valid, here and in `compute_forecast`.
-        """
-        if not (is_unreachable := ~self.find_reachable(now_s) & members).any():
-            return self._offers
+    def get_offers(self, now_s: float, rows: Selection = _ALL_ROWS) -> Offers:
+        """An unreachable child offers nothing, and has no baseline once its lapse expires."""
+        offers = map_fields(itemgetter(rows), self._offers)
+        if (is_reachable := self.find_reachable(now_s, rows)).all():
+            return offers
+        is_unreachable = self._mark_rows(rows, ~is_reachable)
         holders, count = self._list_holders(is_unreachable), int(is_unreachable.sum())
         is_counting = holders.expected_expiry_s + self._timing.baseline_memory_s > now_s
         is_known = np.bincount(holders.rows, is_counting, count) > 0
@@ -224,7 +246,7 @@ class OfferTable:
             ),
             unavailable_cell_count=self.cell_counts[is_unreachable].astype(np.int64),
         )
-        copy_rows(offers := map_fields(np.copy, self._offers), is_unreachable, estimate)
+        copy_rows(offers := map_fields(np.copy, offers), ~is_reachable, estimate)
         return offers
 
     def get_setpoints_w(self, now_s: float) -> Float64Array:
@@ -236,23 +258,24 @@ class OfferTable:
         now_s: float,
         times_s: Float64Array,
         is_prediction: bool = False,
-        members: BoolArray | bool = True,
+        rows: Selection = _ALL_ROWS,
     ) -> Forecast:
-        """Return the forecast at `times_s` that belongs to `get_offers(now_s)`.
+        """Return the forecast at `times_s` that belongs to `get_offers(now_s, rows)`.
 
         With `is_prediction`, lapses are certain from `predicted_expiry_s`. No plan may use that.
         """
-        last_step = self._forecast.low_w.shape[1] - 1
-        positions = ((times_s - self.offered_s[:, None]) / self._step_s).clip(0, last_step)
+        last_step = FORECAST_STEP_COUNT - 1
+        positions = (times_s - self.offered_s[rows, None]) / self._step_s
+        positions = np.minimum(np.maximum(positions, 0), last_step)
         steps = np.minimum(positions.astype(np.int64), last_step - 1)
         weights = (positions - steps).astype(np.float32)
-        steps += np.arange(len(steps))[:, None] * (last_step + 1)
-        forecast = map_fields(
-            lambda values: values.take(steps) * (1 - weights) + values.take(steps + 1) * weights,
-            self._forecast,
+        steps += self._indices[rows, None] * FORECAST_STEP_COUNT
+        values = self._forecast_w.reshape(len(Forecast._fields), -1)
+        forecast = Forecast._make(
+            values.take(steps, axis=1) * (1 - weights) + values.take(steps + 1, axis=1) * weights
         )
-        if (is_unreachable := ~self.find_reachable(now_s) & members).any():
-            holders = self._list_holders(is_unreachable, is_prediction)
+        if (is_unreachable := ~self.find_reachable(now_s, rows)).any():
+            holders = self._list_holders(self._mark_rows(rows, is_unreachable), is_prediction)
             count = int(is_unreachable.sum())
             estimate = forecast_holders(holders, count, self._timing, np.append(times_s, now_s))
             estimate.expired_w[:] -= estimate.expired_w[:, -1:]
@@ -307,6 +330,12 @@ class OfferTable:
             *(self._returned_fractions, *self._cohort_fractions.T),
             *self._offered_error_s,
         ]
+
+    def _mark_rows(self, rows: Selection, is_marked: BoolArray) -> BoolArray:
+        """Return the marks of the children `rows` as a mask of all children."""
+        mask = np.zeros(len(self._indices), np.bool_)
+        mask[rows] = is_marked
+        return mask
 
     def _compute_block_expiries_s(self) -> Float64Array:
         """A home that cannot poll keeps its block until its lease ends."""

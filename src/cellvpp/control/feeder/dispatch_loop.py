@@ -11,8 +11,9 @@ from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
 from cellvpp.market.clearing import clear_offers
 from cellvpp.market.offers import map_fields, scale_battery_offers, sum_children
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.model.gateway_scope import create_selection
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.numerics.arrays import BoolArray, Int64Array
+from cellvpp.numerics.arrays import BoolArray, Int32Array, Int64Array, Selection
 from cellvpp.protocol.messages import Outcome, Shares
 
 
@@ -28,6 +29,14 @@ class _Division(NamedTuple):
     members: BoolArray | None  # (cells,)
 
 
+class _Rows(NamedTuple):
+    """A resource's part of the shard."""
+
+    feeders: BoolArray  # (feeders,)
+    cells: Selection
+    cell_start: Int32Array  # divides `cells` among the marked `feeders`
+
+
 class DispatchLoop:
     """Logs nothing: after a failover, the cells keep whatever shares they had accepted."""
 
@@ -35,8 +44,10 @@ class DispatchLoop:
         index = context.topology.index
         self._context, self._shard = context, model.shard
         self._cell_start = model.grid.mv.connection_start
+        self._cell_counts = np.diff(self._cell_start)
         self._divisions: dict[str, _Division] = {}  # by resource, the newest
         self._ends_s: dict[str, float] = {}  # of their intervals
+        self._rows: dict[str, _Rows] = {}  # that they cover
         self._sequences = np.zeros(len(model.shard.feeders), np.int64)  # by feeder, the newest
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
@@ -54,7 +65,7 @@ class DispatchLoop:
             self._remove_old_divisions()
             previous = None
             self._ends_s[resource] = now_s + self._context.timing.dispatch_interval_s
-        members = feeders.repeat(np.diff(self._cell_start))
+        members = feeders.repeat(self._cell_counts)
         if previous and message.terms.correction <= previous.terms.correction:
             division = previous._replace(deadlines=deadlines)
         else:
@@ -66,7 +77,12 @@ class DispatchLoop:
                 clear_offers(message.share_w, available_w, self._cell_start),
                 *(message.terms, resource, None if message.members is None else members),
             )
-        self._divisions[resource], cells = division, np.flatnonzero(members)
+            cell_start = np.cumulative_sum(
+                self._cell_counts[feeders], dtype=np.int32, include_initial=True
+            )
+            cells = create_selection(np.flatnonzero(members))
+            self._rows[resource] = _Rows(feeders, cells, cell_start)
+        self._divisions[resource], cells = division, self._rows[resource].cells
         self.offers.record_shares(cells, division.share_w[cells], deadlines.expiry_s, now_s)
         self._send_division(division)
 
@@ -83,29 +99,31 @@ class DispatchLoop:
 
     def _remove_old_divisions(self) -> None:
         """Remove those that newer dispatches have replaced at all of their feeders."""
+        sequences = set(self._sequences.tolist())
         for resource, division in list(self._divisions.items()):
-            if division.sequence not in self._sequences:
-                del self._divisions[resource], self._ends_s[resource]
+            if division.sequence not in sequences:
+                del self._divisions[resource], self._ends_s[resource], self._rows[resource]
 
     def handle_outcome(self, message: Outcome) -> None:
         divisions = (each for each in self._divisions.values() if each.sequence == message.sequence)
         if not (division := next(divisions, None)):
             return
-        present, members = message.present, division.members
-        delivery = map_fields(lambda values: values * present, message.delivery)
-        has_failed = division.addressed & (~present | (delivery.failed_cell_count > 0))
+        feeders, cells, cell_start = self._rows[division.resource]
+        present = message.present[cells]
+        delivery = map_fields(lambda values: values[cells] * present, message.delivery)
+        has_failed = division.addressed[cells] & (~present | (delivery.failed_cell_count > 0))
         delivery = delivery._replace(
-            unreached_w=division.share_w * (has_failed & (delivery.accepted_w == 0)),
+            unreached_w=division.share_w[cells] * (has_failed & (delivery.accepted_w == 0)),
             failed_cell_count=has_failed.astype(np.int64),
         )
-        estimate = map_fields(np.copy, message.estimate)
+        estimate = map_fields(lambda values: values[cells].copy(), message.estimate)
         times_s = self._ends_s[division.resource], division.deadlines.expiry_s
-        self.offers.complete_estimate(estimate, present, *times_s, members is None or members)
+        self.offers.complete_estimate(estimate, present, *times_s, cells)
         self._context.send_to_head(
             Outcome(
-                *(DISPATCHER_GROUP, self._shard.id, message.sequence, self.all_feeders),
+                *(DISPATCHER_GROUP, self._shard.id, message.sequence, feeders),
                 message.goal_w + int(delivery.unreached_w.sum()),
-                sum_children(delivery, self._cell_start),
-                sum_children(estimate, self._cell_start),
+                sum_children(delivery, cell_start),
+                sum_children(estimate, cell_start),
             )
         )

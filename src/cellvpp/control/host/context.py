@@ -180,9 +180,14 @@ class ChildContext:
 
     def __init__(self, parent: HeadContext) -> None:
         self._parent, self._is_closed = parent, False
+        self.timing = parent.timing  # `__getattr__` is slow, and this and `now_s` are read most
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._parent, name)
+
+    @property
+    def now_s(self) -> float:
+        return self._parent.now_s
 
     def commit(self, entry: Entry, on_commit: Callable[[], None]) -> None:
         self._parent.commit(entry, partial(self._run_callback, on_commit))
