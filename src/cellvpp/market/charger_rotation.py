@@ -7,8 +7,17 @@ import numpy as np
 
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.flexibility import Flexibility
-from cellvpp.market.offers import DOWN, sum_spans
-from cellvpp.numerics.arrays import EV_CHARGER, KIND_COUNT, Float64Array, Int32Array, Int64Array
+from cellvpp.market.offers import DOWN
+from cellvpp.numerics.arrays import (
+    EV_CHARGER,
+    KIND_COUNT,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 
 MINIMUM_CHARGING_W: Final = 6 * 230
 ROTATION_PERIOD_S: Final = 300.0
@@ -40,15 +49,27 @@ def rotate_setpoints(
     return rotated_w
 
 
-def locate_charging(table: DeviceTable, band_w: Int32Array, setpoints_w: Int32Array) -> Int32Array:
-    """Return `band_w` (cells, kinds) with its additional charging where `setpoints_w` have it."""
-    if not (total_w := band_w[:, EV_CHARGER].clip(max=0).sum()):
-        return band_w
-    sums_w = sum_spans(setpoints_w.clip(max=0), table.band_start)[EV_CHARGER::KIND_COUNT].cumsum()
-    located_w = band_w.copy()
-    if sums_w[-1]:
-        charging_w = np.diff(np.rint(total_w * (sums_w / sums_w[-1])), prepend=0)
-        located_w[:, EV_CHARGER] = band_w[:, EV_CHARGER].clip(min=0) + charging_w
+@kernel
+def locate_charging(
+    table: DeviceTable, band_w: Int32Array, setpoints_w: Int32Array, cells: BoolArray
+) -> Int32Array:
+    """Return `band_w` (cells, kinds) with its additional charging where `setpoints_w` have it.
+
+    Only the setpoints of the marked `cells` count.
+    """
+    sums_w, total_w, sum_w = np.empty(len(cells), np.int64), 0, 0
+    for cell in range(len(cells)):
+        total_w += min(band_w[cell, EV_CHARGER], 0)
+        if cells[cell]:
+            for device in get_span(table.band_start, cell * KIND_COUNT + EV_CHARGER):
+                sum_w += min(setpoints_w[device], 0)
+        sums_w[cell] = sum_w
+    located_w, previous_w = band_w.copy(), 0.0
+    if total_w and sum_w:
+        for cell in range(len(cells)):
+            rounded_w = np.rint(total_w * (sums_w[cell] / sum_w))  # so that no watt is lost
+            located_w[cell, EV_CHARGER] = max(band_w[cell, EV_CHARGER], 0) + rounded_w - previous_w
+            previous_w = rounded_w
     return located_w
 
 

@@ -16,6 +16,7 @@ from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.ranking import Ranker
 from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.resource_loops import ResourceLoops
+from cellvpp.control.cell.resource_scope import ResourceScope
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking.listing import list_unresponsive
@@ -286,7 +287,7 @@ class CellHead:
         self._changes.send_series()
 
     def _send_metering(
-        self, resource: str, sequence: int, readings: dict[int, MeterReading]
+        self, scope: ResourceScope, sequence: int, readings: dict[int, MeterReading]
     ) -> None:
         shard = self.model.shard
         present = np.ones(len(shard.cells), np.bool_)  # a cell without a reading has an estimate
@@ -302,10 +303,10 @@ class CellHead:
             if (counts := reading.estimated_home_count) is not None:
                 power_w[cells, METERED_ESTIMATED_COUNT] += counts
         power_w[:, METERED_OFFLINE_LEASED] = self.envelopes.offering.estimator.estimate_leased_w(
-            is_unmetered,
+            is_unmetered & scope.homes,
             self.telemetry.home_counts - power_w[:, METERED_HOME_COUNT],
             self.context.now_s,
         )
         self.context.send_to_head(
-            Metering(shard.feeder_group, shard.id, sequence, present, power_w, resource)
+            Metering(shard.feeder_group, shard.id, sequence, present, power_w, scope.resource)
         )

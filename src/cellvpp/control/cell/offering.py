@@ -89,7 +89,9 @@ class CellOffering:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         telemetry, flexibility, now_s = self._telemetry, self.flexibility, self._context.now_s
         if (is_expired := now_s >= self._setpoint_expiries_s).any():
-            self._store_setpoints(is_expired, np.zeros_like(self.setpoints_w), None, np.inf)
+            devices = expand_to_devices(telemetry.table, is_expired)
+            zeros_w = np.zeros_like(self.setpoints_w)
+            self._store_setpoints(is_expired, devices, zeros_w, None, np.inf)
         if self.offered_s == -np.inf:
             self.memory.restore_evidence(leases)
         limits, offers = self.record.record_round(leases), create_offers(len(telemetry.home_counts))
@@ -136,10 +138,13 @@ class CellOffering:
             )
         return setpoints_w + self.polled.device_changes_w[devices] if self.polled else setpoints_w
 
-    def list_least_setpoints_w(self) -> Int32Array:
-        """Return the change that both the pulse and the held setpoints ask of each device."""
-        held_w, pulse_w = self.setpoints_w, self.pulse_w
-        return held_w if pulse_w is None else held_w.clip(pulse_w.clip(max=0), pulse_w.clip(0))
+    def list_least_setpoints_w(self, devices: slice) -> Int32Array:
+        """Return the setpoints, with those of `devices` limited to what their pulse asks too."""
+        if self.pulse_w is None:
+            return self.setpoints_w
+        least_w, pulse_w = self.setpoints_w.copy(), self.pulse_w[devices]
+        least_w[devices] = least_w[devices].clip(pulse_w.clip(max=0), pulse_w.clip(0))
+        return least_w
 
     def withdraw_unresponsive(self) -> None:
         powers = self._telemetry.powers
@@ -159,7 +164,7 @@ class CellOffering:
             band_w, self.offers.available_w, table.band_start, flexibility.device_w
         )
         if has_real_chargers and band_w[:, EV_CHARGER].any():
-            setpoints_w = rotate_setpoints(table, setpoints_w, flexibility, self.offered_s)
+            setpoints_w = rotate_setpoints(scope.table, setpoints_w, flexibility, self.offered_s)
         self.compliance.add_test_setpoints(setpoints_w)
         pulse_w = None
         if command.pulse:
@@ -170,19 +175,25 @@ class CellOffering:
             # The range of a home that does not answer then covers both commands.
             self.record.record_setpoints(pulse_w, is_addressed, expiry_s)
         self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
-        self._store_setpoints(scope.cells, setpoints_w, pulse_w, expiry_s)
+        self._store_setpoints(scope.cells, scope.devices, setpoints_w, pulse_w, expiry_s)
 
     def _store_setpoints(
-        self, cells: BoolArray, setpoints_w: Int32Array, pulse_w: Int32Array | None, expiry_s: float
+        self,
+        cells: BoolArray,
+        devices: BoolArray,
+        setpoints_w: Int32Array,
+        pulse_w: Int32Array | None,
+        expiry_s: float,
     ) -> None:
-        """Replace those of `cells`. The arrays are new, because the history keeps the old ones."""
+        """Replace those of `cells`, which have the `devices`."""
         self._setpoint_expiries_s[cells], self._has_pulse[cells] = expiry_s, pulse_w is not None
         if not cells.all():
-            devices = expand_to_devices(self._telemetry.table, cells)
             if self._has_pulse.any():
                 old_w = self.setpoints_w if self.pulse_w is None else self.pulse_w
-                pulse_w = np.where(devices, setpoints_w if pulse_w is None else pulse_w, old_w)
-            setpoints_w = np.where(devices, setpoints_w, self.setpoints_w)
+                pulse_w = _merge_setpoints(
+                    setpoints_w if pulse_w is None else pulse_w, old_w, devices
+                )
+            setpoints_w = _merge_setpoints(setpoints_w, self.setpoints_w, devices)
         self.setpoints_w, self.pulse_w = setpoints_w, pulse_w
 
     def _estimate_lost_offers(self) -> None:
@@ -202,3 +213,10 @@ class CellOffering:
         expiry_s = self.record.evidence.leases.latest_expiry_s[homes]
         ages_s = (self.offered_s + self.record.lease_s - expiry_s)[self.is_offering[homes]]
         self.lease_age_s = float(ages_s.clip(0).sum() / max(len(ages_s), 1))
+
+
+def _merge_setpoints(new_w: Int32Array, old_w: Int32Array, is_new: BoolArray) -> Int32Array:
+    """Return a new array, because the history keeps `old_w`. This is faster than `np.where`."""
+    merged_w = old_w.copy()
+    np.copyto(merged_w, new_w, where=is_new)
+    return merged_w

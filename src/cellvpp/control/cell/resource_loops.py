@@ -30,7 +30,7 @@ from cellvpp.protocol.entries import DispatchLog
 from cellvpp.protocol.gateway_frames import Acknowledgement, MeterReading
 from cellvpp.protocol.messages import EarlyExpiry, ShareQuery, Shares
 
-SendMetering = Callable[[str, int, dict[int, MeterReading]], None]  # by resource and sequence
+SendMetering = Callable[[ResourceScope, int, dict[int, MeterReading]], None]  # with the sequence
 
 
 class ResourceLoops:
@@ -160,7 +160,7 @@ class ResourceLoops:
         return DispatchLoop(
             *(context, self._state, log, self._model.shard, scope, telemetry, offering),
             *(self._monitor, tracker, self._poller.poll_gateway),
-            lambda sequence, readings: self._send_metering(resource, sequence, readings),
+            lambda sequence, readings: self._send_metering(scope, sequence, readings),
         )
 
     def _request_readings(self) -> None:

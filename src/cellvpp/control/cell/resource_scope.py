@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.market.devices import expand_to_devices
+from cellvpp.market.devices import DeviceTable, expand_to_devices
 from cellvpp.market.offers import map_fields
-from cellvpp.numerics.arrays import BoolArray, Int32Array
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array
 from cellvpp.numerics.masks import find_marked_range
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
@@ -31,10 +31,15 @@ class ResourceScope:
         self.feeder_members = None if members is None else members[cell_start[:-1]]
         self.homes = telemetry.expand_to_homes(self.cells)
         self.devices = expand_to_devices(telemetry.table, self.cells)
-        # The shortest slices that contain the members.
-        self._cell_range, self.home_range, self._device_range = map(
-            find_marked_range, (self.cells, self.homes, self.devices)
-        )
+        # The shortest range of cells that contains the members, and its homes and devices.
+        self._cell_range = cells = find_marked_range(self.cells)
+        home_start = telemetry.table.home_start[cells.start : cells.stop + 1]
+        bands = slice(KIND_COUNT * cells.start, KIND_COUNT * cells.stop + 1)
+        band_start = telemetry.table.band_start[bands]
+        self.home_range = slice(int(home_start[0]), int(home_start[-1]))
+        self.device_range = slice(int(band_start[0]), int(band_start[-1]))
+        # Its cells are those of the range. It indexes the homes and the devices of the shard.
+        self.table = DeviceTable(home_start, band_start, telemetry.table.home)
         self.home_count = int(np.count_nonzero(self.homes))
         self.gateway_ids = {
             each.id for each in telemetry.gateways.values() if self.cells[each.cells].any()
@@ -46,11 +51,19 @@ class ResourceScope:
     def mask_cells(self, values: _Array) -> _Array:
         return self._mask_rows(values, self.cells, self._cell_range)
 
+    def expand_cells(self, values: _Array) -> _Array:
+        """Return `values`, which has a row for each cell of `table`, as `mask_cells` would."""
+        if self.members is None:
+            return values
+        expanded: _Array = np.zeros_like(values, shape=(len(self.cells), *values.shape[1:]))
+        np.copyto(expanded[self._cell_range].T, values.T, where=self.cells[self._cell_range])
+        return expanded
+
     def mask_homes(self, values: _Array) -> _Array:
         return self._mask_rows(values, self.homes, self.home_range)
 
     def mask_devices(self, values: _Array) -> _Array:
-        return self._mask_rows(values, self.devices, self._device_range)
+        return self._mask_rows(values, self.devices, self.device_range)
 
     def mask_record(self, record: _Record) -> _Record:
         """Apply `mask_cells` to each field of `record`."""

@@ -71,13 +71,15 @@ class ComplianceMonitor:
         homes, bits = self._table.home[self.unresponsive], 1 << self._bands % KIND_COUNT
         return np.bincount(homes, bits, self._table.home_start[-1]).astype(np.uint8)
 
-    def record_readings(self, readings: DeviceReadings, is_overdue: BoolArray) -> Float64Array:
-        """Return, by kind, the sum of the setpoints of the newly unresponsive devices.
+    def record_readings(
+        self, table: DeviceTable, readings: DeviceReadings, is_overdue: BoolArray
+    ) -> Float64Array:
+        """Return, by kind, the sum of the setpoints of the newly unresponsive devices of `table`.
 
         `is_overdue` (kinds,) marks the kinds whose command is older than `RESPONSE_TIMEOUT_S`.
         """
         was_unresponsive = self._is_unresponsive
-        _count_misses(self._table, readings, is_overdue, was_unresponsive, self._miss_counts)
+        _count_misses(table, readings, is_overdue, was_unresponsive, self._miss_counts)
         is_unresponsive = self._miss_counts == _MAX_MISS_COUNT
         is_unresponsive |= was_unresponsive & (self._miss_counts > 0)
         if not np.array_equal(is_unresponsive, was_unresponsive):

@@ -66,7 +66,7 @@ from cellvpp.numerics.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.numerics.masks import sum_marked
+from cellvpp.numerics.masks import count_marked, sum_marked
 from cellvpp.protocol.entries import DispatchLog, OpenLoop
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
@@ -180,11 +180,12 @@ class Tracker:
 
     def compare_reading(self, gateway: Gateway, frame: MeterReading, answers_w: Int32Array) -> None:
         """Start to learn if a gateway's homes have not made the change that they confirmed."""
-        answers_w = np.where(self._find_offering_homes()[gateway.homes], answers_w, NO_ANSWER)
+        counted_w = np.full_like(answers_w, NO_ANSWER)
+        np.copyto(counted_w, answers_w, where=self._find_offering_homes()[gateway.homes])
         reading = self._mask_reading(
             merge_readings([(gateway, frame, 0.0)], self._has_polled_homes, 0.0)
         )
-        if self._detector.detect_mismatch(gateway, reading, answers_w, self._context.now_s):
+        if self._detector.detect_mismatch(gateway, reading, counted_w, self._context.now_s):
             self._start_learning()
 
     def get_available_w(self, addressed: BoolArray) -> Int64Array:
@@ -214,8 +215,8 @@ class Tracker:
 
     def record_command(self, command: Command, is_addressed: BoolArray, expiry_s: float) -> None:
         # Feedback compares each cell's reading with its own command.
-        setpoints_w = self._scope.mask_devices(self._offering.setpoints_w)
-        band_w = locate_charging(self._telemetry.table, command.band_w, setpoints_w)
+        table, setpoints_w = self._telemetry.table, self._offering.setpoints_w
+        band_w = locate_charging(table, command.band_w, setpoints_w, self._scope.cells)
         if pulse := command.pulse:
             pulse = pulse._replace(band_w=pulse.band_w + band_w - command.band_w)
         self.observer.commands.record_command(band_w, self._context.now_s, expiry_s, pulse)
@@ -230,8 +231,9 @@ class Tracker:
             self._limit_steps.record_limits(offering.limits, offering.flexibility.baseline_w, now_s)
         if not self.is_learning:
             return
-        self._pulse_fractions = compute_pulse_fractions(
-            self._telemetry.table, offering.flexibility.device_w, offering.has_pulses
+        scope = self._scope
+        self._pulse_fractions = scope.expand_cells(
+            compute_pulse_fractions(scope.table, offering.flexibility.device_w, offering.has_pulses)
         )
         previous_counts = self._totals.offering_count
         self._sum_telemetry()
@@ -244,8 +246,9 @@ class Tracker:
             return
         self._compared_s = now_s
         ignored_w = offering.compliance.record_readings(
+            scope.table,
             DeviceReadings(
-                offering.list_least_setpoints_w(),
+                offering.list_least_setpoints_w(scope.device_range),
                 self._telemetry.measured_w,
                 offering.flexibility.device_baseline_w,
                 self._telemetry.powers.preferred_w,
@@ -510,9 +513,11 @@ class Tracker:
         return has_changed | meters.find_steady_cells(reading, command_w, measured_s)
 
     def _sum_measured_w(self) -> Int64Array:
-        table, measured_w = self._telemetry.table, self._telemetry.measured_w
+        table, measured_w = self._scope.table, self._telemetry.measured_w
         is_online = self._telemetry.status != OFFLINE
-        return sum_metered_baselines_w(table, measured_w, measured_w, is_online, self._is_direct)
+        return self._scope.expand_cells(
+            sum_metered_baselines_w(table, measured_w, measured_w, is_online, self._is_direct)
+        )
 
     def _send_baseline(self) -> None:
         now_s, response_s = self._context.now_s, self._compute_response_s()
@@ -556,23 +561,27 @@ class Tracker:
         self.observer.model.link_delay_s = self._offering.record.link_delay_s = delay_s
 
     def _sum_telemetry(self) -> None:
-        offering, telemetry = self._offering, self._telemetry
-        home_start = telemetry.table.home_start
+        offering, telemetry, scope = self._offering, self._telemetry, self._scope
+        home_start = scope.table.home_start
         self._totals_s, is_direct = self._context.now_s, offering.is_offering & self._is_direct
         if polled := offering.polled:
             self._trend.record_polled_homes(polled.sun_gains, polled.sun_read_s)
         is_metered = offering.is_offering | ((telemetry.status != OFFLINE) > self._is_direct)
-        totals = CellTotals(
-            self._offers.leased_home_count,
-            telemetry.count_homes((telemetry.status == LAPSED) & self._is_direct).astype(np.int64),
-            telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
+        sums = (
+            count_marked((telemetry.status == LAPSED) & self._is_direct, home_start),
+            count_marked(telemetry.status == OFFLINE, home_start),
             sum_marked(telemetry.compute_expected_load_w(), is_metered, home_start),
             sum_marked(offering.flexibility.baseline_w, is_direct, home_start),
-            telemetry.count_homes(is_metered).astype(np.int64),
+            count_marked(is_metered, home_start),
         )
-        self._totals = self._scope.mask_record(totals)
+        self._totals = CellTotals(
+            self._offers.leased_home_count,
+            *(scope.expand_cells(each.astype(np.int64)) for each in sums),
+        )
         powers_w = offering.flexibility.device_baseline_w, telemetry.measured_w
-        band_w = sum_metered_baselines_w(telemetry.table, *powers_w, is_metered, self._is_direct)
+        band_w = scope.expand_cells(
+            sum_metered_baselines_w(scope.table, *powers_w, is_metered, self._is_direct)
+        )
         # A voltage may reduce the offers, but not what the devices can do.
         fractions = offering.offer_fractions[:, DOWN, None].clip(1e-3)
         self._floors.record_offers(self._offers.available_w[:, DOWN] / fractions, band_w)
