@@ -8,7 +8,7 @@ from cellvpp.control.estimation.memory import TableMemory
 from cellvpp.control.estimation.offline_homes import Cohort, OfflineHomes
 from cellvpp.control.host.log_clock import Instant
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.market.offers import create_offers
+from cellvpp.market.offers import create_offers, map_fields
 from cellvpp.protocol.forecast import create_estimate, create_forecast
 from cellvpp.protocol.timing import Timing
 
@@ -152,3 +152,55 @@ def test_range_of_an_unreachable_cell_keeps_the_share_that_its_devices_were_stil
     table.complete_estimate(estimate, np.array([True]), 5.0, 13.0)
     table.withdraw_offers(slice(None))
     assert forecast_range_w(table, 9.0) == [0, -900, 0]
+
+
+def fill_randomly(record, rng):
+    for values in record:
+        values[:] = rng.integers(0, 1000, values.shape)
+    return record
+
+
+def create_random_table(seed):
+    """Eight cells with shares, of which the second and the sixth are unreachable at 5 s."""
+    layout = SimpleNamespace(home_start=10 * np.arange(9), device_counts=np.ones((8, 3)))
+    index = SimpleNamespace(timing=Timing(), layout=layout, lease_extensions_s=np.zeros(8))
+    table, rng = OfferTable(index, slice(None), np.arange(9)), np.random.default_rng(seed)
+    for time_s, present in ((0.0, np.ones(8, np.bool_)), (4.0, np.arange(8) % 4 != 1)):
+        summary = create_summary(fill_randomly(create_offers(8), rng))
+        summary.forecast, summary.present = fill_randomly(create_forecast(8), rng), present
+        table.update_offers(slice(None), summary, time_s)
+    table.record_shares(slice(None), rng.integers(-900, 900, 8), 12.0, 4.0)
+    return table
+
+
+def check_rows(record, whole, rows):
+    for values, whole_values in zip(record, whole, strict=True):
+        assert np.array_equal(values, whole_values[rows])
+
+
+@pytest.mark.parametrize("rows", [slice(2, 5), slice(1, 7), np.array([0, 5, 7])])
+@pytest.mark.parametrize("seed", range(3))
+def test_selected_rows_equal_those_of_the_whole_table(rows, seed):
+    table, whole, times_s = create_random_table(seed), create_random_table(seed), np.array([5.5, 9])
+    check_rows(table.get_offers(5.0, rows), whole.get_offers(5.0), rows)
+    forecast = table.compute_forecast(5.0, times_s, rows=rows)
+    check_rows(forecast, whole.compute_forecast(5.0, times_s), rows)
+
+    estimate = fill_randomly(create_estimate(8), np.random.default_rng(seed))
+    selected = map_fields(lambda values: values[rows].copy(), estimate)
+    has_answered, expected_columns = np.arange(8) % 5 != 0, table.describe_columns(5.0)
+    table.complete_estimate(selected, has_answered[rows], 9.0, 17.0, rows)
+    whole.complete_estimate(estimate, has_answered, 9.0, 17.0)
+    check_rows(selected, estimate, rows)
+    expected_columns[:, rows] = whole.describe_columns(5.0)[:, rows]
+    assert np.array_equal(table.describe_columns(5.0), expected_columns)
+
+
+def test_version_changes_only_with_the_offers_of_its_rows():
+    table, rows = create_random_table(0), slice(2, 4)
+    version = table.get_version(5.0, rows)
+    table.update_offers(slice(4, 5), create_summary(create_offers(1)), 5.0)
+    assert table.get_version(5.0, rows) == version
+    table.update_offers(slice(3, 4), create_summary(create_offers(1)), 5.0)
+    assert table.get_version(5.0, rows) not in (version, None)
+    assert table.get_version(5.0, slice(1, 4)) is None

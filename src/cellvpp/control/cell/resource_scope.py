@@ -1,6 +1,6 @@
 """The part of a shard that belongs to one resource."""
 
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -55,9 +55,9 @@ class ResourceScope:
         """Return `values`, which has a row for each cell of `table`, as `mask_cells` would."""
         if self.members is None:
             return values
-        expanded: _Array = np.zeros_like(values, shape=(len(self.cells), *values.shape[1:]))
+        expanded = np.zeros((len(self.cells), *values.shape[1:]), values.dtype)
         np.copyto(expanded[self._cell_range].T, values.T, where=self.cells[self._cell_range])
-        return expanded
+        return cast("_Array", expanded)
 
     def mask_homes(self, values: _Array) -> _Array:
         return self._mask_rows(values, self.homes, self.home_range)
