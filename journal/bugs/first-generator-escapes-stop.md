@@ -8,6 +8,7 @@
 
 **Cost.** Such a change waits for a poll of those homes.
 
-**Not covered.** A home that gains its first generator and moves to another shard in the same change: its old shard does not load that register.
+**A home that also changed shard** still escaped, because its old shard does not load its next register. Every home that leaves a shard now counts as having a generator.
+So a stop over a leaving home that has none, and is offline, is not met while the change is pending.
 
-**Test.** `test_stop_reaches_the_homes_that_gain_their_first_generator`.
+**Tests.** `test_stop_reaches_the_homes_that_gain_their_first_generator`, `test_stop_reaches_a_home_that_gains_its_first_generator_in_another_shard`.

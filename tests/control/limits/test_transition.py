@@ -5,6 +5,8 @@ import polars as pl
 import pytest
 
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.compiler import load_whole_grid
+from cellvpp.model.tables.tabulation import tabulate_grid
 from cellvpp.numerics.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.limits import OperatorLimit
@@ -287,3 +289,27 @@ def test_stop_reaches_the_homes_that_gain_their_first_generator(polled_fraction,
     assert max(state.held_w[EXPORT].max(), state.default_w[EXPORT].max()) <= NO_GENERATION_W
     cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
     wait_for_stage(cluster, "active")
+
+
+def test_stop_reaches_a_home_that_gains_its_first_generator_in_another_shard():
+    cluster = start_cluster(grid=GRID, field=FieldSettings(polled_fraction=1, poll_interval_s=10))
+    set_limit(cluster, feeders=(0, 1), **STOP)
+    cluster.wait_until(lambda: list_limits(cluster).limits[0].is_met, 60)
+    tables = tabulate_grid(load_whole_grid(cluster.topology.index, cluster.settings.store))
+    first, last = tables.cells.row(0, named=True), tables.cells.row(-1, named=True)
+    is_moved = pl.col("name") == first["name"]
+    index = compile_tables(
+        cluster,
+        homes=[pl.col("solar_kw").fill_null(0).clip(1)],
+        cells=[
+            pl.when(is_moved).then(pl.lit(last[name])).otherwise(name).alias(name)
+            for name in ("feeder", "bus")
+        ],
+    )
+    assert len(index.shards[0].homes) < len(cluster.topology.shards[0].homes)
+
+    start_change(cluster, index, activation="on_confirmation")
+    wait_for_stage(cluster, "prepared")
+
+    state = get_homes(cluster, 0).leases.state
+    assert max(state.held_w[EXPORT].max(), state.default_w[EXPORT].max()) <= NO_GENERATION_W

@@ -103,7 +103,8 @@ class NextModel:
         is_unchanged = mark_unchanged_feeders(old, new)
         self._is_unchanged = is_unchanged[first_feeders]
         has_generator = remap_array(model.register.installed_w[EXPORT] > 0, self._new_homes, False)
-        # In the active model's order. The register of a home that leaves this shard is not loaded.
+        has_generator[self._leaving] = True  # their next register is not loaded, so they may
+        # In the active model's order.
         self.gains_generator = has_generator & (active.register.installed_w[EXPORT] == 0)
         self._largest_w = model.register.cap_w
         self._ceiling_w = self._compute_ceilings_w()
