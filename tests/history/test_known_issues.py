@@ -28,7 +28,6 @@ def test_backfill_after_a_recovery_omits_the_time_of_a_stored_row(tmp_path):
     assert sum_with_backfill_wh(rows) <= 901
 
 
-@mark_known_issue("feeder-share-overflows: a row stores a feeder's summed limits as an int32")
 def test_feeder_whose_limits_sum_to_3000_mw_gets_a_row(tmp_path):
     spool = SampleSpool(files := HistoryFiles(tmp_path))
     for sample in create_chain(range(0, 321, 10), home_count=1000, export_limit_w=3_000_000):

@@ -13,8 +13,8 @@ SCHEMA: Final = pl.Schema(
             "id": pl.Int32,
             "start": pl.Datetime("ms", "UTC"),
             "observed_s": pl.Int32,
-            "export_limit_w": pl.Int32,
-            "import_limit_w": pl.Int32,
+            "export_limit_w": pl.Int64,  # files up to 0.6.0 have both limits as Int32
+            "import_limit_w": pl.Int64,
             "export_cause": CAUSE_TYPE,
             "import_cause": CAUSE_TYPE,
             "voltage_min_mpu": pl.Int32,
@@ -55,7 +55,9 @@ def convert_to_start(time_s: pl.Expr) -> pl.Expr:
 
 
 def round_rows(table: pl.DataFrame) -> pl.DataFrame:
-    return table.with_columns(pl.selectors.float().round().cast(pl.Int32)).select(SCHEMA.names())
+    names = table.select(pl.selectors.float()).columns
+    rounded = (pl.col(name).round().cast(SCHEMA[name]) for name in names if name in SCHEMA)
+    return table.with_columns(rounded).select(SCHEMA.names())
 
 
 def deduplicate_rows(table: pl.DataFrame) -> pl.DataFrame:

@@ -174,4 +174,7 @@ def _overlaps(file: HistoryFile, starts_s: range) -> bool:
 
 
 def _scan_file(source: str | bytes) -> pl.LazyFrame:
-    return pl.scan_parquet(source, glob=False, schema=SCHEMA, missing_columns="insert")
+    options = pl.ScanCastOptions(integer_cast="upcast")
+    return pl.scan_parquet(
+        source, glob=False, schema=SCHEMA, missing_columns="insert", cast_options=options
+    )
