@@ -31,7 +31,6 @@ def play_scenario(desk, duration_s, *events, grid=GRID, **options):
     return compute_series(records), reports
 
 
-@mark_known_issue("a polled home is read just after it fetches a limit, before its power moves")
 def test_metered_change_of_an_idle_polled_plant_is_near_zero():
     _, reports = play_scenario(
         create_desk({0: 0}), 40, field=replace(REALISTIC, polled_fraction=0.9)

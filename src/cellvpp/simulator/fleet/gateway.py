@@ -152,13 +152,15 @@ class ShardGateway:
         homes, impairments, now_s = self._homes, self.link.impairments, self._scheduler.now_s
         is_due = homes.polled.pop_due_homes(self.telemetry.is_own, now_s)
         is_served = is_due & ~impairments.is_offline if impairments else is_due
+        # Devices have yet to follow what a home fetches, so its change is from the old baseline.
+        self.meters.record_reports(is_served, is_served)
         if frame := self.polled_envelopes:
             homes.deliver_envelopes(frame, is_served)
             homes.schedule_worst_case_check(0.0)
         homes.polled.record_fetches(is_served, now_s)
         is_replaced = homes.polled.record_missed_polls(is_due, is_served)
         self.telemetry.record_reports(is_replaced, is_served)
-        self.meters.record_reports(is_replaced, is_served)
+        self.meters.record_reports(is_replaced & ~is_served, is_served)
         self._scheduler.call_at(now_s + _POLLED_BATCH_S, None, self._serve_polled_homes)
 
     def _receive_poll(self, node_id: int, frame: Poll) -> None:
