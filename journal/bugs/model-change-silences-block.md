@@ -4,4 +4,8 @@
 
 **Cause.** Only changes of resources and schedules check for it, and a resource without a feeder has no dispatcher.
 
-**Open (R87),** with no test.
+**Fix.** Such a change is aborted before its preparation, with the resource's name. While a change that removes a resource's last feeder is open, that resource takes no block.
+
+**Cost.** The operator must clear that schedule first, also with `--already-switched`.
+
+**Tests.** `tests/control/dispatcher/resources/test_last_feeder.py`.

@@ -12,7 +12,7 @@ from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
 from cellvpp.control.dispatcher.plant_market import PlantMarket
-from cellvpp.control.dispatcher.regions import Region
+from cellvpp.control.dispatcher.regions import Region, mark_members
 from cellvpp.control.dispatcher.report_clock import ReportClock
 from cellvpp.control.dispatcher.resource_dispatcher import ShardMessage
 from cellvpp.control.dispatcher.resource_store import ResourceStore
@@ -68,13 +68,15 @@ class DispatcherHead:
         self.market = PlantMarket(context)
         self.market.memory.restore_table(state.feeders, state.baselines_w)
         self.lease_probe = LeaseProbe(context, self.market.offers)
-        self._schedules: ScheduleStore = ScheduleStore(context, state, self._handle_new_schedule)
+        self._schedules: ScheduleStore = ScheduleStore(
+            context, state, self._handle_new_schedule, self._has_discharging_terms
+        )
         self._clock = ReportClock(context, self._schedules.clock)
         self.resources = ResourceStore(context, state, self.market, self._schedules, self._clock)
         feeders = np.ones(len(context.topology.index.ids.feeders), np.bool_)
         whole = Region(ALL_RESOURCES, feeders, context.topology.index)
         self._whole_market = Market(context, self.market, whole)  # only for reads
-        self.changes = ChangeCoordinator(context, state, self.market)
+        self.changes = ChangeCoordinator(context, state, self.market, self._schedules.has_blocks)
         self._limits = LimitCoordinator(context, state, self._schedules.read_time)
         # Until every shard has had the time to send its offers.
         self._deferred_reads: list[Callable[[], None]] = []
@@ -166,14 +168,36 @@ class DispatcherHead:
         if not resources.has_resource(name) or (has_blocks and name not in resources.dispatchers):
             refusal = resources.describe_absence(name)
             self.context.confirm_leadership(lambda: respond(refusal))
+        elif has_blocks and not self._check_next_feeders(name, respond):
+            return
         elif resources.changing_name is None or (
             name != resources.changing_name and not (has_blocks and name == DEFAULT_RESOURCE)
         ):
             self._schedules.handle_request(request, respond)
 
+    def _check_next_feeders(self, name: str, respond: Respond) -> bool:
+        """Return whether resource `name` keeps a feeder in any open model change. Refuse if not.
+
+        While that model loads, there is no answer, so the router repeats the request.
+        """
+        change = self.state.change
+        if not (change and change.is_open):
+            return True
+        if (index := self.context.catalog.poll_index(change.model)) is None:
+            return change.stage == "distributing"  # which checks the schedules once it has loaded
+        if mark_members(name, self.state.resource_changes, index).any():
+            return True
+        message = f"model change {change.id} removes the last feeder of resource {name!r}"
+        self.context.confirm_leadership(lambda: respond(Refusal("conflict", message)))
+        return False
+
     def _handle_new_schedule(self, resource: str) -> None:
         if dispatcher := self.resources.dispatchers.get(resource):
             dispatcher.sequencer.submit_scheduled()
+
+    def _has_discharging_terms(self, resource: str) -> bool:
+        market, now_s = self._find_market(resource), self.context.now_s
+        return bool(market and (market.offers.get_unreserved_offers(now_s).committed_w > 0).any())
 
     def _handle_block_request(self, request: BlockRequest) -> None:
         dispatchers = self.resources.shard_dispatchers[request.shard]

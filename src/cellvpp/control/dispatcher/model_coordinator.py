@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from cellvpp import counters
 from cellvpp.consensus.storage import HighWaterMarks
 from cellvpp.control.dispatcher.plant_market import PlantMarket
-from cellvpp.control.dispatcher.regions import find_split_resource
+from cellvpp.control.dispatcher.regions import find_split_resource, mark_members
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import find_ambiguous_limit
@@ -55,7 +55,15 @@ _PREPARATION_LEASE_COUNT: Final = 4
 class ChangeCoordinator:
     """Runs one change at a time, and has at most one of its entries uncommitted."""
 
-    def __init__(self, context: HeadContext, state: DispatcherState, market: PlantMarket) -> None:
+    def __init__(
+        self,
+        context: HeadContext,
+        state: DispatcherState,
+        market: PlantMarket,
+        has_blocks: Callable[[str], bool],
+    ) -> None:
+        """`has_blocks` says whether a resource's schedule has a block that has not ended."""
+        self._has_blocks = has_blocks
         self._context = context
         self._state = state
         self._market = market
@@ -245,6 +253,7 @@ class ChangeCoordinator:
             limits = self._state.limit_table.limits.values()
             error = find_ambiguous_limit(limits, context.topology.index, index)
             error = error or find_split_resource(self._state.resource_changes.values(), index)
+            error = error or self._find_emptied_schedule(index)
             error = error or _find_unprepared_removal(context.topology.index, index, change.options)
         if error := error or context.catalog.find_error(change.model):
             self._abort_change(change, error)
@@ -258,6 +267,16 @@ class ChangeCoordinator:
             self._abort_change(change, f"too few {holders} got its files")
         elif index:
             context.broadcast(ModelQuery(change.model, change.id))
+
+    def _find_emptied_schedule(self, index: ModelIndex) -> str | None:
+        """Describe a resource whose blocks would get no report, because it has no feeder left."""
+        changes = self._state.resource_changes
+        for name in filter(self._has_blocks, sorted(self._state.schedules)):
+            if not mark_members(name, changes, index).any():
+                return (
+                    f"resource {name} would have no feeder for its blocks; clear its schedule first"
+                )
+        return None
 
     def _compute_id_wait_s(self, change: ModelChange) -> int:
         """Return the time for which `change` waits, so that no loss can repeat its new ids."""

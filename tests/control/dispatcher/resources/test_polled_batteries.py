@@ -18,7 +18,6 @@ from tests.control.dispatcher.resources.support import (
     start_cluster,
 )
 from tests.control.dispatcher.schedule.support import create_block
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import record_messages
 
 SPARE_MWH = 0.001
@@ -72,7 +71,6 @@ def test_edit_of_a_block_withholds_no_more_energy():
     assert offers_mw[1] == pytest.approx(offers_mw[0], rel=0.1)
 
 
-@mark_known_issue("R83: a target before the block uses the energy of its terms")
 def test_held_terms_do_not_discharge_below_the_reserve_of_their_block():
     cluster = start_polled_cluster(0.5, 300, 10, grid=GridSpec(homes=120, cells=2, feeders=2))
     reserve_mwh = cluster.send_request(GetCapacity(), Capacity).stored_mwh - SPARE_MWH

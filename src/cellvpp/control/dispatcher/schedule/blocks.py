@@ -78,12 +78,25 @@ def _get_final_power(block: Block) -> BlockPower:
 
 
 def compute_commitment(
-    removed: Sequence[Block], now: datetime, timing: Timing
+    removed: Sequence[Block], now: datetime, timing: Timing, old_lease_s: float = 0.0
 ) -> Commitment | None:
     """Return when polled homes may follow `removed`, if no order names them after `now`.
 
     An order stays valid for `target_validity_s`, and the last lease from it runs its full length.
+    Leases of an earlier timing, whose margins are unknown, may last for `old_lease_s` more.
     """
+    old_end = now + timedelta(seconds=old_lease_s)
+    old = [each for each in removed if each.ends_at > now and each.starts_at < old_end]
+    return join_commitments(
+        _compute_lease_commitment(removed, now, timing),
+        Commitment(max(old[0].starts_at, now), old_end) if old else None,
+        now=now,
+    )
+
+
+def _compute_lease_commitment(
+    removed: Sequence[Block], now: datetime, timing: Timing
+) -> Commitment | None:
     if not (terms := timing.polled):
         return None
     order_s = timing.target_validity_s * timing.margins.rate_ratio
@@ -97,14 +110,16 @@ def compute_commitment(
     return Commitment(max(held[0].starts_at, now), min(held[-1].ends_at + margin, last_end))
 
 
-def compute_term_duration_s(schedule: Schedule, now: datetime, timing: Timing) -> float:
+def compute_term_duration_s(
+    schedule: Schedule, now: datetime, timing: Timing, old_lease_s: float = 0.0
+) -> float:
     """Return the time within one lease from `now` that has a present or a removed block.
 
     A home holds one block's terms at a time, and a late clock does not lengthen them.
     """
     if not (terms := timing.polled):
         return 0.0
-    lease_end = now + timedelta(seconds=terms.lease_s)
+    lease_end = now + timedelta(seconds=max(terms.lease_s, old_lease_s))
     periods = [(each.starts_at, each.ends_at) for each in schedule.blocks]
     if removed := schedule.commitment:
         margin = timedelta(seconds=timing.compute_lifetime_s(terms) - terms.lease_s)

@@ -5,7 +5,8 @@ restore or recovery of the dispatcher. A request applies at most once, and only 
 its sender read, so a delayed copy cannot undo a later change.
 """
 
-from collections.abc import Callable
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta
 from operator import attrgetter
 from typing import Final
@@ -38,18 +39,32 @@ from cellvpp.protocol.views import ScheduleView
 # About the time in which a target reaches the homes. It also exceeds a clock reading's delay,
 # so a post at the very start of a block includes that block.
 _LEAD: Final = timedelta(milliseconds=50)
+_get_start: Final = attrgetter("starts_at")
 
 
 class ScheduleStore:
     """Runs in the dispatcher's head. It calls `on_change` with the resource after each commit."""
 
     def __init__(
-        self, context: HeadContext, state: DispatcherState, on_change: Callable[[str], object]
+        self,
+        context: HeadContext,
+        state: DispatcherState,
+        on_change: Callable[[str], object],
+        has_discharging_terms: Callable[[str], bool],
     ) -> None:
+        self._has_discharging_terms = has_discharging_terms
         self._context, self._state, self._on_change = context, state, on_change
         self._proposed = dict(state.schedules)  # the newest, which may not have committed yet
         self.clock = MajorityClock(context, _find_newest_log_time(state))
+        # After a change of timing, polled homes may hold leases of the old one until this time.
+        old_lease_s, timing = state.model.old_lease_s, context.timing
+        may_be_polled = bool(timing.polled) or old_lease_s > timing.lease_expiry_s
+        self._old_lease_end_s = context.now_s + old_lease_s * may_be_polled
         self._refresh_clock()
+
+    @property
+    def _old_lease_s(self) -> float:
+        return max(self._old_lease_end_s - self._context.now_s, 0.0)
 
     def read_time(self) -> datetime:
         """Return the replicas' median time, or an estimate until a majority has answered."""
@@ -69,12 +84,25 @@ class ScheduleStore:
         return schedule if self._is_confirmed(schedule) else _get_schedule({}, resource)
 
     def get_reserve_wh(self, resource: str) -> float:
-        """A schedule that awaits confirmation runs no block, but keeps its reserve."""
+        """A schedule that awaits confirmation runs no block, but keeps its reserve.
+
+        Terms that polled homes hold cannot be withdrawn, so their block's reserve applies already.
+        """
         schedule = self._state.schedules.get(resource)
         if schedule is None:
             return 0.0
-        block = find_running_block(self.get_active(resource).blocks, self.read_lead_time())
-        return compute_reserve_wh(schedule, block)
+        blocks, now = self.get_active(resource).blocks, self.read_lead_time()
+        reserve_wh = compute_reserve_wh(schedule, find_running_block(blocks, now))
+        if terms := self._context.timing.polled:
+            lease = timedelta(seconds=max(terms.lease_s, self._old_lease_s))
+            first, stop = (
+                bisect_right(blocks, each, key=_get_start) for each in (now, now + lease)
+            )
+            reserves_wh = (compute_reserve_wh(schedule, each) for each in blocks[first:stop])
+            next_wh = max(reserves_wh, default=0.0)
+            if next_wh > reserve_wh and self._has_discharging_terms(resource):
+                return next_wh
+        return reserve_wh
 
     def find_commitment_end(self, resource: str) -> datetime | None:
         """Return until when a block runs or polled homes may hold one, if that is so at present."""
@@ -82,7 +110,7 @@ class ScheduleStore:
         running = find_running_block(schedule.blocks, now)
         commitment = join_commitments(
             Commitment(now, running.ends_at) if running else None,
-            compute_commitment(schedule.blocks, now, self._context.timing),
+            self.compute_commitment(schedule.blocks, now),
             schedule.commitment,
             now=now,
         )
@@ -91,7 +119,12 @@ class ScheduleStore:
     def compute_commitment_s(self, resource: str) -> float:
         """Return for how long polled homes may follow the terms that they hold or fetch now."""
         schedule = _get_schedule(self._state.schedules, resource)
-        return compute_term_duration_s(schedule, self.read_time(), self._context.timing)
+        timing = self._context.timing
+        return compute_term_duration_s(schedule, self.read_time(), timing, self._old_lease_s)
+
+    def compute_commitment(self, removed: Sequence[Block], now: datetime) -> Commitment | None:
+        """Return when polled homes may follow `removed`, if no order names them after `now`."""
+        return compute_commitment(removed, now, self._context.timing, self._old_lease_s)
 
     def has_blocks(self, resource: str) -> bool:
         now = self.read_time()
@@ -139,7 +172,7 @@ class ScheduleStore:
             blocks = [block for block in stored.blocks if block != running]
             confirmed_version = stored.confirmed_version
         removed = sorted(set(stored.blocks).difference(blocks), key=attrgetter("starts_at"))
-        commitment = compute_commitment(removed, now, self._context.timing)
+        commitment = self.compute_commitment(removed, now)
         active = stored if self._is_confirmed(stored) else _get_schedule({}, request.resource)
         merged, ramp_start = merge_blocks(
             blocks, active, now, self._context.timing.dispatch_interval_s

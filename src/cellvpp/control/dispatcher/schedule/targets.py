@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.schedule.blocks import (
     compute_block_power,
-    compute_commitment,
     find_running_block,
     join_commitments,
 )
@@ -126,7 +125,7 @@ class TargetCombiner:
         block = None
         if posted and posted.net_export_mw is not None:
             if not was_overridden:
-                self._overridden = compute_commitment(schedule.blocks, now, self._context.timing)
+                self._overridden = self._store.compute_commitment(schedule.blocks, now)
         else:
             self._overridden, block = None, find_running_block(schedule.blocks, now)
             change_mw = (posted.export_change_mw or 0.0) if posted else 0.0
