@@ -38,17 +38,33 @@ def get_capacity(cluster):
     return cluster.send_request(GetCapacity(), Capacity)
 
 
-@mark_known_issue("long-interval-exhausts-revisions: a cell drops corrections after the 15th")
-def test_net_export_follows_its_target_through_an_interval_of_a_minute():
+def start_long_interval_under_a_cloud():
     grid = GridSpec(homes=300, solar_systems=200, cells=6, feeders=2)
     cloud = CloudEdge(at_s=0, solar_systems=200, ramp_s=100, irradiance=0.5)
     timing = Timing(dispatch_interval_s=60, target_validity_s=180)
     cluster = start_cluster(cloud, grid=grid, timing=timing)
     set_schedule(cluster, create_block(cluster, 0, net_export_mw=0.2))
+    return cluster
+
+
+@mark_known_issue("long-interval-exhausts-revisions: a minute has only 15 corrections")
+def test_net_export_follows_its_target_through_an_interval_of_a_minute():
+    cluster = start_long_interval_under_a_cloud()
 
     cluster.run_for(58)
 
     assert measure_power_mw(cluster)[1] == pytest.approx(0.2, abs=0.02)
+
+
+def test_corrections_last_until_the_end_of_an_interval_of_a_minute():
+    cluster, powers_mw = start_long_interval_under_a_cloud(), []
+
+    for _ in range(60):
+        cluster.run_for(1)
+        powers_mw.append(measure_power_mw(cluster)[1])
+
+    assert min(powers_mw) > 0.14
+    assert max(powers_mw[-6:]) == pytest.approx(0.2, abs=0.02)
 
 
 @mark_known_issue("long-interval-stalls-settlement: samples wait for the dispatch interval's end")
@@ -65,7 +81,6 @@ def test_row_is_closed_50_seconds_after_its_end_with_an_interval_of_five_minutes
     assert row.status != "pending"
 
 
-@mark_known_issue("shorter-lease-shortens-commitment: only the active polled lease counts")
 def test_cancelled_block_ends_by_committed_until_after_the_polled_lease_was_shortened():
     margins = {"settle_s": 2, "clock_allowance_s": 0}
     timing = Timing(polled=LeaseClass(lease_s=120, renewal_s=60, **margins))

@@ -46,6 +46,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.messages import Outcome, ShareQuery, ShareReceipt, Shares
 
+_INTERVAL_PART_COUNT: Final = 12  # each gets a revision; the others are available at once
 _METERING_POINT: Final = 0.9  # of the dispatch interval, so that the reading precedes the next
 _ANSWER_POINT: Final = 0.8  # of `retry_s`, so that an outcome precedes the dispatcher's retry
 _RECENT_SEQUENCE_COUNT: Final = 16  # of the dispatches whose readings may still arrive
@@ -390,6 +391,13 @@ class DispatchLoop:
         is_newest = active.shares.sequence == self.proposed_sequence
         return is_newest and not active.is_committing and active.revision + 1 < REVISION_COUNT
 
+    def _has_spare_revision(self, active: ActiveDispatch) -> bool:
+        """Keep a revision for each remaining part of the interval, and the last for its end."""
+        interval_s = self._context.timing.dispatch_interval_s
+        part_s = max(interval_s / _INTERVAL_PART_COUNT, CORRECTION_PERIOD_S)
+        remaining_s = active.end_s - CORRECTION_PERIOD_S - self._context.now_s
+        return active.revision + 2 + remaining_s / part_s <= REVISION_COUNT
+
     def _apply_correction(self, message: Shares) -> None:
         active, key = self.get_unexpired_dispatch(), (message.sequence, message.terms.correction)
         if active and active.shares.sequence == key[0] and active.correction < key[1]:
@@ -423,7 +431,7 @@ class DispatchLoop:
 
     def _correct_setpoints(self, active: ActiveDispatch, clipped_w: int = 0) -> None:
         """Plan new commands. If they or `clipped_w` are material, log them and then send them."""
-        if not self._may_revise(active):
+        if not (self._may_revise(active) and self._has_spare_revision(active)):
             return
         context, timing = self._context, self._context.timing
         next_target_s = active.sent_s + timing.dispatch_interval_s + timing.report_cutoff_s
