@@ -3,8 +3,9 @@
 import numpy as np
 
 from cellvpp.market.offers import DOWN, UP
-from cellvpp.numerics.arrays import KIND_COUNT, Int32Array, Int64Array
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.vectorisation import get_span
 
 
 @kernel
@@ -40,12 +41,17 @@ def divide_bands(
 
 
 @kernel
-def sum_clipped_w(setpoints_w: Int32Array, flexibility_w: Int32Array) -> int:
-    """Return by how much `setpoints_w`, of shape (devices,), exceed the devices' offers."""
+def sum_clipped_w(
+    band_start: Int32Array, setpoints_w: Int32Array, flexibility_w: Int32Array, cells: BoolArray
+) -> int:
+    """Return by how much `setpoints_w` (devices,) exceed the offers in the marked `cells`."""
     clipped_w = 0
-    for device in range(len(setpoints_w)):
-        up_w, down_w = flexibility_w[UP, device], flexibility_w[DOWN, device]
-        clipped_w += max(setpoints_w[device] - up_w, -setpoints_w[device] - down_w, 0)
+    for cell, is_marked in enumerate(cells):
+        if not is_marked:
+            continue
+        for device in get_span(band_start[::KIND_COUNT], cell):
+            up_w, down_w = flexibility_w[UP, device], flexibility_w[DOWN, device]
+            clipped_w += max(setpoints_w[device] - up_w, -setpoints_w[device] - down_w, 0)
     return clipped_w
 
 

@@ -190,8 +190,8 @@ class DispatchLoop:
         """Correct if the offers no longer fit the setpoints, or allow more of the share."""
         if active := self.get_unexpired_dispatch():
             offering, goal_w = self._offering, self._compute_goal_w(active)
-            setpoints_w = self.scope.mask_devices(offering.setpoints_w)
-            error_w = sum_clipped_w(setpoints_w, offering.flexibility.device_w)
+            powers_w = offering.setpoints_w, offering.flexibility.device_w
+            error_w = sum_clipped_w(self._telemetry.table.band_start, *powers_w, self.scope.cells)
             if is_material_change(
                 error_w + abs(goal_w - active.goal_w), goal_w, self.scope.home_count
             ):
@@ -226,7 +226,7 @@ class DispatchLoop:
         if tracker.is_learning:
             return
         if active and active.shares.sequence == frame.sequence:
-            tracker.compare_reading(gateway, frame, self.list_answers_w(gateway.homes))
+            tracker.compare_reading(gateway, frame, self._list_own_answers_w()[gateway.homes])
         elif (previous := self._previous_answers) and previous[0] == frame.sequence:
             # The gateway read the meters just before it applied the newer dispatch.
             tracker.compare_reading(gateway, frame, previous[1][gateway.homes])
@@ -253,6 +253,12 @@ class DispatchLoop:
         commands = self._offering.record.evidence.commands
         has_answer = (commands.state[homes] == ACKNOWLEDGED) & bool(self.get_unexpired_dispatch())
         return np.where(has_answer, commands.held_w[homes], NO_ANSWER)
+
+    def _list_own_answers_w(self) -> Int32Array:
+        """Return `list_answers_w` of the shard, with `NO_ANSWER` outside the scope's range."""
+        answers_w = np.full(len(self.scope.homes), NO_ANSWER, np.int32)
+        answers_w[self.scope.home_range] = self.list_answers_w(self.scope.home_range)
+        return answers_w
 
     def _accept_shares(self, message: Shares, deadlines: Deadlines) -> None:
         self.proposed_sequence = message.sequence
@@ -330,7 +336,7 @@ class DispatchLoop:
         if self._context.now_s > active.deadlines.start_s:
             return
         if self.active and not self.tracker.is_learning:
-            self._previous_answers = self.active.shares.sequence, self.list_answers_w(np.s_[:])
+            self._previous_answers = self.active.shares.sequence, self._list_own_answers_w()
         self.active, active.started_s = active, self._context.now_s
         record = self._offering.record
         record.returns.record_interval(
@@ -484,8 +490,11 @@ class DispatchLoop:
         deadline_s = active.sent_s + timing.report_cutoff_s - timing.retry_s / 2
         if active is not self.active or revision != active.revision or context.now_s >= deadline_s:
             return
+        if None not in active.is_final.values():
+            return
         mask_devices, pulse_w = self.scope.mask_devices, self._offering.pulse_w
         pulse_w = mask_devices(pulse_w) if active.pulse_s and pulse_w is not None else None
+        setpoints_w = mask_devices(self._offering.setpoints_w)
         for gateway, request in self._telemetry.list_requests():
             if active.is_final.get(gateway.id, True) is None:
                 if context.now_s > active.sent_s:
@@ -497,7 +506,7 @@ class DispatchLoop:
                     timing.margins.compute_duration_s(request, active.deadlines.expiry_s),
                     _METERING_POINT * timing.dispatch_interval_s,
                     addressed[gateway.cells].view(np.uint8),
-                    mask_devices(self._offering.setpoints_w)[gateway.devices],
+                    setpoints_w[gateway.devices],
                     revision,
                     pulse_w=None if pulse_w is None else pulse_w[gateway.devices],
                     pulse_s=active.pulse_s,
@@ -505,11 +514,10 @@ class DispatchLoop:
                 context.send_to_gateway(gateway.id, frame)
                 if retry_count == 2 and not context.is_shed(Priority.REPLANNING):
                     self._poll_gateway(gateway)
-        if None in active.is_final.values():
-            context.call_later(
-                context.compute_backoff_s(0),
-                lambda: self._send_frames(active, addressed, revision, retry_count + 1),
-            )
+        context.call_later(
+            context.compute_backoff_s(0),
+            lambda: self._send_frames(active, addressed, revision, retry_count + 1),
+        )
 
     def _send_receipt(self, active: ActiveDispatch) -> None:
         """Send any due receipt, once every responsive gateway has answered the newest frame."""
