@@ -16,6 +16,7 @@ An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that o
 
 import math
 from collections.abc import Callable, Iterator, Mapping
+from itertools import chain
 from typing import Any, Final
 
 import numpy as np
@@ -45,6 +46,7 @@ from cellvpp.numerics.arrays import (
     SOLAR,
     UNKNOWN,
     BoolArray,
+    Float64Array,
     Int32Array,
     UInt8Array,
 )
@@ -105,6 +107,13 @@ _CAPABILITIES: Final = (
 _TOLERANCE_256THS: Final = int(256 * RELATIVE_TOLERANCE)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)  # of envelopes
 _MAX_SEQUENCE: Final = np.iinfo(np.int64).max  # of a dispatch
+
+
+def convert_points(points: list[ChangePoint]) -> Float64Array:
+    """Return the fields of `points` as rows. `np.array` takes four times as long for tuples."""
+    field_count = len(ChangePoint._fields)
+    values = np.fromiter(chain.from_iterable(points), np.float64, field_count * len(points))
+    return values.reshape(-1, field_count).T
 
 
 class FrameValidator:
@@ -221,7 +230,7 @@ class FrameValidator:
     ) -> list[ChangePoint]:
         if len(points) < 2:
             return []
-        times_s, energy_ws, home_counts = np.array(points, np.float64).T
+        times_s, energy_ws, home_counts = convert_points(points)
         # Each home's energy is rounded.
         largest_w = self._ranges.sums.cell_change_w.high_threshold[gateway.cells].sum()
         largest_ws = largest_w * np.diff(times_s) + len(gateway.home_indices)

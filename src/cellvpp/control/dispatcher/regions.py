@@ -66,7 +66,9 @@ class Region:
 
     def has_shard_members(self, shard: int, members: BoolArray | None) -> bool:
         own = self.shard_members[shard]
-        return own is members if own is None or members is None else np.array_equal(own, members)
+        if own is None or members is None:
+            return own is members
+        return own.tobytes() == members.tobytes()  # each resource compares each baseline's members
 
     def expand_rows(self, values: NDArray[Any]) -> NDArray[Any]:
         """Return `values` in the rows of the plant, with zeros for other resources."""
