@@ -24,7 +24,7 @@ def fetch_limits(*exports_w, gap_s=INTERVAL_S):
     devices = SimpleNamespace(homes=[0], cells=np.array([0]), sum_by_cell=lambda values: values)
     limits = FetchedLimits(devices, TIMING, INTERVAL_S)
     for export_w in exports_w:
-        limits.record_limits(create_limits_w(export_w), ONE_HOME, np.array([gap_s]))
+        limits.record_limits(create_limits_w(export_w), np.array([0]), np.array([gap_s]))
     solar_w, none_w = np.array([5000]), np.array([0])
     held_w = create_limits_w(exports_w[-1])
     return limits, PolledPowers(solar_w, none_w, none_w, held_w, 0 * held_w, solar_w)

@@ -170,11 +170,11 @@ def _copy_online_devices(
     sources: tuple[Int32Array, ...],
     targets: tuple[Int32Array, ...],
 ) -> None:
-    for row in range(len(sources)):
-        source, target = sources[row], targets[row]
-        for index in range(slots.shape[1]):
-            if status[slots[1, index]] != OFFLINE:
-                target[slots[2, index]] = source[slots[0, index]]
+    for index in range(slots.shape[1]):
+        if status[slots[1, index]] != OFFLINE:
+            device, slot = slots[0, index], slots[2, index]
+            for row in range(len(sources)):
+                targets[row][slot] = sources[row][device]
 
 
 @noalias_kernel

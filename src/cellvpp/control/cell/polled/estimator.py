@@ -140,6 +140,8 @@ class PolledEstimator:
 
     def find_block_holders(self) -> BoolArray:
         """Mark the homes whose fetched terms have not ended, also if they are unreachable."""
+        if self._held_terms is self.no_terms:
+            return np.zeros(len(self.fetched_s), np.bool_)
         return np.asarray((self._held_terms.end_s > self._context.now_s).any(axis=0))
 
     def update_terms(self, planned: BlockTerms, limits_w: Int32Array) -> None:
@@ -330,9 +332,9 @@ class PolledEstimator:
                 self.fetched_s, self._polls_s, self._fetch_leads_s, has_fetched, is_overdue
             ),
         )
-        new, gaps_s = np.flatnonzero(has_fetched), np.empty(count)
-        gaps_s[new] = self.fetched_s[new] - previous_s[new]
-        self._fetched_limits.record_limits(self.powers.limits_w, has_fetched, gaps_s)
+        new = np.flatnonzero(has_fetched)
+        gaps_s = self.fetched_s[new] - previous_s[new]
+        self._fetched_limits.record_limits(self.powers.limits_w, new, gaps_s)
         if self._held_terms is not self.no_terms:
             self._replace_terms(has_fetched)
         new = new[previous_s[new] > -np.inf]

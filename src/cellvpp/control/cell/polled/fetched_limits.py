@@ -32,16 +32,12 @@ class FetchedLimits:
         # As of the newest offers, and before each home's newest fetch.
         self._held_w, self._replaced_w = np.full((2, 2, len(devices.homes)), UNKNOWN, np.int32)
 
-    def record_limits(
-        self, limits_w: Int32Array, has_fetched: BoolArray, gaps_s: Float64Array
-    ) -> None:
-        """The homes hold `limits_w`. Those in `has_fetched` got them `gaps_s` after the last."""
-        homes = np.flatnonzero(has_fetched)
-        self._is_periodic[homes] = (
-            abs(gaps_s[homes] - self._interval_s) < 2 * self._timing.renewal_s
-        )
-        held_w = self._held_w[:, homes]
-        self._replaced_w[:, homes] = np.where(held_w == UNKNOWN, limits_w[:, homes], held_w)
+    def record_limits(self, limits_w: Int32Array, homes: Int64Array, gaps_s: Float64Array) -> None:
+        """All hold `limits_w`. The `homes` have just fetched them, `gaps_s` after the last."""
+        self._is_periodic[homes] = abs(gaps_s - self._interval_s) < 2 * self._timing.renewal_s
+        for replaced_w, held_w, new_w in zip(self._replaced_w, self._held_w, limits_w, strict=True):
+            previous_w = held_w.take(homes)
+            replaced_w[homes] = np.where(previous_w == UNKNOWN, new_w.take(homes), previous_w)
         self._held_w = limits_w
 
     def select_limits_w(self, is_before_fetch: BoolArray) -> Int32Array:
