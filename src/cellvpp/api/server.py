@@ -46,6 +46,11 @@ class _EmbeddedServer(uvicorn.Server):
         """Leave the signal handlers to the node process."""
         yield
 
+    async def main_loop(self) -> None:
+        """Only update the `Date` header. uvicorn's own loop wakes ten times as often."""
+        while not await self.on_tick(0):
+            await asyncio.sleep(1)
+
     async def accept_connection(
         self, tls: ssl.SSLContext | None, accepted: socket.socket, _address: str
     ) -> None:

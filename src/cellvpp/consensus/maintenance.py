@@ -53,6 +53,8 @@ class Maintenance:
                 self.unsettled_groups.add(group)
 
     def handle_tick(self) -> None:
+        if not (self.replicating_groups or self.unsettled_groups):
+            return
         resume_counts: Counter[int] = Counter()
         for group in sorted(self.replicating_groups):
             replica = self._replicas.get(group)

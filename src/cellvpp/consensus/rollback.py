@@ -19,7 +19,9 @@ class RollbackError(SafetyError):
 
 def advance_bound(bound: ProgressBound, elapsed_s: float) -> ProgressBound:
     """The peer's clock has run for `elapsed_s` too, whether or not the peer was heard."""
-    return bound._replace(clock_s=bound.clock_s + _MIN_CLOCK_RATIO * elapsed_s)
+    return ProgressBound(
+        bound.boot_id, bound.sequence, bound.clock_s + _MIN_CLOCK_RATIO * elapsed_s
+    )
 
 
 def merge_heartbeat(bound: ProgressBound | None, heartbeat: Heartbeat) -> ProgressBound:

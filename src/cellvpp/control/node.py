@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from cellvpp.consensus.host import Ready, ReplicaHost
-from cellvpp.consensus.messages import ConsensusMessage, CreatingMessage
+from cellvpp.consensus.messages import ConsensusMessage, CreatingMessage, Heartbeat
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
@@ -187,6 +187,8 @@ class ControlNode:
 
     def _handle_message(self, sender: int, message: DirectMessage, now_s: float) -> None:
         match message:
+            case Heartbeat():  # most messages are, so they skip the other cases
+                self.replicas.receive(sender, message, now_s)
             case Call():
                 self._handle_call(message)
             case HeadToken():

@@ -22,7 +22,7 @@ MAX_BACKGROUND_DELAY_S: Final = 0.02  # under continuous input
 # For this long after a longer gap between steps, input may be as old as the start of that gap.
 _BACKLOG_DURATION_S: Final = 1.0
 _STEP_MEMORY_S: Final = 60.0  # at least the interval at which metrics are scraped
-_MIN_SLEEP_S: Final = 0.001  # the resolution of the event loop's timers
+_TIMER_RESOLUTION_S: Final = 0.001  # of the event loop
 _MAX_SLEEP_S: Final = 0.5  # the loop's own clock can stop during suspend
 
 _logger = logging.getLogger(__name__)
@@ -175,7 +175,8 @@ class Driver(ABC):
         if self._timer is not None:
             self._timer.cancel()
         self._timer_at_s = wake_at_s
-        delay_s = min(max(delay_s, _MIN_SLEEP_S), _MAX_SLEEP_S)
+        # The loop rounds to the nearest, and a timer that fires early costs a second step.
+        delay_s = math.ceil(min(delay_s, _MAX_SLEEP_S) / _TIMER_RESOLUTION_S) * _TIMER_RESOLUTION_S
         self._timer = self._loop.call_later(delay_s, self._handle_timer)
 
     def _handle_timer(self) -> None:

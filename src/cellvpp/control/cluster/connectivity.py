@@ -10,7 +10,7 @@ silent, keeps its head unless another replica has spare capacity.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
@@ -43,6 +43,7 @@ class Connectivity:
 
     def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
         self._links: defaultdict[int, GatewayLink] = defaultdict(GatewayLink)
+        self._has_link_fault = False  # otherwise every link is up, at any time
         self._replicas = replicas
         self._scheduler = scheduler
         # A group is overloaded once one of its tasks has used half the time that a renewal has.
@@ -59,9 +60,11 @@ class Connectivity:
 
     def record_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
         self._links[gateway_id].record_change(is_connected, now_s)
+        self._update_link_faults()
 
     def record_silence(self, gateway_id: int, is_silent: bool) -> None:
         self._links[gateway_id].is_silent = is_silent
+        self._update_link_faults()
 
     def review_groups(self, now_s: float, groups_without_model: list[int]) -> None:
         """Update the declined groups. Call this before each `advance`."""
@@ -75,6 +78,12 @@ class Connectivity:
             self._record_takeovers()
             self._replicas.decline_groups(self._compute_costs(now_s, groups_without_model))
 
+    def _update_link_faults(self) -> None:
+        self._has_link_fault = any(
+            link.is_silent or link.flap_count or not link.is_connected
+            for link in self._links.values()
+        )
+
     def _record_takeovers(self) -> None:
         replicas = self._replicas.replicas
         led_groups = {group for group, replica in replicas.items() if replica.leader}
@@ -86,8 +95,8 @@ class Connectivity:
 
     def _compute_costs(self, now_s: float, groups_without_model: list[int]) -> dict[int, int]:
         """Return the cost of each group that this node cannot fully serve."""
-        replicas, costs = self._replicas, Counter[int]()
-        for group in replicas.replicas:
+        costs: defaultdict[int, int] = defaultdict(int)
+        for group in self._replicas.replicas if self._has_link_fault else ():
             if get_role(group) == "cell" and (cost := self._compute_gateway_cost(group, now_s)):
                 costs[group] = cost
         for group in self._find_slow_groups():
@@ -120,6 +129,8 @@ class Connectivity:
         """Add one group per load window, so that the spare capacity of each move is measured."""
         declined_s = self._declined_s
         overdue_groups = self._scheduler.find_overdue_groups(self._task_timeout_s)
+        if not (overdue_groups or declined_s):
+            return []
         for group in filter(self._may_decline, overdue_groups - {DISPATCHER_GROUP}):
             if now_s >= max(declined_s.values(), default=-math.inf) + LOAD_WINDOW_S:
                 declined_s[group] = now_s

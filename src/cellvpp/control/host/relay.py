@@ -99,13 +99,16 @@ class Relay:
     def handle_tick(self) -> None:
         """Call this just before each tick of the failure detector."""
         peers, tick_count = self._peers, self._peers.tick_count
+        has_failed_link = any(peers.link_report)
         for node in peers.by_node:
             link = self._get_link(node)
             link.is_silent |= tick_count - link.heard_tick >= peers.get_overdue_ticks(node)
+            has_failed_link |= link.is_silent
             if link.is_silent and link.has_relayed_heartbeat:
                 link.bypassed_until_tick = tick_count + self._hold_down_ticks
             link.has_relayed_heartbeat = False
-        self._update_report()
+        if has_failed_link:  # otherwise the report stays empty
+            self._update_report()
         reports = {node: peer.link_report for node, peer in peers.by_node.items() if peer.is_heard}
         reports[self._node_id] = peers.link_report
         if reports != self._reports:

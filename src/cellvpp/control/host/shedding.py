@@ -47,7 +47,7 @@ class LoadShedder:
         self.shed_count = 0
         self._window_start_s = self._due_s = now_s
         self._due_priority: int = Priority.RENEWAL
-        self._delays_s = dict.fromkeys(Priority, 0.0)  # in the present window
+        self._delays_s = [0.0] * len(Priority)  # in the present window
         self._was_busy = False  # in the previous window
         self._has_margin = False  # the highest shed priority was not overloaded in that window
         self._stall_s = self._previous_stall_s = 0.0
@@ -55,7 +55,7 @@ class LoadShedder:
 
     @property
     def has_spare_capacity(self) -> bool:
-        is_busy = max(self._delays_s.values()) >= _SPARE_FRACTION * LOAD_WINDOW_S
+        is_busy = max(self._delays_s) >= _SPARE_FRACTION * LOAD_WINDOW_S
         return not (self.shed_count or self._was_busy or is_busy)
 
     @property
@@ -68,7 +68,7 @@ class LoadShedder:
         return max(self._stall_s, self._previous_stall_s, earlier_s)
 
     def is_shed(self, priority: Priority) -> bool:
-        return priority >= len(Priority) - self.shed_count
+        return priority >= len(self._delays_s) - self.shed_count
 
     def record_step(self, now_s: float, wake_at_s: float, ready_priority: int | None) -> None:
         """Record a step, its next timer, and the highest priority of the tasks that it left."""
@@ -76,15 +76,15 @@ class LoadShedder:
             self._stall_s = max(self._stall_s, delay_s)
             # One long pause of the process is no overload.
             counted_s = min(delay_s, _SPARE_FRACTION * LOAD_WINDOW_S)
-            for priority in self._delays_s:
-                self._delays_s[priority] += counted_s * (priority >= self._due_priority)
+            for priority in range(max(self._due_priority, 0), len(self._delays_s)):
+                self._delays_s[priority] += counted_s
         if ready_priority is None:
             self._due_s, self._due_priority = max(wake_at_s, now_s), Priority.RENEWAL
         else:
             self._due_s, self._due_priority = now_s, ready_priority
         if now_s >= self._window_start_s + LOAD_WINDOW_S:
             self._revise_shedding(now_s - self._window_start_s)
-            self._window_start_s, self._delays_s = now_s, dict.fromkeys(Priority, 0.0)
+            self._window_start_s, self._delays_s = now_s, [0.0] * len(Priority)
             self._earlier_steps_s.append(self._stall_s * (self._stall_s < _MAX_STEP_S))
             # Shed work returns in bursts, several windows apart.
             kept_s = self._previous_stall_s if self.shed_count else 0.0
@@ -93,7 +93,7 @@ class LoadShedder:
     def _revise_shedding(self, window_s: float) -> None:
         # Delays grow towards the lowest priority, so each count is of the lowest priorities.
         overloaded_count, busy_count = (
-            sum(delay_s >= fraction * window_s for delay_s in self._delays_s.values())
+            sum(delay_s >= fraction * window_s for delay_s in self._delays_s)
             for fraction in (_OVERLOAD_FRACTION, _SPARE_FRACTION)
         )
         self._was_busy = busy_count > 0

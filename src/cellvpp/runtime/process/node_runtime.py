@@ -6,8 +6,9 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import cache
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
@@ -56,6 +57,16 @@ _START_ALLOWANCE_FACTOR: Final = 10  # where processes stall, they also start sl
 _REQUEST_DECODER: Final = create_decoder(Request)
 
 _logger = logging.getLogger(__name__)
+_get_peer: Final = cache(Peer)  # a lookup is faster than a named tuple's constructor
+
+
+class _HealthCheck(NamedTuple):
+    """One test of the gateways' connections, and its state by gateway id."""
+
+    is_healthy: Callable[[Peer], bool]
+    report: Callable[[int, bool, float], None]
+    deadlines_s: dict[int, float]
+    failed_ids: set[int]  # as reported
 
 
 class NodeRuntime(Driver):
@@ -178,12 +189,16 @@ class NodeRuntime(Driver):
     async def monitor_gateways(self) -> None:
         """Report each gateway that is disconnected, or silent well before its connection ends."""
         node, transport = self.node, self.transport
-        await asyncio.gather(
-            self._report_changes(
-                lambda peer: peer in transport.list_peers(), node.report_gateway_connection
-            ),
-            self._report_changes(transport.is_responsive, node.report_gateway_keepalive),
+        allowance_s = node.settings.consensus_timing.stall_allowance_s
+        first_deadline_s = self.clock() + _START_ALLOWANCE_FACTOR * allowance_s
+        checks = (
+            _HealthCheck(transport.is_connected, node.report_gateway_connection, {}, set()),
+            _HealthCheck(transport.is_responsive, node.report_gateway_keepalive, {}, set()),
         )
+        while True:
+            for check in checks:
+                self._report_changes(check, allowance_s, first_deadline_s)
+            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
 
     async def adapt_keepalives(self) -> None:
         """Send a node keepalives no more often than heartbeats, whose periods both sides know."""
@@ -192,7 +207,7 @@ class NodeRuntime(Driver):
             for node_id, peer in self.node.replicas.peers.by_node.items():
                 period_s = tick_s * min(peer.period_ticks, peer.promised_period_ticks)
                 interval_s = _KEEPALIVE_TO_HEARTBEAT_RATIO * period_s
-                self.transport.set_keepalive_interval(Peer("node", node_id), interval_s)
+                self.transport.set_keepalive_interval(_get_peer("node", node_id), interval_s)
             await asyncio.sleep(_KEEPALIVE_REVIEW_INTERVAL_S)
 
     async def free_stopped_heads(self) -> None:
@@ -217,20 +232,20 @@ class NodeRuntime(Driver):
             self.deliver_input(self.node.report_disconnect, peer.id)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
-        if isinstance(message, HistoryPacket):
-            self.on_history(message)
-            return
-        if isinstance(message, CopyMessage):
-            self.operation_copier.handle_message(peer.id, message)
-            return
-        if peer.kind == "gateway" and isinstance(message, GatewayModelFrame):
-            self._answer_model_frame(peer, message)
-            return
         node = self.node
-        receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
-        peers = node.replicas.peers
-        is_routine = type(message) is Heartbeat and peers.is_routine_heartbeat(peer.id, message)
-        self.deliver_input(receive, peer.id, message, needs_step=not is_routine)
+        if type(message) is Heartbeat:
+            needs_step = not node.replicas.peers.is_routine_heartbeat(peer.id, message)
+            self.deliver_input(node.receive_from_node, peer.id, message, needs_step=needs_step)
+        elif isinstance(message, HistoryPacket):
+            self.on_history(message)
+        elif isinstance(message, CopyMessage):
+            self.operation_copier.handle_message(peer.id, message)
+        elif peer.kind == "node":
+            self.deliver_input(node.receive_from_node, peer.id, message)
+        elif isinstance(message, GatewayModelFrame):
+            self._answer_model_frame(peer, message)
+        else:
+            self.deliver_input(node.receive_from_gateway, peer.id, message)
 
     def run_background(self, now_s: float) -> None:
         self.node.run_background(now_s)
@@ -244,12 +259,12 @@ class NodeRuntime(Driver):
         if output.write_batch is not None:
             self._log_writer.submit_batch(output.write_batch)
         for node_id, messages in output.node_messages.items():
-            self._send_messages(Peer("node", node_id), messages)
+            self._send_messages(_get_peer("node", node_id), messages)
         frames_by_gateway: dict[int, list[Any]] = defaultdict(list)
         for gateway_id, frame in output.gateway_frames:
             frames_by_gateway[gateway_id].append(frame)
         for gateway_id, frames in frames_by_gateway.items():
-            self._send_messages(Peer("gateway", gateway_id), frames)
+            self._send_messages(_get_peer("gateway", gateway_id), frames)
         return output
 
     async def shut_down(self) -> None:
@@ -266,32 +281,26 @@ class NodeRuntime(Driver):
 
     def _report_gateway_error(self, gateway_id: int, error: ProtocolError, now_s: float) -> None:
         """Any node would close that connection, so a head that moved would take the fault along."""
-        if Peer("gateway", gateway_id) not in self.transport.list_peers():
+        if not self.transport.is_connected(Peer("gateway", gateway_id)):
             self._redial_deadlines_s[gateway_id] = now_s + _GATEWAY_REDIAL_TIMEOUT_S
         for replica in self.node.role_replicas.values():
             if isinstance(replica.head, CellHead):
                 replica.head.handle_protocol_error(gateway_id, error)
 
-    async def _report_changes(
-        self, is_healthy: Callable[[Peer], bool], report: Callable[[int, bool, float], None]
+    def _report_changes(
+        self, check: _HealthCheck, allowance_s: float, first_deadline_s: float
     ) -> None:
-        """Call `report` when `is_healthy` changes. A failure must outlast the stall allowance."""
-        reported_ids: set[int] = set()
-        allowance_s = self.node.settings.consensus_timing.stall_allowance_s
-        first_deadline_s = self.clock() + _START_ALLOWANCE_FACTOR * allowance_s
-        deadlines_s: dict[int, float] = {}
-        while True:
-            now_s, failed_ids = self.clock(), set()
-            for gateway in self.node.settings.topology.gateways:
-                may_redial = now_s < self._redial_deadlines_s.get(gateway.id, -math.inf)
-                if may_redial or is_healthy(Peer("gateway", gateway.id)):
-                    deadlines_s[gateway.id] = now_s + allowance_s
-                elif now_s >= deadlines_s.get(gateway.id, first_deadline_s):
-                    failed_ids.add(gateway.id)
-            for gateway_id in failed_ids ^ reported_ids:
-                self.deliver_input(report, gateway_id, gateway_id not in failed_ids)
-            reported_ids = failed_ids
-            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+        """Report each change of `check.is_healthy`. A failure must outlast `allowance_s`."""
+        now_s, failed_ids = self.clock(), set()
+        for gateway in self.node.settings.topology.gateways:
+            may_redial = now_s < self._redial_deadlines_s.get(gateway.id, -math.inf)
+            if may_redial or check.is_healthy(_get_peer("gateway", gateway.id)):
+                check.deadlines_s[gateway.id] = now_s + allowance_s
+            elif now_s >= check.deadlines_s.get(gateway.id, first_deadline_s):
+                failed_ids.add(gateway.id)
+        for gateway_id in failed_ids ^ check.failed_ids:
+            check.failed_ids.symmetric_difference_update([gateway_id])
+            self.deliver_input(check.report, gateway_id, gateway_id not in failed_ids)
 
     def _answer_model_frame(self, peer: Peer, frame: GatewayModelFrame) -> None:
         if isinstance(frame, ShardQuery):

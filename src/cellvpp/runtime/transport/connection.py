@@ -169,17 +169,20 @@ class Connection(asyncio.BufferedProtocol):
             ) is not None:
                 if payload:
                     self._handle_frame(payload)
-                if self._throttle_reading(transport, len(payload)):
+                if (limiter := self._rate_limiter) and self._throttle_reading(
+                    transport, limiter, len(payload)
+                ):
                     return False
         except ProtocolError as error:
             self._counters.protocol_errors += 1
             self.abort(error)
         return True
 
-    def _throttle_reading(self, transport: asyncio.Transport, payload_bytes: int) -> bool:
+    def _throttle_reading(
+        self, transport: asyncio.Transport, limiter: RateLimiter, payload_bytes: int
+    ) -> bool:
         """Charge for one frame. Return whether reading has paused until the deficit is refilled."""
-        limiter = self._rate_limiter
-        delay_s = limiter.reserve_tokens(1 + payload_bytes / BYTES_PER_TOKEN) if limiter else 0.0
+        delay_s = limiter.reserve_tokens(1 + payload_bytes / BYTES_PER_TOKEN)
         if delay_s:
             self._is_throttled = self._was_throttled = True
             self._counters.throttled_frames += 1

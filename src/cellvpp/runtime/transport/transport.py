@@ -50,12 +50,13 @@ from cellvpp.runtime.transport.sockets import is_loopback
 GATEWAY_FRAMES_PER_S: Final = 500.0  # per lane, in addition to answers
 GATEWAY_BURST_S: Final = 2.0
 MAX_KEEPALIVE_GAP_S: Final = 1.0
+_BULK_FRAME_TYPES: Final = Telemetry, ChangeNotice, Envelopes, HomeRegister, FileFrame
 
 _logger = logging.getLogger(__name__)
 
 
 def is_bulk_frame(frame: GatewayFrame | NodeAddress | GatewayModelFrame | NodeModelFrame) -> bool:
-    return isinstance(frame, Telemetry | ChangeNotice | Envelopes | HomeRegister | FileFrame)
+    return isinstance(frame, _BULK_FRAME_TYPES)
 
 
 class _GatewayHeader(msgspec.Struct):
@@ -122,6 +123,9 @@ class Transport:
             if peer.kind == "gateway" and (expiry_s := connection.get_certificate_expiry_s()):
                 expiries_s[peer.name] = expiry_s
         return expiries_s
+
+    def is_connected(self, peer: Peer) -> bool:
+        return peer in self._connections["urgent"]
 
     def is_responsive(self, peer: Peer) -> bool:
         """Return whether `peer` is connected and its keepalive is not overdue."""
