@@ -64,6 +64,15 @@ class HomeDigest(Entry, frozen=True, tag=12):
     """Changes nothing. Only the logs of 0.5.0 and earlier contain it."""
 
 
+class LoggedRelief(NamedTuple):
+    """The cells whose offers a voltage outside the band reduces; see `evidence/relief.py`."""
+
+    model_version: int
+    age_s: float  # of the sample, at the time of the entry
+    cells: Int32Array  # positions in the shard
+    fractions: Float32Array  # (cells, 2)
+
+
 class HomeEvidence(Entry, frozen=True, tag=70):
     """What a cell head knows of its homes. `evidence/memory.py` defines the packed columns."""
 
@@ -75,6 +84,7 @@ class HomeEvidence(Entry, frozen=True, tag=70):
     home_columns: bytes
     returned_ids: Int32Array | None  # of the homes that leave the table; None for all others
     observed_churn: tuple[float, float] = (0.0, 0.0)  # `UsualLapses.observed`
+    relief: LoggedRelief | None = None  # None before a sample, and from 0.6.0
 
 
 class ChildEvidence(Entry, frozen=True, tag=71):

@@ -126,13 +126,14 @@ class FeederHead:
     def _handle_summary(self, summary: Summary) -> None:
         link = self.dispatch.link
         is_new_head = summary.epoch > link.epoch
-        if summary.grant_request is None or not link.accept_summary(summary):
+        if not link.accept_summary(summary):
             return
         self._offered_s = self.context.now_s - summary.age_s
         self._lease_age_s, self._grace_s = summary.lease_age_s, summary.grace_s
         self.dispatch.offers.update_offers(slice(None), summary, self.context.now_s)
         self._cell_health.update_rows(0, summary.health, summary.present, self.context.now_s)
-        self.grants.handle_request(summary, summary.grant_request)
+        if summary.grant_request:  # a new head's first offers precede its state estimate
+            self.grants.handle_request(summary, summary.grant_request)
         self._send_summary()
         if is_new_head:
             self.dispatch.send_shares()

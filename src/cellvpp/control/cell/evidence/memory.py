@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from cellvpp.control.cell.evidence import restoration
 from cellvpp.control.cell.evidence.arrays import Leases
 from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
+from cellvpp.control.cell.evidence.relief import Relief, inherit_relief
 from cellvpp.control.cell.logged_evidence import HOME_TIME_COUNT
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
@@ -71,6 +72,13 @@ class EvidenceMemory:
         self._sent_id, self._started_s = state.sent_id, context.now_s
         self._has_leases = not is_empty(state.ledger)
         self._logged: _Rows | None = None
+        self.relief: Relief | None = None  # of the newest offers; each entry logs it
+
+    def try_restore_relief(self) -> bool:
+        """Return whether the log has a `relief` that is still valid."""
+        cell_count = len(self._record.lease_s)
+        self.relief = inherit_relief(self._context, self._state.homes.entry, cell_count)
+        return self.relief is not None
 
     def restore_evidence(self, sent: SentLeases) -> None:
         """Call this before the first round. `sent` has the ledger's limits."""
@@ -137,6 +145,7 @@ class EvidenceMemory:
             pack_columns(columns),
             returned_ids,
             (record.usual_lapses.observed.item(0), record.usual_lapses.observed.item(1)),
+            self.relief.describe_for_log(now_s) if self.relief else None,
         )
         self._context.commit(entry, lambda: None)
 
