@@ -44,11 +44,12 @@ def _compile_with_shard_gateways(
 
 
 class SiteCluster(virtual.VirtualCluster):
-    """Has one shard and one gateway per node. The desk is in site 0."""
+    """Has one gateway per shard, and by default one shard per node. The desk is in site 0."""
 
-    def __init__(self, scenario: Scenario, node_count: int) -> None:
+    def __init__(self, scenario: Scenario, node_count: int, shard_count: int | None = None) -> None:
+        shard_count = shard_count or node_count
         with mock.patch.object(virtual, "compile_in_memory", _compile_with_shard_gateways):
-            settings = virtual._create_settings(scenario, TIMING, node_count, node_count)
+            settings = virtual._create_settings(scenario, TIMING, shard_count, shard_count)
         shards = settings.topology.shards
         sites = ["site-0", *(f"site-{shard.id % SITE_COUNT}" for shard in shards for _ in range(2))]
         placement = place_groups(shards, settings.nodes, scenario.cluster.replicas, False, sites)
@@ -56,7 +57,8 @@ class SiteCluster(virtual.VirtualCluster):
         with mock.patch.object(virtual, "_create_settings", return_value=settings):
             super().__init__(scenario)
         self.endpoints = [DESK]
-        self.endpoints += [(kind, n) for kind in ("node", "gateway") for n in range(node_count)]
+        self.endpoints += [("node", node_id) for node_id in range(node_count)]
+        self.endpoints += [("gateway", gateway_id) for gateway_id in range(shard_count)]
         self._random = Random(scenario.seed)
         self._cut_until_s: dict[tuple[Endpoint, Endpoint], float] = {}
         # By connection and lane, the send and arrival times of the newest segment.
