@@ -7,9 +7,9 @@ from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from tests.known_issues import mark_known_issue
 
 
-def list_inaccuracies(monkeypatch):
-    """The seed itself passes, because only one report misses."""
-    seed, runs, play_to_end = 61000391, [], VirtualRun.play_to_end
+def list_inaccuracies(monkeypatch, seed=61000391):
+    """The seed itself passes, because only one or two reports miss."""
+    runs, play_to_end = [], VirtualRun.play_to_end
 
     def record_run(run):
         runs.append(play_to_end(run))
@@ -34,7 +34,9 @@ def test_range_holds_while_a_model_activates(monkeypatch):
 
 @mark_known_issue("R66: one report after the activation overstates delivered_mw")
 def test_reports_are_accurate_while_a_model_activates(monkeypatch):
-    assert list_inaccuracies(monkeypatch) == []
+    """A change of timing can make any one seed pass, so only all of them show a fix."""
+    for seed in (61000610, 61000905, 61001213, 61000391):
+        assert list_inaccuracies(monkeypatch, seed) == []
 
 
 def test_cell_that_changes_shard_and_resource_applies_dispatches_in_order():
