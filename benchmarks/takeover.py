@@ -25,6 +25,7 @@ from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.head import DispatcherHead
+from cellvpp.control.feeder import dispatch_loop as feeder_loop
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.host import model_catalog
 from cellvpp.control.warm_up import compile_kernels
@@ -43,9 +44,13 @@ PHASES = {
     "telemetry": (CellHead, "_handle_telemetry", "context"),
     "offers": (EnvelopeLoop, "_send_summary", "_context"),
     "setpoints": (DispatchLoop, "_send_commands", "_context"),
+    "shares": (DispatchLoop, "handle_shares", "_context"),
     "sample": (EnvelopeLoop, "_start_renewal", "_context"),
     "leases": (EnvelopeIssuer, "_record_expiry", "_context"),
     "feeder built": (FeederHead, "__init__", "context"),
+    "outcome": (feeder_loop.DispatchLoop, "handle_outcome", "_context"),
+    "shares sent": (Execution, "start", "_context"),
+    "report": (Execution, "finish", "_context"),
     "dispatcher built": (DispatcherHead, "__init__", "context"),
 }
 
