@@ -7,11 +7,13 @@ import numpy as np
 import pytest
 
 from cellvpp.counters import compute_epoch_floor
+from cellvpp.leases.terms import NO_LEASE_ID
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import GatewayFrame, Telemetry
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ReportPage
 from tests.acceptance.comparison import list_fields
+from tests.control.cell.test_validation import alter_frames, set_values
 from tests.control.cluster.test_recovery import (
     accept_lost_disks,
     forget_gateway_ids,
@@ -40,6 +42,13 @@ def use_numbers(cluster):
     return [*numbers, index.version, max(index.ids.homes) - 1, *list_epochs(cluster)]
 
 
+def forget_settled_ids(frame):
+    """Act as a restarted gateway that kept its homes' lease ids only in memory."""
+    if frame.lease_id != NO_LEASE_ID:
+        return frame
+    return set_values(frame, slice(None), settled_epoch=0, settled_sequence=0)
+
+
 def test_old_disks_that_go_unnoticed_reuse_no_number():
     cluster = start_cluster(is_watched=False)
     fleet_index = cluster.fleet.machine.index
@@ -53,6 +62,7 @@ def test_old_disks_that_go_unnoticed_reuse_no_number():
     )
     cluster.fleet.machine.switch_model(cluster.loop.now_s)
     forget_gateway_ids(cluster)
+    alter_frames(cluster, Telemetry, forget_settled_ids)
     start_all_nodes(cluster)
     cluster.run_for(20)
 
