@@ -228,6 +228,45 @@ select_even_lanes = _create_permutation(lambda size: list(range(0, size, 2)))
 select_odd_lanes = _create_permutation(lambda size: list(range(1, size, 2)))
 
 
+def _create_expansion(get_index: Callable[[int, int, int], int]) -> Callable[..., Vector]:
+    """`get_index` takes a lane of the result, the size of the vector and that of the template."""
+
+    def expand_lanes(_context: Any, vector: Any, template: Any) -> Any:
+        sizes = vector.nitems, template.nitems
+        indices = [get_index(lane, *sizes) for lane in range(template.nitems)]
+
+        def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+            return _shuffle_lanes(builder, values[0], values[0], indices)
+
+        return _VectorType(vector.dtype, len(indices))(vector, template), generate_code
+
+    return _define_intrinsic(expand_lanes)
+
+
+# To the size of a template: (a, b) becomes (a, a, b, b), and (a, b, a, b).
+stretch_lanes = _create_expansion(lambda lane, size, result_size: lane * size // result_size)
+tile_lanes = _create_expansion(lambda lane, size, _: lane % size)
+
+
+@_define_intrinsic
+def maximise_groups(_context: Any, vector: Any, template: Any) -> Any:
+    """Return the largest of each group of adjacent lanes, with a group for each lane of `template`.
+
+    The size of a group is a power of two.
+    """
+
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        largest = values[0]
+        while (size := largest.type.count) > template.nitems:
+            halves = (list(range(first, size, 2)) for first in range(2))
+            largest = select_larger(
+                builder, *(_shuffle_lanes(builder, largest, largest, each) for each in halves)
+            )
+        return largest
+
+    return _VectorType(vector.dtype, template.nitems)(vector, template), generate_code
+
+
 @_define_intrinsic
 def resize_vector(_context: Any, vector: Any, template: Any) -> Any:
     """Return the first lanes of `vector`, as many as `template` has, which is at most all."""

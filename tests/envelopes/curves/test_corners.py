@@ -12,10 +12,8 @@ from cellvpp.envelopes.safety.sweeps import VOLTAGE, Reach, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, SIDE_SIGNS
 from cellvpp.numerics.arrays import EXPORT, IMPORT
+from tests.envelopes.curves.grids import GRID_NAMES, build_grid
 from tests.envelopes.safety.test_voltage_band import estimate_load_state
-from tests.grid.support import build_whole_grid
-
-HOME_COUNT = 400
 
 
 def solve_responses(solver, device_va, rating_va, fractions):
@@ -25,7 +23,7 @@ def solve_responses(solver, device_va, rating_va, fractions):
 
 
 def settle_fractions(solver, device_va, rating_va):
-    tiers, fractions = solver.tiers, np.zeros(HOME_COUNT)
+    tiers, fractions = solver.tiers, np.zeros(len(rating_va))
     for _ in range(30):
         voltage_pu = solve_responses(solver, device_va, rating_va, fractions).voltage_pu
         home_pu = gather_voltages(tiers.cells.trees, voltage_pu)
@@ -68,22 +66,26 @@ def solve_corners(solver, reach, limits_w, rating_va, is_absorbing, may_stop):
     return np.max(settled_pu, axis=0) - np.max(unity_pu, axis=0), np.max(flow_var, axis=0)
 
 
-@pytest.mark.parametrize("phase_count", [1, 3])
-def test_rows_match_those_of_single_corners_from_cold_and_warm_starts(phase_count):
-    grid = build_whole_grid(seed=3, homes=HOME_COUNT, cells=8, feeders=2, phases=phase_count)
-    tiers, generator = Tiers(grid, Planning()), np.random.default_rng(2)
-    state = estimate_load_state(tiers, generator.uniform(0, 800, HOME_COUNT))
+@pytest.mark.parametrize("name", GRID_NAMES)
+@pytest.mark.parametrize("stopping_fraction", [0, 0.6, 1])
+def test_rows_match_those_of_single_corners_from_cold_and_warm_starts(name, stopping_fraction):
+    tiers, generator = Tiers(build_grid(name, 3), Planning()), np.random.default_rng(2)
+    home_count = tiers.grid.home_count
+    state = estimate_load_state(tiers, generator.uniform(0, 800, home_count))
     solver, correction = CurveSolver.from_state(tiers, state), CurveCorrection(tiers)
-    has_curve, is_credited, may_stop, is_chosen = generator.random((4, HOME_COUNT)) < 0.6
+    fractions = [[0.6], [0.6], [stopping_fraction], [0.6]]
+    has_curve, is_credited, may_stop, is_chosen = generator.random((4, home_count)) < fractions
     rating_va, is_absorbing = np.float32(5000) * has_curve, is_chosen & ~has_curve
-    capacity_w = np.full((2, HOME_COUNT), 5000, np.float32)
+    capacity_w = np.full((2, home_count), 5000, np.float32)
     reach, credited_va = Reach.from_load(state.load_w, capacity_w), rating_va * is_credited
 
     for largest_limit_w in (5000, 3000):
-        charges_w = generator.integers(0, largest_limit_w, (2, HOME_COUNT), np.int32)
+        charges_w = generator.integers(0, largest_limit_w, (2, home_count), np.int32)
         limits_w = charges_w, charges_w + 300
         responses = Responses(rating_va, credited_va, is_absorbing, *limits_w, may_stop, may_stop)
-        corrected = run_steps(correction.correct_state(solver, state, capacity_w, responses))
+        corrected = run_steps(
+            correction.correct_state(solver.describe_idle_solution(), state, capacity_w, responses)
+        )
 
         harm_pu, flow_var = solve_corners(
             solver, reach, limits_w[1], rating_va, is_absorbing, False

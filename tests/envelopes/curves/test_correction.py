@@ -41,10 +41,8 @@ def compute_effect_pu(
         unset | is_default_off,
     )
     capacity_w = np.full(largest_w.shape, RATING_VA, np.float32)
-    solver = CurveSolver.from_state(tiers, state)
-    corrected = run_steps(
-        CurveCorrection(tiers).correct_state(solver, state, capacity_w, responses)
-    )
+    idle = CurveSolver.from_state(tiers, state).describe_idle_solution()
+    corrected = run_steps(CurveCorrection(tiers).correct_state(idle, state, capacity_w, responses))
     return state.cells.voltage_room_pu - corrected.cells.voltage_room_pu
 
 

@@ -120,7 +120,8 @@ class MeasuredBounds:
         if responses.rating_va.any():
             solver = CurveSolver.from_state(tiers, states[-1])
             responses = yield from self._screen_curves(solver, responses, readings.unknown_load_w)
-            state = yield from self._curves.correct_state(solver, state, capacity_w, responses)
+            idle = solver.describe_idle_solution()
+            state = yield from self._curves.correct_state(idle, state, capacity_w, responses)
         unabsorbed_w = remap_array(observation.rows.trees.base_w, old_homes, np.inf) - state.load_w
         # Homes that the next model does not ask to absorb still do, until their first lease in it.
         tiers, trees = copy(tiers), tiers.cells.trees

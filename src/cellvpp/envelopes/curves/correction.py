@@ -11,35 +11,26 @@ only as far as it offsets that export's own effect on a row, as commanded absorp
 """
 
 from collections.abc import Generator
-from typing import Final, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from cellvpp.envelopes.curves.corners import (
-    bound_corners,
-    compute_absorption_relief_pu,
-    fill_corner_powers,
-)
-from cellvpp.envelopes.curves.inverters import Devices
-from cellvpp.envelopes.curves.settling import (
-    CurveSolver,
-    compute_feeder_phase_shares,
-    list_exporting_phases,
+from cellvpp.envelopes.curves import corners
+from cellvpp.envelopes.curves.absorption import AbsorptionSpace, AbsorptionTrees
+from cellvpp.envelopes.curves.inverters import Curve
+from cellvpp.envelopes.curves.settling import IdleSolution, list_exporting_phases
+from cellvpp.envelopes.curves.tree_flows import (
+    Network,
+    Sizes,
+    Solution,
+    Space,
+    allocate_aligned,
+    index_feeder_shares,
+    list_tree_steps,
 )
 from cellvpp.envelopes.safety.estimation import State
-from cellvpp.envelopes.safety.flows import get_case_zeros
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.numerics.arrays import (
-    DE_ENERGISED_W,
-    EXPORT,
-    IMPORT,
-    BoolArray,
-    Float32Array,
-    Int32Array,
-)
-
-# The part of a row's relief that counts. The rest covers inverters that reboot.
-_RELIEF_FRACTION: Final = np.float32(0.85)
+from cellvpp.numerics.arrays import DE_ENERGISED_W, BoolArray, Float32Array, Int32Array
 
 
 class Responses(NamedTuple):
@@ -65,67 +56,83 @@ class CurveCorrection:
     """Keeps each corner's responses, from which its next solution starts."""
 
     def __init__(self, tiers: Tiers) -> None:
-        self._shares = compute_feeder_phase_shares(tiers), list_exporting_phases(tiers).T.copy()
-        shape = len(tiers.planned_load_w), 2**tiers.cells.trees.phase_count
-        self._harm_fractions, self._relief_fractions = np.zeros((2, *shape), np.float32)
-        self._case_zeros = get_case_zeros(shape[1])
+        self._tiers, self._sizes = tiers, Sizes.from_tiers(tiers)
+        self._share_rows, phase_shares = index_feeder_shares(tiers)
+        shares = np.tile(phase_shares @ list_exporting_phases(tiers).T, 2)
+        self._shares = allocate_aligned(shares.shape, np.float32)
+        self._shares[:] = shares
+        self._absorption = AbsorptionTrees.from_tiers(tiers)
+        lane_count, phase_count = shares.shape[1], tiers.cells.trees.phase_count
+        self._memory = corners.Memory(
+            allocate_aligned((len(self._share_rows), lane_count), np.float32, is_zero=True),
+            np.zeros((len(tiers.ratio), 2, phase_count, lane_count), np.float32),
+        )
+        self._memory.terminal_pu[:, 0] = 1
 
     def correct_state(
-        self, solver: CurveSolver, state: State, capacity_w: Float32Array, responses: Responses
+        self, idle: IdleSolution, state: State, capacity_w: Float32Array, responses: Responses
     ) -> Generator[None, None, State]:
         """Return `state` with the curves' voltages, and their largest reactive flows."""
-        has_power = (capacity_w[EXPORT] > 0) | (capacity_w[IMPORT] > 0) | (responses.rating_va > 0)
-        devices = solver.select_devices(has_power, len(self._case_zeros))
-        homes = state.load_w, capacity_w, responses.is_absorbing
-        fill_corner_powers(devices, homes, responses.largest_w, self._shares, self._case_zeros)
-        harm_pu, flow_var = yield from self._solve_corners(
-            solver, devices, responses.rating_va, self._harm_fractions
+        tiers = self._tiers
+        curve, network = (
+            Curve.from_points(tiers.planning.volt_var),
+            Network.from_tiers(tiers, idle.supply),
         )
-        relief_pu = np.zeros_like(harm_pu)
-        if responses.credited_va.any():
-            fill_corner_powers(devices, homes, responses.charges_w, self._shares, self._case_zeros)
-            relief_pu, _ = yield from self._solve_corners(
-                solver,
-                devices,
-                responses.credited_va,
-                self._relief_fractions,
-                responses.is_default_off,
-            )
-        effect_pu = np.maximum(harm_pu, relief_pu)
-        effect_pu = np.maximum(effect_pu, _RELIEF_FRACTION * effect_pu)
+        model = corners.Model(curve, self._shares, idle.injected_va, idle.offset_pu, idle.flow_var)
+        inputs = self._describe_homes(state, capacity_w, responses), model, self._absorption
+        effect_pu, flow_var = results = tuple(np.zeros((2, *idle.offset_pu.shape, 2), np.float32))
+        flow_var[..., 0] = flow_var[..., 1] = abs(idle.flow_var)
+        scratch = self._allocate_scratch()
+        for trees in list_tree_steps(tiers):
+            yield
+            corners.bound_corners(network, trees, inputs, self._memory, scratch, results)
         bus_count = len(state.cells.flow_w)
         tier_buses = (state.cells, np.s_[:bus_count]), (state.feeders, np.s_[bus_count:])
         cells, feeders = (
             tier._replace(
                 voltage_room_pu=tier.voltage_room_pu - effect_pu[buses],
-                flow_var=np.maximum(tier.flow_var, flow_var[buses, :, None]),
+                flow_var=np.maximum(tier.flow_var, flow_var[buses]),
             )
             for tier, buses in tier_buses
         )
         rooms_pu = tuple(room_pu - effect_pu[:bus_count] for room_pu in state.possible_rooms_pu)
         return state._replace(cells=cells, feeders=feeders, possible_rooms_pu=rooms_pu)
 
-    def _solve_corners(
-        self,
-        solver: CurveSolver,
-        devices: Devices,
-        rating_va: Float32Array,
-        fractions: Float32Array,
-        may_stop: BoolArray | bool = False,
-    ) -> Generator[None, None, tuple[Float32Array, Float32Array]]:
-        """Return the effect on each voltage row, and each branch's largest reactive flow.
+    def _describe_homes(
+        self, state: State, capacity_w: Float32Array, responses: Responses
+    ) -> corners.Homes:
+        def convert_array(values: Any, dtype: Any) -> Any:
+            return np.require(values, dtype, ["C", "W"])
 
-        The ratings have their own margin for commanded absorption, so that flow omits it.
-        """
-        yield
-        unity = solver.solve_cases(devices, np.zeros_like(rating_va), fractions)
-        settled = yield from solver.settle_cases(devices, rating_va, fractions)
-        yield
-        if (stopping_va := rating_va * may_stop).any():
-            firm, firm_va = unity, rating_va - stopping_va
-            if firm_va.any():
-                firm = solver.solve_cases(devices, firm_va, fractions)
-            settled = settled._replace(voltage_pu=firm.voltage_pu)
-        relief_pu = compute_absorption_relief_pu(solver.tiers, (devices, stopping_va, fractions))
-        yield
-        return bound_corners(unity, settled, solver.idle.flow_va, relief_pu, self._case_zeros)
+        trees = self._tiers.cells.trees
+        return corners.Homes(
+            trees.connection_start,
+            trees.connection_bus,
+            trees.connection_set,
+            self._share_rows,
+            convert_array(state.load_w, np.float32),
+            convert_array(capacity_w, np.float32),
+            convert_array(responses.is_absorbing, np.bool_),
+            convert_array(responses.is_default_off, np.bool_),
+            (
+                convert_array(responses.largest_w, np.int32),
+                convert_array(responses.charges_w, np.int32),
+            ),
+            (
+                convert_array(responses.rating_va, np.float32),
+                convert_array(responses.credited_va, np.float32),
+            ),
+        )
+
+    def _allocate_scratch(self) -> corners.Scratch:
+        sizes, (phase_count, lane_count) = self._sizes, self._memory.terminal_pu.shape[2:]
+        return corners.Scratch(
+            Space.allocate(sizes, phase_count, lane_count, lane_count),
+            tuple(
+                Solution.allocate(sizes, phase_count, lane_count)
+                for _ in range(corners.SOLUTION_COUNT)
+            ),
+            np.empty(sizes.home_count, corners.DEVICE_DTYPE),
+            allocate_aligned((1,), corners.get_bounds_dtype(phase_count)),
+            AbsorptionSpace.allocate(self._absorption, sizes, phase_count),
+        )

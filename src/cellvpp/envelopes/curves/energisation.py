@@ -29,13 +29,13 @@ from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.simd import create_vector, store_vector
 
 _ZERO: Final = np.float32(0)
-_MIN_VOLTAGE_PU: Final = np.float32(0.5)  # keeps the loading at a collapsed voltage finite
+MIN_VOLTAGE_PU: Final = np.float32(0.5)  # keeps the loading at a collapsed voltage finite
 _PHASE_CASE_COUNT: Final = 4  # a power of two, with a case for each MV phase
 _MAX_PASS_COUNT: Final = 16
 # What curves may always add to a constraint, in pu or as a fraction of the rating.
-_LEAST_ROOM: Final = np.float32(0.001)
+LEAST_ROOM: Final = np.float32(0.001)
 _MAX_LOADING: Final = np.float32(0.98)  # the rest covers the error of the loads' readings
-_MAX_FEEDBACK: Final = 2  # by which the remaining curves' effect can grow when others stop
+MAX_FEEDBACK: Final = 2  # by which the remaining curves' effect can grow when others stop
 _RETURN_FRACTION: Final = 0.7  # of a constraint's room, inside which an inverter is energised again
 
 
@@ -44,6 +44,24 @@ class Selection(NamedTuple):
 
     is_off: BoolArray
     is_uncontrolled: BoolArray  # it cannot be de-energised, and worsens an exceeded constraint
+
+
+def list_current_ratings_va(tiers: Tiers) -> Float32Array:
+    """Return the current that each branch carries, as power at 1 pu, in shape (buses, 1)."""
+    ratings_va = (
+        (tiers.cells, tiers.cell_rating_va),
+        (tiers.feeders, tiers.feeder_current_rating_va),
+    )
+    return np.vstack(
+        [np.broadcast_to(va, (len(tier.trees.branches), 1, 1))[..., 0] for tier, va in ratings_va],
+        dtype=np.float32,
+    )
+
+
+def compute_constraint_limits(tiers: Tiers, margin_pu: float) -> Float32Array:
+    """Return the limit of each of the four constraints, for voltages that err by `margin_pu`."""
+    edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
+    return np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2).astype(np.float32)
 
 
 class Screen:
@@ -62,24 +80,14 @@ class Screen:
         """
         self._solver, self._device_va, tiers = solver, device_va, solver.tiers
         self._margin_pu, self._cell_bus_count = margin_pu, len(tiers.cells.trees.branches)
-        self._rating_va = np.vstack(
-            [
-                np.broadcast_to(rating_va, (len(tier.trees.branches), 1, 1))[..., 0]
-                for tier, rating_va in (
-                    (tiers.cells, tiers.cell_rating_va),
-                    (tiers.feeders, tiers.feeder_current_rating_va),
-                )
-            ],
-            dtype=np.float32,
-        )
-        edges_pu = SIDE_SIGNS * (tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu)
+        self._rating_va = list_current_ratings_va(tiers)
         self._fractions = np.zeros(len(device_va), np.float32) if fractions is None else fractions
         self._settled: tuple[Float32Array, Float32Array] | None = None  # ratings, and constraints
         self._unity = self._measure_constraints(solver.solve_flow(device_va))
-        limits = np.append(edges_pu - margin_pu, [_MAX_LOADING] * 2).astype(np.float32)
+        limits = compute_constraint_limits(tiers, margin_pu)
         room = np.tile(limits, (*self._unity.shape[:2], 1)) - self._unity
         room[self._cell_bus_count :, :, :2] -= tiers.feeder_margin_pu
-        self.room = np.maximum(room, _LEAST_ROOM, out=room)
+        self.room = np.maximum(room, LEAST_ROOM, out=room)
 
     def select_inverters(
         self, rating_va: Float32Array, can_switch: BoolArray, is_off: BoolArray
@@ -140,7 +148,7 @@ class Screen:
             (yield from self._settle_constraints(rating_va * (is_tried | ~is_off))),
         )
         is_full = after - self._unity > _RETURN_FRACTION * self.room
-        is_blocked = (is_full & (after > before + _LEAST_ROOM / 4)).any(axis=(1, 2))
+        is_blocked = (is_full & (after > before + LEAST_ROOM / 4)).any(axis=(1, 2))
         is_cell_blocked = np.logical_or.reduceat(
             is_blocked[: self._cell_bus_count], trees.bus_start[:-1]
         )
@@ -208,7 +216,7 @@ class Screen:
         tiers, is_harmful = self._solver.tiers, np.zeros_like(is_candidate)
         shares = compute_feeder_phase_shares(tiers) * is_candidate
         harms = yield from self._measure_harms(rating_va, values, shares > 0)
-        excess = np.where(np.max(harms, axis=0) > _LEAST_ROOM, excess, 0)
+        excess = np.where(np.max(harms, axis=0) > LEAST_ROOM, excess, 0)
         response_var = abs(self._fractions) * rating_va * shares
         for buses, home_spans in self._list_scopes(excess.max(axis=(1, 2)) > 0):
             index = np.unravel_index(excess[buses].argmax(), excess[buses].shape)
@@ -256,7 +264,7 @@ def _compute_constraints(
             for phase in range(phase_count):
                 own_pu = voltage_pu[bus, phase, case] + offset_pu[bus, phase]
                 own_va = flow_va[bus, phase, case]
-                inverse = np.float32(1) / (rating_va[bus, 0] * max(own_pu, _MIN_VOLTAGE_PU))
+                inverse = np.float32(1) / (rating_va[bus, 0] * max(own_pu, MIN_VOLTAGE_PU))
                 loading = np.sqrt(own_va.real * own_va.real + own_va.imag * own_va.imag) * inverse
                 store_vector(
                     values, (case, bus, phase), create_vector((own_pu, -own_pu, loading, _ZERO))
@@ -279,7 +287,7 @@ def _check_lapses(
         effect = values[index] - unity[index]
         for phase in range(3):
             effect -= np.minimum(harms[np.uint64(phase * size + index)], _ZERO)
-        is_exceeded |= np.float32(_MAX_FEEDBACK) * effect > room[index]
+        is_exceeded |= np.float32(MAX_FEEDBACK) * effect > room[index]
     return is_exceeded
 
 
@@ -308,8 +316,12 @@ def select_lease_inverters(
 
 
 def compile_screen_kernels(tiers: Tiers) -> None:
-    """Only unsafe curves, and those that stop when their lease ends, need some of them."""
+    """Only unsafe curves need them."""
     zeros_va, rating_va = np.zeros_like(tiers.planned_load_w, np.complex64), tiers.planned_load_w
-    fractions = np.zeros((len(rating_va), _PHASE_CASE_COUNT), np.float32)
-    CurveSolver(tiers, zeros_va).solve_responses(zeros_va, rating_va, fractions)
+    solver, is_unset = CurveSolver(tiers, zeros_va), np.zeros(len(rating_va), np.bool_)
+    solver.solve_responses(zeros_va, rating_va, np.zeros((len(rating_va), _PHASE_CASE_COUNT), "f4"))
+    for _ in Screen(solver, zeros_va, METER_ERROR_PU).select_inverters(
+        rating_va, is_unset, is_unset
+    ):
+        pass
     _check_lapses(*[np.zeros(0, np.float32)] * 4)

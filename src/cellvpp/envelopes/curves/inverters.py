@@ -39,8 +39,8 @@ from cellvpp.numerics.simd import (
 )
 from cellvpp.numerics.vectorisation import get_span
 
-_TOLERANCE: Final = 0.003  # of a fraction
-_FIRST_STEP: Final = 0.75  # of a fraction's error. It halves whenever that error changes its sign
+FRACTION_TOLERANCE: Final = 0.003  # of a fraction
+FIRST_STEP: Final = 0.75  # of a fraction's error. It halves whenever that error changes its sign
 
 
 class Devices(NamedTuple):
@@ -56,11 +56,25 @@ class Devices(NamedTuple):
 Inverters = tuple[Devices, Float32Array, Float32Array]
 
 
+class Curve(NamedTuple):
+    """A `VoltVarCurve` for kernels."""
+
+    first_fraction: np.float32  # below its first point
+    ramps: Float32Array  # (ramps, 3) the first voltage, the inverse width and the fraction's change
+    largest_slope: float  # in fractions per pu; above zero
+
+    @classmethod
+    def from_points(cls, curve: VoltVarCurve) -> "Curve":
+        points_pu, changes = np.array(curve.voltages_pu), np.diff(curve.var_fractions)
+        ramps = np.column_stack([points_pu[:-1], 1 / np.diff(points_pu), changes])[changes != 0]
+        slope = float(abs(ramps[:, 1] * ramps[:, 2]).max(initial=FRACTION_TOLERANCE))
+        return cls(np.float32(curve.var_fractions[0]), ramps.astype(np.float32), slope)
+
+
 class Iteration(NamedTuple):
     """The state of a damped fixed-point iteration of the fractions."""
 
-    first_fraction: np.float32  # of the curve, below its first point
-    ramps: Float32Array  # (ramps, 3) the first voltage, the inverse width and the fraction's change
+    curve: Curve
     margin_pu: np.float32
     steps: Float32Array  # (devices, cases)
     errors: Float32Array
@@ -72,11 +86,8 @@ class Iteration(NamedTuple):
     def start(
         cls, curve: VoltVarCurve, margin_pu: float, devices: Devices, terminals: Terminals
     ) -> "Iteration":
-        points_pu, changes = np.array(curve.voltages_pu), np.diff(curve.var_fractions)
-        ramps = np.column_stack([points_pu[:-1], 1 / np.diff(points_pu), changes])[changes != 0]
         return cls(
-            np.float32(curve.var_fractions[0]),
-            ramps.astype(np.float32),
+            Curve.from_points(curve),
             np.float32(margin_pu),
             np.empty(devices.power_va.shape, np.float32),
             np.empty(devices.power_va.shape, np.float32),
@@ -109,22 +120,43 @@ def inject_power(
             home = np.uint64(devices.homes[index])
             own_va, rating_va = load_vector(devices.power_va, (index,), zeros), ratings_va[home]
             own = load_vector(fractions, (home,), lanes)
-            ceiling_w = compute_root(1 - own * own) * rating_va
-            ceiling_w = select_by_sign(lanes + rating_va, ceiling_w, np.inf)
             own_va = create_phasors(
-                select_smaller(select_even_lanes(own_va), ceiling_w),
+                limit_active_power(select_even_lanes(own_va), own, lanes + rating_va),
                 multiply_add(own, rating_va, select_odd_lanes(own_va)),
             )
             add_connection_power(trees, devices.buses[index], home, own_va, bus_va)
 
 
 @inline_kernel
-def _evaluate_curve(iteration: Iteration, voltage_pu: Vector) -> Vector:
-    fractions, ramps = create_zeros(voltage_pu) + iteration.first_fraction, iteration.ramps
+def _evaluate_curve(curve: Curve, voltage_pu: Vector) -> Vector:
+    fractions, ramps = create_zeros(voltage_pu) + curve.first_fraction, curve.ramps
     for ramp in range(len(ramps)):
         position = select_larger((voltage_pu - ramps[ramp, 0]) * ramps[ramp, 1], 0)
         fractions = multiply_add(select_smaller(position, 1), ramps[ramp, 2], fractions)
     return fractions
+
+
+@inline_kernel
+def compute_fractions(curve: Curve, voltage_pu: Vector, margin_pu: np.float32) -> Vector:
+    """Return the curve's fractions at voltages that are `margin_pu` further from its deadband."""
+    voltage_pu = select_by_sign(voltage_pu, voltage_pu, 1)  # NaN after a voltage collapse
+    if not margin_pu:
+        return _evaluate_curve(curve, voltage_pu)
+    lowering = select_smaller(_evaluate_curve(curve, voltage_pu + margin_pu), 0)
+    return lowering + select_larger(_evaluate_curve(curve, voltage_pu - margin_pu), 0)
+
+
+@inline_kernel
+def adapt_step(step: Vector, error: Vector, previous_error: Vector) -> Vector:
+    """Halve `step` where the error of a fraction has changed its sign."""
+    return select_by_sign(-(FRACTION_TOLERANCE**2) - error * previous_error, 0.5 * step, step)
+
+
+@inline_kernel
+def limit_active_power(power_w: Vector, fractions: Vector, rating_va: Vector) -> Vector:
+    """Reactive power has priority within a rating. A rating of zero limits nothing."""
+    ceiling_w = compute_root(1 - fractions * fractions) * rating_va
+    return select_smaller(power_w, select_by_sign(rating_va, ceiling_w, np.inf))
 
 
 @inline_kernel
@@ -144,12 +176,7 @@ def _compute_target(
         )
         share = SINGLE_SHARE[trees.connection_set[home], phase]
         home_pu = multiply_add(own_pu + offset_pu[bus, phase], share, home_pu)
-    home_pu = select_by_sign(home_pu, home_pu, 1)  # NaN after a voltage collapse
-    target = _evaluate_curve(iteration, home_pu + iteration.margin_pu)
-    if iteration.margin_pu:
-        raising = _evaluate_curve(iteration, home_pu - iteration.margin_pu)
-        return select_smaller(target, 0) + select_larger(raising, 0)
-    return target
+    return compute_fractions(iteration.curve, home_pu, iteration.margin_pu)
 
 
 @kernel
@@ -169,9 +196,7 @@ def update_fractions(
     """
     (devices, ratings_va, fractions), lanes = inverters, create_vector(case_zeros)
     (voltage_pu, offset_pu, terminals), is_unsettled = solution, np.zeros_like(is_solved)
-    shift_pu, slope = np.empty(voltage_pu.shape[1:], np.float32), _TOLERANCE
-    for ramp in range(len(iteration.ramps)):
-        slope = max(slope, abs(iteration.ramps[ramp, 1] * iteration.ramps[ramp, 2]))
+    shift_pu, slope = np.empty(voltage_pu.shape[1:], np.float32), iteration.curve.largest_slope
     for cell in range(len(is_solved)):
         is_first, largest = np.isnan(iteration.allowed_shift_pu[cell]), lanes
         for phase in range(get_phase_count(trees)):
@@ -191,14 +216,13 @@ def update_fractions(
             error = _compute_target(trees, home, bus, voltages_pu, iteration, lanes)
             error -= load_vector(fractions, (home,), lanes)
             error = select_by_sign(lanes + ratings_va[home], error, 0)
-            largest, step = select_larger(compute_absolute(error), largest), lanes + _FIRST_STEP
+            largest, step = select_larger(compute_absolute(error), largest), lanes + FIRST_STEP
             if not is_first:
-                reversal = -(_TOLERANCE**2) - error * load_vector(iteration.errors, (index,), lanes)
                 step = load_vector(iteration.steps, (index,), lanes)
-                step = select_by_sign(reversal, 0.5 * step, step)
+                step = adapt_step(step, error, load_vector(iteration.errors, (index,), lanes))
             store_vector(iteration.steps, (index,), step)
             store_vector(iteration.errors, (index,), error)
-        slack = _TOLERANCE - get_largest_lane(largest)
+        slack = FRACTION_TOLERANCE - get_largest_lane(largest)
         iteration.allowed_shift_pu[cell], is_unsettled[cell] = slack / slope, slack <= 0
         if slack > 0:
             continue

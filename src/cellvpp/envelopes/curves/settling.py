@@ -19,11 +19,17 @@ from cellvpp.envelopes.curves.inverters import (
 from cellvpp.envelopes.safety.estimation import State
 from cellvpp.envelopes.safety.flows import SINGLE_SHARE, Phasors, get_case_zeros, sum_bus_powers
 from cellvpp.envelopes.safety.network import get_connection_buses
-from cellvpp.envelopes.safety.tier_flows import Cases, Terminals, TierSolver, estimate_taps_pu
+from cellvpp.envelopes.safety.tier_flows import (
+    Cases,
+    Supply,
+    Terminals,
+    TierSolver,
+    estimate_taps_pu,
+)
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array
 
-_MAX_ITERATION_COUNT: Final = 30
+MAX_ITERATION_COUNT: Final = 30
 _LARGE_STEP_FRACTION: Final = 0.5  # of the cells, above which an iteration is two steps
 # N is the middle of its bounds, but at most this far below the upper one. The lower one includes
 # assumed load, under which no curve would act.
@@ -35,6 +41,23 @@ class Flow(NamedTuple):
 
     voltage_pu: Float32Array
     flow_va: Phasors
+
+
+class IdleSolution(NamedTuple):
+    """The model of the uncontrolled power alone."""
+
+    supply: Supply
+    injected_va: Phasors  # (LV buses, P)
+    offset_pu: Float32Array  # (buses, P) by which N is above the model
+    flow_var: Float32Array  # (buses, P)
+
+
+def compute_idle_pu(tiers: Tiers, state: State) -> Float32Array:
+    """Return N at every bus, in shape (buses, P)."""
+    room_pu = np.vstack([state.cells.voltage_room_pu, state.feeders.voltage_room_pu])
+    highest_pu = tiers.planning.voltage_max_pu - room_pu[..., EXPORT]
+    lowest_pu = tiers.planning.voltage_min_pu + room_pu[..., IMPORT]
+    return np.asarray(highest_pu - ((highest_pu - lowest_pu) / 2).clip(max=_MAX_UNCERTAINTY_PU))
 
 
 class CurveSolver:
@@ -69,11 +92,11 @@ class CurveSolver:
 
     @classmethod
     def from_state(cls, tiers: Tiers, state: State) -> "CurveSolver":
-        room_pu = np.vstack([state.cells.voltage_room_pu, state.feeders.voltage_room_pu])
-        highest_pu = tiers.planning.voltage_max_pu - room_pu[..., EXPORT]
-        lowest_pu = tiers.planning.voltage_min_pu + room_pu[..., IMPORT]
-        idle_pu = highest_pu - ((highest_pu - lowest_pu) / 2).clip(max=_MAX_UNCERTAINTY_PU)
-        return cls(tiers, state.uncontrolled_va, idle_pu)
+        return cls(tiers, state.uncontrolled_va, compute_idle_pu(tiers, state))
+
+    def describe_idle_solution(self) -> IdleSolution:
+        flow_var = np.ascontiguousarray(self.idle.flow_va.imag)
+        return IdleSolution(self._solver.supply, self._base_va[..., 0], self.offset_pu, flow_var)
 
     def select_devices(self, is_selected: BoolArray, case_count: int) -> Devices:
         """Return the marked homes, with a `power_va` that the caller must fill."""
@@ -138,7 +161,7 @@ class CurveSolver:
         cases, terminals = Cases.allocate(tiers, case_count), Terminals.allocate(tiers, case_count)
         iteration = Iteration.start(tiers.planning.volt_var, margin_pu, devices, terminals)
         is_selected = np.ones(len(tiers.ratio), np.bool_)
-        for _ in range(_MAX_ITERATION_COUNT):
+        for _ in range(MAX_ITERATION_COUNT):
             yield
             self._inject_power(inverters, is_selected, cases)
             is_outdated = self._solver.solve_cells(cases, terminals, is_selected)

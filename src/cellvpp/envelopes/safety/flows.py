@@ -40,9 +40,9 @@ CaseZeros = tuple[np.float32, ...]  # one for each case; a kernel is compiled fo
 SINGLE_SHARE: Final = PHASE_SHARE.astype(np.float32)
 _CACHE_LINE_BYTES: Final = 64
 _PREFETCH_BUS_COUNT: Final = 96  # so that the next tree loads during this one's sweeps
-_MAX_SWEEP_COUNT: Final = 16
-_TOLERANCE_PU: Final = 4e-4  # of one sweep's change; the remaining error is a tenth of that
-_MIN_SQUARED_PU: Final = np.float32(0.25)  # keeps the currents of a collapsed voltage finite
+MAX_SWEEP_COUNT: Final = 16
+SWEEP_TOLERANCE_PU: Final = 4e-4  # of one sweep's change; the remaining error is a tenth of that
+MIN_SQUARED_PU: Final = np.float32(0.25)  # keeps the currents of a collapsed voltage finite
 _MIN_EFFECT_PU: Final = 0.002  # to which an error is related, so that a gain stays finite
 _ONE_CASE: Final = (np.float32(0),)
 
@@ -146,7 +146,7 @@ def _iterate_sweeps(
             for phase in range(phase_count):
                 own_pu = load_vector(voltage_pu, (row, phase), zeros)
                 own_va = load_vector(bus_va, (row - 1, phase), zeros)
-                inverse = 1 / select_larger(_square_magnitudes(own_pu), _MIN_SQUARED_PU)
+                inverse = 1 / select_larger(_square_magnitudes(own_pu), MIN_SQUARED_PU)
                 total = multiply_add(
                     _multiply_by_conjugate(own_pu, own_va),
                     repeat_lanes(inverse),
@@ -174,7 +174,7 @@ def _iterate_sweeps(
                 change = new_pu - load_vector(voltage_pu, (row, phase), zeros)
                 changes = select_larger(change * change, changes)
                 store_vector(voltage_pu, (row, phase), new_pu)
-        if get_largest_lane(changes + swap_pairs(changes)) < _TOLERANCE_PU**2:
+        if get_largest_lane(changes + swap_pairs(changes)) < SWEEP_TOLERANCE_PU**2:
             return
 
 
@@ -198,7 +198,7 @@ def solve_tree(
     `zeros` is a vector of phasors.
     """
     (voltage_pu, current), source_bus = scratch, trees.bus_start[tree] - 1
-    _iterate_sweeps(trees, tree, bus_va[source_bus + 1 :], scratch, zeros, _MAX_SWEEP_COUNT + 0)
+    _iterate_sweeps(trees, tree, bus_va[source_bus + 1 :], scratch, zeros, MAX_SWEEP_COUNT + 0)
     for row in range(1, trees.bus_start[tree + 1] - source_bus):
         bus = source_bus + row
         above = trees.branches[np.uint32(bus)].parent - source_bus if row > 1 else 0
@@ -316,14 +316,14 @@ def calibrate_trees(
             add_connection_power(
                 trees, trees.connection_bus[connection], connection, own_va, corner_va
             )
-        _iterate_sweeps(trees, tree + 0, corner_va, linear, zeros, min(_MAX_SWEEP_COUNT, 1))
+        _iterate_sweeps(trees, tree + 0, corner_va, linear, zeros, min(MAX_SWEEP_COUNT, 1))
         for connection in get_span(trees.connection_start, tree):
             load_va = uncontrolled_va[connection]
             own_va = blend_pairs(zeros + load_va.real, zeros + load_va.imag)
             add_connection_power(
                 trees, trees.connection_bus[connection], connection, own_va, corner_va
             )
-        _iterate_sweeps(trees, tree + 0, corner_va, solved, zeros, _MAX_SWEEP_COUNT + 0)
+        _iterate_sweeps(trees, tree + 0, corner_va, solved, zeros, MAX_SWEEP_COUNT + 0)
         for row in range(1, bus_count + 1):
             for phase in range(phase_count):
                 solved_pu = load_vector(solved[0], (row, phase), zeros)

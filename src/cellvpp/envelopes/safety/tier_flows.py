@@ -37,7 +37,7 @@ from cellvpp.numerics.simd import (
 from cellvpp.numerics.vectorisation import get_span
 
 # A cell whose source moves this far changes its own voltage drops by about 0.1%.
-_MAX_DRIFT_PU: Final = 0.001
+MAX_DRIFT_PU: Final = 0.001
 
 
 class Solution(NamedTuple):
@@ -77,7 +77,9 @@ class Terminals(NamedTuple):
         return cls(np.empty(shape, np.complex64), *np.empty((3, *shape), np.float32))
 
 
-class _Supply(NamedTuple):
+class Supply(NamedTuple):
+    """How the MV trees supply their cells."""
+
     cell_start: Int32Array  # (MV trees + 1,)
     port_buses: Int64Array  # (cells,)
     port_phases: Int64Array  # (cells, P)
@@ -103,7 +105,7 @@ class TierSolver:
         `relief_va`, of shape (ports,), is exported at the MV side of the cells' transformers.
         """
         self._tiers, port_phases = tiers, tiers.port_nodes[1].astype(np.int64)
-        self._supply = _Supply(
+        self.supply = Supply(
             tiers.grid.mv.connection_start.astype(np.int32),
             tiers.port_buses.astype(np.int64),
             port_phases,
@@ -128,7 +130,7 @@ class TierSolver:
         """
         trees = self._tiers.cells.trees, self._tiers.feeders.trees
         case_zeros = get_case_zeros(cases.flow_va.shape[2])
-        return solve_substations(*trees, self._supply, is_selected, (cases, terminals), case_zeros)
+        return solve_substations(*trees, self.supply, is_selected, (cases, terminals), case_zeros)
 
     def shift_voltages(self, cases: Cases, terminals: Terminals) -> None:
         """Move each cell's voltages with its terminal's."""
@@ -165,11 +167,17 @@ def solve_tiers(tiers: Tiers, injected_va: Phasors, offset_pu: Float32Array | fl
     return Solution(voltage_pu[:count], flow_va[:count], voltage_pu[count:], flow_va[count:])
 
 
+@inline_kernel
+def clip_source(source_pu: Vector) -> Vector:
+    """Keep an LV source finite after a collapse of its MV tree."""
+    return select_smaller(select_larger(source_pu, 0.8), 1.2)
+
+
 @kernel
 def solve_substations(
     cells: Trees,
     feeders: Trees,
-    supply: _Supply,
+    supply: Supply,
     is_selected: BoolArray,
     solution: tuple[Cases, Terminals],
     case_zeros: CaseZeros,
@@ -197,14 +205,13 @@ def solve_substations(
         for cell in tree_cells:
             for phase in range(phase_count):
                 own_pu = _get_terminal_pu(supply, feeder[0], cell, phase, lanes)
-                own_pu = select_larger(own_pu + supply.offset_pu[cell, phase], 0.8)
-                own_pu = select_smaller(own_pu, 1.2)
+                own_pu = clip_source(own_pu + supply.offset_pu[cell, phase])
                 if is_selected[cell]:
                     store_vector(terminals.source_pu, (cell, phase), own_pu)
                     store_vector(terminals.applied_pu, (cell, phase), own_pu)
                     set_source(scratch, phase, own_pu)
                 own_pu -= load_vector(terminals.source_pu, (cell, phase), lanes)
-                is_outdated[cell] |= get_largest_lane(compute_absolute(own_pu)) > _MAX_DRIFT_PU
+                is_outdated[cell] |= get_largest_lane(compute_absolute(own_pu)) > MAX_DRIFT_PU
             if is_selected[cell]:
                 solve_tree(cells, cell + 0, flow_va, voltage_pu, scratch, zeros)
             for phase in range(phase_count):
@@ -249,7 +256,7 @@ def _sum_injections(
 
 @inline_kernel
 def _get_terminal_pu(
-    supply: _Supply, feeder_pu: Float32Array, cell: int, phase: int, lanes: Vector
+    supply: Supply, feeder_pu: Float32Array, cell: int, phase: int, lanes: Vector
 ) -> Vector:
     node = supply.port_buses[cell], supply.port_phases[cell, phase]
     return load_vector(feeder_pu, node, lanes) * supply.ratio[cell]
@@ -259,7 +266,7 @@ def _get_terminal_pu(
 def _solve_feeders(
     feeders: Trees,
     tree: int,
-    supply: _Supply,
+    supply: Supply,
     port_va: Phasors,
     solution: tuple[Float32Array, Phasors],
     scratch: tuple[Phasors, Phasors],

@@ -6,7 +6,7 @@ says which defaults must be de-energised.
 """
 
 from collections.abc import Generator
-from functools import cached_property
+from functools import cache, cached_property, partial
 from typing import Final
 
 import numpy as np
@@ -19,7 +19,8 @@ from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.curves.correction import CurveCorrection, Responses
 from cellvpp.envelopes.curves.energisation import Screen, select_lease_inverters
 from cellvpp.envelopes.curves.evidence import CurveEvidence
-from cellvpp.envelopes.curves.settling import CurveSolver
+from cellvpp.envelopes.curves.lease_check import LeaseCheck
+from cellvpp.envelopes.curves.settling import CurveSolver, IdleSolution
 from cellvpp.envelopes.safety.estimation import Readings, State
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.leases.image import NO_CEILING
@@ -60,6 +61,10 @@ class CurveTracker:
     @cached_property
     def _correction(self) -> CurveCorrection:
         return CurveCorrection(self._tiers)
+
+    @cached_property
+    def _check(self) -> LeaseCheck:
+        return LeaseCheck(self._tiers)
 
     @cached_property
     def _evidence(self) -> CurveEvidence:
@@ -116,11 +121,9 @@ class CurveTracker:
             self._set_alarms(is_uncontrolled)
             return state, None
         yield
-        solver = CurveSolver.from_state(self._tiers, measured)
-        yield
         unread_w = readings.unknown_load_w * self._model.register.installed_w.any(axis=0)
-        is_uncontrolled = yield from self._screen_leases(
-            solver, unread_w, rating_va, can_switch & is_online, now_s
+        idle, is_uncontrolled = yield from self._screen_leases(
+            measured, unread_w, rating_va, can_switch & is_online, now_s
         )
         if self._model.bounded_state:  # no reading may energise what the planning bounds forbid
             self.is_off = self.is_off | self._is_default_off
@@ -145,7 +148,7 @@ class CurveTracker:
             can_switch,
             is_default_off | self._is_default_off,
         )
-        state = yield from self._correction.correct_state(solver, state, capacity_w, responses)
+        state = yield from self._correction.correct_state(idle, state, capacity_w, responses)
         return state, responses
 
     def limit_demand(self, demand: Demand) -> Demand:
@@ -193,13 +196,14 @@ class CurveTracker:
 
     def _screen_leases(
         self,
-        solver: CurveSolver,
+        measured: State,
         unread_w: Float32Array,
         rating_va: Float32Array,
         can_switch: BoolArray,
         now_s: float,
-    ) -> Generator[None, None, BoolArray]:
-        """Update `is_off` for zero active power, and return the homes that remain unsafe."""
+    ) -> Generator[None, None, tuple[IdleSolution, BoolArray]]:
+        """Update `is_off` for zero active power, and mark the homes that remain unsafe."""
+        get_solver = cache(partial(CurveSolver.from_state, self._tiers, measured))
         self._was_unsafe_s = {
             home: time_s
             for home, time_s in self._was_unsafe_s.items()
@@ -212,7 +216,7 @@ class CurveTracker:
                 np.zeros(len(rating_va), np.complex64),
                 self._screened_fractions,
             )
-            screen = Screen(solver, no_power_va, METER_ERROR_PU, fractions[1].copy())
+            screen = Screen(get_solver(), no_power_va, METER_ERROR_PU, fractions[1].copy())
             may_return = yield from screen.find_returning(rating_va, was_off, may_return)
         safe_since_s = self._safe_since_s = {
             home: self._safe_since_s.get(home, now_s)
@@ -223,12 +227,18 @@ class CurveTracker:
         ]:
             was_off = was_off.copy()
             was_off[returning] = False
+        idle, is_safe = yield from self._check.check_state(
+            measured, unread_w, rating_va * ~was_off, self._is_default_off
+        )
+        if is_safe:
+            self.is_off = was_off
+            return idle, np.zeros_like(was_off)
         masks = can_switch, was_off, self._is_default_off
         self.is_off, is_uncontrolled = yield from select_lease_inverters(
-            solver, unread_w, rating_va, masks, self._screened_fractions
+            get_solver(), unread_w, rating_va, masks, self._screened_fractions
         )
         self._was_unsafe_s |= dict.fromkeys(np.flatnonzero(self.is_off & ~was_off).tolist(), now_s)
-        return is_uncontrolled
+        return idle, is_uncontrolled
 
     def _set_alarms(self, is_uncontrolled: BoolArray) -> None:
         text = "is de-energised, because its volt-var curve is unsafe; check its cell's tap"
