@@ -50,18 +50,19 @@ def _decode_extension(code: int, payload: memoryview) -> NDArray[Any]:
 
 
 @cache
-def _get_dtype(annotation: Any) -> Any:
-    return np.dtype(get_args(get_args(annotation)[1])[0])
+def _get_dtypes(annotation: Any) -> tuple[np.dtype[Any], ...]:
+    element = get_args(get_args(annotation)[1])[0]
+    return tuple(map(np.dtype, get_args(element) or [element]))
 
 
 def _decode_array(annotation: Any, value: Any) -> NDArray[Any]:
-    expected = _get_dtype(annotation)
+    expected = _get_dtypes(annotation)
     match value:
-        case np.ndarray() if value.dtype == expected:
+        case np.ndarray() if value.dtype in expected:
             return value
-        case [list() as shape, np.ndarray() as flat] if flat.dtype == expected:
+        case [list() as shape, np.ndarray() as flat] if flat.dtype in expected:
             return flat.reshape(shape)
-    raise TypeError(f"expected an array of {expected}")
+    raise TypeError(f"expected an array of {' or '.join(map(str, expected))}")
 
 
 def create_decoder(struct_type: Any) -> msgspec.msgpack.Decoder[Any]:

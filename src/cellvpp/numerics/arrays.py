@@ -9,6 +9,7 @@ BoolArray = NDArray[np.bool_]
 UInt8Array = NDArray[np.uint8]
 Int32Array = NDArray[np.int32]
 Int64Array = NDArray[np.int64]
+IntegerArray = NDArray[np.int32 | np.int64]  # the wider only where a value needs it
 Float32Array = NDArray[np.float32]
 Float64Array = NDArray[np.float64]
 ComplexArray = NDArray[np.complex128]

@@ -16,6 +16,7 @@ from cellvpp.numerics.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
+    IntegerArray,
     UInt8Array,
 )
 from cellvpp.protocol.limits import OperatorLimit
@@ -196,7 +197,7 @@ class Plan(Entry, frozen=True, tag=4):
     sequence: int
     request: PostTarget
     target_w: int
-    share_w: Int32Array  # (feeders,)
+    share_w: IntegerArray  # (feeders,)
     retired_totals: Int64Array | None = None  # stored before 0.4.0, as is the next
     retired_allowance_w: int = 0
     polled_w: int = 0  # the change expected from blocks that polled homes have fetched
@@ -424,10 +425,11 @@ class LimitTimers(Entry, frozen=True, tag=62):
 
 
 class OfflineLoads(Entry, frozen=True, tag=32):
-    """Replaces the last load readings of the homes that now have none."""
+    """The last loads of the homes that have no reading, and bounds on the others' large loads."""
 
     ids: Int32Array
-    load_w: Int32Array
+    load_w: Int32Array  # in an update, `UNKNOWN` removes the home
+    is_update: bool = False  # it replaces only the homes that it names
 
 
 class FrozenReadings(Entry, frozen=True, tag=34):

@@ -14,7 +14,6 @@ from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.cell.test_validation import alter_frames, set_values
-from tests.known_issues import mark_known_issue
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 
@@ -51,7 +50,6 @@ def test_unconfirmed_load_is_not_logged_for_later_heads():
     assert head.envelopes.sample.readings.unknown_load_w[0] < 20_000
 
 
-@mark_known_issue("the log has only the loads of homes that were already offline")
 def test_new_head_reserves_the_last_load_of_a_home_that_went_offline_with_the_old_one(monkeypatch):
     def set_constant_load(_loads, _time_s, load_w):
         load_w[:], load_w[0] = 400, 7000

@@ -1,7 +1,7 @@
 """The last loads of homes that have no reading, and the load that an import limit reserves."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 
@@ -15,9 +15,11 @@ from cellvpp.numerics.arrays import UNKNOWN, BoolArray
 from cellvpp.protocol.entries import OfflineLoads
 from cellvpp.protocol.gateway_frames import OFFLINE
 
+_ROUNDING_MASK_W: Final = 511  # so that a meter's noise seldom changes a logged load
+
 
 class LoadMemory:
-    """Keeps each home's last accepted load, and logs those that a new head could not ask for."""
+    """Keeps each home's last accepted load, and logs what a new head may be unable to read."""
 
     def __init__(
         self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
@@ -25,9 +27,11 @@ class LoadMemory:
         self._context, self._model, self._telemetry = context, model, telemetry
         self._has_reserved_load = model.tiers.reserved_loads.largest_w.any()
         self.last_load_w = np.full(len(telemetry.status), UNKNOWN, np.int32)
-        self._logged = state.offline_loads or OfflineLoads(*np.zeros((2, 0), np.int32))
-        homes = model.shard.homes.find_positions(self._logged.ids)
-        self.last_load_w[homes[homes != ABSENT]] = self._logged.load_w[homes != ABSENT]
+        if logged := state.offline_loads:
+            homes = model.shard.homes.find_positions(logged.ids)
+            self.last_load_w[homes[homes != ABSENT]] = logged.load_w[homes != ABSENT]
+        self._logged_w, self._has_logged = self.last_load_w.copy(), False
+        self._share_w = model.tiers.planned_load_w.astype(np.int32)  # at which unknown loads count
 
     def accept_readings(self, is_accepted: BoolArray) -> None:
         """Store the present load readings of the homes that `is_accepted` marks."""
@@ -35,13 +39,19 @@ class LoadMemory:
         np.copyto(self.last_load_w, self._telemetry.load_w, where=is_stored)
 
     def record_readings(self) -> None:
-        """Log the last loads of the homes that have no reading, if they have changed."""
-        is_metered = self._mark_metered_homes()
-        homes = np.flatnonzero(~is_metered & (self.last_load_w != UNKNOWN))
-        ids, load_w = self._model.shard.homes.select_ids(homes), self.last_load_w[homes]
-        if not np.array_equal((ids, load_w), (self._logged.ids, self._logged.load_w)):
-            self._logged = OfflineLoads(ids, load_w)
-            self._context.commit(self._logged, lambda: None)
+        """Log what has changed. A head's first entry has all homes, and so drops removed ones.
+
+        A home can lose its reading together with this head. So a metered load is logged too,
+        rounded up, if it exceeds the share at which the next head would count it.
+        """
+        load_w, is_metered = self.last_load_w, self._mark_metered_homes()
+        bounds_w = np.where(load_w > self._share_w, load_w | _ROUNDING_MASK_W, np.int32(UNKNOWN))
+        load_w = np.where(is_metered, bounds_w, load_w)
+        if len(homes := np.flatnonzero(load_w != self._logged_w)):
+            homes = homes if self._has_logged else np.flatnonzero(load_w != UNKNOWN)
+            ids = self._model.shard.homes.select_ids(homes)
+            self._context.commit(OfflineLoads(ids, load_w[homes], self._has_logged), lambda: None)
+            self._logged_w, self._has_logged = load_w, True
 
     def estimate_load_w(self, homes: Ranges) -> int:
         """Homes without a reading count at the planning bound, unless they seem to draw more."""

@@ -30,6 +30,7 @@ from cellvpp.leases.image import (
 )
 from cellvpp.leases.terms import NO_LEASE_ID, LeaseId
 from cellvpp.model.topology import Shard
+from cellvpp.numerics.arrays import UNKNOWN
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedBlocks,
@@ -163,6 +164,12 @@ class CellState:
 
     def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings) -> None:
         match record:
+            case OfflineLoads(ids, load_w, True) if old := self.offline_loads:
+                is_kept, is_known = ~np.isin(old.ids, ids), load_w != UNKNOWN
+                self.offline_loads = OfflineLoads(
+                    np.append(old.ids[is_kept], ids[is_known]),
+                    np.append(old.load_w[is_kept], load_w[is_known]),
+                )
             case OfflineLoads():
                 self.offline_loads = record
             case FrozenReadings():

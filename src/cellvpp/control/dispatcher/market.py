@@ -149,8 +149,9 @@ class Market:
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s
         target_w, _, share_w, offset_w, polled_w = self.clear_target(request, now_s)
+        narrow_w = share_w.astype(np.int32)  # which halves the entry
         return Plan(
-            *(sequence, request, target_w, share_w.astype(np.int32)),
+            *(sequence, request, target_w, narrow_w if (narrow_w == share_w).all() else share_w),
             polled_w=polled_w,
             offset_w=offset_w,
             resource=self.region.name,
