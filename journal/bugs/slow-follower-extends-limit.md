@@ -6,6 +6,13 @@
 
 **Cause.** `LimitExpiry.update_timers` computes the duration once from the majority's time. With two readings that disagree, that is the earlier one, and the offsets are cached for `renewal_s`.
 
-**Open (O49).** The limit ends late, never early.
+The same missing time let a new head's wrong clock date reports, beside a lost node and before any dispatch.
 
-**Expected failure:** `test_limit_that_is_set_just_after_slow_clocks_are_corrected_ends_on_time`.
+**Fix.** A new limit asks for new readings, and its timer is set again once a majority has answered. Every timestamp of the dispatcher now has the median time, not only those of plans and
+schedules. A new head also takes it from the table of offers, which is logged every 4.5 s.
+
+**Cost.** One more log entry for each timed limit.
+
+**Not covered.** A node that has been down since the cluster's first start, beside two clocks that disagree: no message says which is right.
+
+**Tests.** `test_limit_that_is_set_just_after_slow_clocks_are_corrected_ends_on_time`, `test_wrong_clock_of_a_new_head_beside_a_lost_node_dates_no_report`.

@@ -27,7 +27,6 @@ from tests.control.model_change.support import (
     start_change,
     wait_for_stage,
 )
-from tests.known_issues import mark_known_issue
 
 GRID = GridSpec(homes=600, cells=12, feeders=6)
 
@@ -332,7 +331,7 @@ def test_one_wrong_wall_clock_moves_no_report_final_value_or_row(offset_s, is_he
     [
         (1, True),
         (-1, True),
-        pytest.param(-60, False, marks=mark_known_issue("R81: the log has no time to compare")),
+        (-60, False),
     ],
 )
 def test_wrong_clock_of_a_new_head_beside_a_lost_node_dates_no_report(offset_s, has_earlier_target):

@@ -9,7 +9,6 @@ from cellvpp.control.dispatcher.limit_expiry import LOG_PERIOD_S
 from cellvpp.model.topology import DISPATCHER_GROUP
 from tests.control.dispatcher.schedule.support import skew_wall_clocks
 from tests.control.limits.test_enforcement import list_limits, set_limit, start_cluster
-from tests.known_issues import mark_known_issue
 
 
 @pytest.mark.parametrize("fault", ["head", "next head", "every node"])
@@ -101,7 +100,6 @@ def test_slow_clock_of_the_head_does_not_lengthen_a_limit():
     assert not list_limits(cluster).limits
 
 
-@mark_known_issue("O49: a limit's duration is computed once, from cached offsets of the clocks")
 def test_limit_that_is_set_just_after_slow_clocks_are_corrected_ends_on_time():
     cluster = start_cluster()
     offsets_s = skew_wall_clocks(cluster)

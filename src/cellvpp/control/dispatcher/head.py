@@ -77,7 +77,7 @@ class DispatcherHead:
         whole = Region(ALL_RESOURCES, feeders, context.topology.index)
         self._whole_market = Market(context, self.market, whole)  # only for reads
         self.changes = ChangeCoordinator(context, state, self.market, self._schedules.has_blocks)
-        self._limits = LimitCoordinator(context, state, self._schedules.read_time)
+        self._limits = LimitCoordinator(context, state, self._schedules.clock)
         # Until every shard has had the time to send its offers.
         self._deferred_reads: list[Callable[[], None]] = []
         self._is_starting = True

@@ -9,7 +9,6 @@ answers too late keeps its table until the dispatcher has merged the limits that
 """
 
 from collections.abc import Callable
-from datetime import datetime
 
 import numpy as np
 from msgspec.structs import asdict, replace
@@ -18,6 +17,7 @@ from cellvpp.control.dispatcher.limit_expiry import LimitExpiry
 from cellvpp.control.dispatcher.next_limit_usage import NextLimitUsage
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.host.majority_clock import MajorityClock
 from cellvpp.control.limits.identity import find_ambiguous_limit
 from cellvpp.control.limits.recovery import find_lost_limits, lift_limits, may_precede_loss
 from cellvpp.control.limits.scope import Division, divide_limit
@@ -41,14 +41,12 @@ from cellvpp.protocol.requests import DeleteLimit, LimitRequest, ListLimits, Ref
 class LimitCoordinator:
     """Runs in the dispatcher's head."""
 
-    def __init__(
-        self, context: HeadContext, state: DispatcherState, read_time: Callable[[], datetime]
-    ) -> None:
+    def __init__(self, context: HeadContext, state: DispatcherState, clock: MajorityClock) -> None:
         self._context, self._state = context, state
         self._proposed = state.limit_table  # the newest, which may not have committed yet
         self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
         self._divisions: dict[int, Division] = {}  # by the version of each limit
-        self._expiry = LimitExpiry(context, state.limit_timers, read_time)
+        self._expiry = LimitExpiry(context, state.limit_timers, clock)
         self._next_usage = NextLimitUsage(context, state)
         self._comparison_deadline_s = context.now_s + context.timing.renewal_s
         self._uncompared_ids: set[int] = set()  # of the shards that may have a newer table

@@ -7,11 +7,12 @@ After a restart of every replica, an outage cannot be told from a step of every 
 then continue from their last logged values, so a limit ends late by the outage, and never early.
 """
 
-from collections.abc import Callable
+import math
 from datetime import datetime
 from typing import Final
 
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.majority_clock import MajorityClock
 from cellvpp.protocol.entries import LimitTable, LimitTimers
 from cellvpp.protocol.messages import ClockQuery, ClockReading
 
@@ -22,10 +23,9 @@ class LimitExpiry:
     """Asks for the other nodes' clocks only while a limit's duration has passed."""
 
     def __init__(
-        self, context: HeadContext, timers: LimitTimers | None, read_time: Callable[[], datetime]
+        self, context: HeadContext, timers: LimitTimers | None, clock: MajorityClock
     ) -> None:
-        """`read_time` returns the median of the replicas' wall clocks."""
-        self._context, self._read_time = context, read_time
+        self._context, self._clock = context, clock
         self._deadlines_s: dict[int, float] = {}  # monotonic, by the version of each limit
         self._readings: dict[int, datetime] = {}  # by node
         self._log_due_s = context.now_s
@@ -58,18 +58,29 @@ class LimitExpiry:
         }
 
     def update_timers(self, table: LimitTable) -> None:
-        """Start a timer for each new limit of `table`, and log the timers if that is due."""
+        """Start a timer for each new limit of `table`, and log the timers if that is due.
+
+        Clocks may have stepped since their readings, so new readings set such a timer again.
+        """
+        context, expiries = self._context, _list_expiries(table)
+        new = {key: each for key, each in expiries.items() if key not in self._deadlines_s}
+        self._deadlines_s = {key: self._deadlines_s.get(key, math.inf) for key in expiries}
+        if new:
+            self._set_timers(new)
+            self._clock.request_readings()
+            context.confirm_leadership(lambda: None if context.is_closed else self._set_timers(new))
+        elif expiries and context.now_s >= self._log_due_s:
+            self._set_timers({})
+
+    def _set_timers(self, expiries: dict[int, datetime]) -> None:
+        """Set those of `expiries` that still exist from the present time, and log all timers."""
         context, now_s = self._context, self._context.now_s
-        now, expiries = self._read_time(), _list_expiries(table)
-        is_due = now_s >= self._log_due_s or not expiries.keys() <= self._deadlines_s.keys()
-        self._deadlines_s = {
-            key: self._deadlines_s.get(key, now_s + (expires_at - now).total_seconds())
-            for key, expires_at in expiries.items()
-        }
-        if expiries and is_due:
-            self._log_due_s = now_s + LOG_PERIOD_S
-            remaining_s = {key: end_s - now_s for key, end_s in self._deadlines_s.items()}
-            context.commit(LimitTimers(context.create_log_time(), remaining_s), lambda: None)
+        now = self._clock.read_time() or self._clock.estimate_time()
+        for key in expiries.keys() & self._deadlines_s.keys():
+            self._deadlines_s[key] = now_s + (expiries[key] - now).total_seconds()
+        self._log_due_s = now_s + LOG_PERIOD_S
+        remaining_s = {key: end_s - now_s for key, end_s in self._deadlines_s.items()}
+        context.commit(LimitTimers(context.create_log_time(), remaining_s), lambda: None)
 
 
 def _list_expiries(table: LimitTable) -> dict[int, datetime]:

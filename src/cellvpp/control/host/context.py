@@ -4,6 +4,7 @@ import dataclasses
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from datetime import datetime
 from functools import partial
 from typing import Any, Final, cast
 
@@ -23,6 +24,7 @@ from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import Topology
 from cellvpp.numerics.arrays import BoolArray, Float64Array
 from cellvpp.protocol.entries import Entry
+from cellvpp.protocol.log_time import LogTime
 from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary
 from cellvpp.protocol.requests import Refusal
 from cellvpp.protocol.views import View
@@ -54,7 +56,9 @@ class HeadContext:
         self.epoch = epoch
         self.boot_id = settings.boot_id ^ epoch  # each epoch is a new boot of the holder
         clock.register_head(group, self.boot_id)
-        self.create_log_time = partial(clock.create_time, self.boot_id)
+        self._clock = clock
+        # The dispatcher sets this, so that its successor learns the median of the wall clocks.
+        self.read_shared_time: Callable[[], datetime] | None = None
         self.convert_log_time = partial(clock.convert_time, group)
         self.convert_to_dispatcher_time = convert_to_dispatcher_time
         self.get_head = outbox.get_head
@@ -85,6 +89,11 @@ class HeadContext:
 
     def create_token(self) -> Token:
         return Token(self.boot_id, self.now_s)
+
+    def create_log_time(self) -> LogTime:
+        time = self._clock.create_time(self.boot_id)
+        read_time = self.read_shared_time
+        return time._replace(unix_s=read_time().timestamp()) if read_time else time
 
     def is_own_token(self, token: Token) -> bool:
         return token.boot_id == self.boot_id

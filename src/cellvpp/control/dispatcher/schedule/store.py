@@ -56,6 +56,7 @@ class ScheduleStore:
         self._context, self._state, self._on_change = context, state, on_change
         self._proposed = dict(state.schedules)  # the newest, which may not have committed yet
         self.clock = MajorityClock(context, _find_newest_log_time(state))
+        context.read_shared_time = self.read_time
         # After a change of timing, polled homes may hold leases of the old one until this time.
         old_lease_s, timing = state.model.old_lease_s, context.timing
         may_be_polled = bool(timing.polled) or old_lease_s > timing.lease_expiry_s
@@ -73,10 +74,6 @@ class ScheduleStore:
     def read_lead_time(self) -> datetime:
         """Return the time whose block and reserve apply to a plan that is made now."""
         return self.read_time() + _LEAD
-
-    def create_log_time(self) -> LogTime:
-        """Return the timestamp of an entry, from which the next head learns the median time."""
-        return self._context.create_log_time()._replace(unix_s=self.read_time().timestamp())
 
     def get_active(self, resource: str) -> Schedule:
         """Return the committed schedule, or an empty one if it awaits confirmation."""
@@ -186,7 +183,7 @@ class ScheduleStore:
             join_commitments(stored.commitment, commitment, now=now),
             minimum_stored_mwh,
             ramp_start,
-            self.create_log_time(),
+            self._context.create_log_time(),
         )
 
     def _is_confirmed(self, schedule: Schedule) -> bool:
@@ -217,11 +214,11 @@ def compute_reserve_wh(schedule: Schedule, block: Block | None) -> float:
 
 
 def _find_newest_log_time(state: DispatcherState) -> LogTime | None:
-    """Return the timestamp of the newest plan, or of a later schedule that has blocks."""
+    """Return the timestamp of the newest plan, table of offers, or schedule that has blocks."""
     plans = (each.open_plan or each.reported_plan for each in state.resources.values())
     plan = max(filter(None, plans), key=attrgetter("sequence"), default=None)
     times = [each.logged_at for each in state.schedules.values() if each.blocks]
-    times.append(plan.logged_at if plan else None)
+    times += [each.logged_at for each in (plan, state.feeders) if each]
     return max(filter(None, times), key=attrgetter("unix_s"), default=None)
 
 

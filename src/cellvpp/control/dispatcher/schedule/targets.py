@@ -135,7 +135,7 @@ class TargetCombiner:
         commitment = join_commitments(schedule.commitment, self._overridden, now=now)
         self._origin = PlanOrigin(posted, is_scheduled, block, commitment and commitment.ends_at)
         self._planned_s = self._context.now_s
-        return CombinedTarget(request, self._origin, expiry_s, self._store.create_log_time())
+        return CombinedTarget(request, self._origin, expiry_s, self._context.create_log_time())
 
     def _add_block(self, request: PostTarget, change_mw: float, power: BlockPower) -> PostTarget:
         power_mw = change_mw + power.power_mw
