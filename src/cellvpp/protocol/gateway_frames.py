@@ -59,7 +59,9 @@ NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothin
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
 COUNTER_FIELDS: Final = ("net_export_ws", "change_ws", "curtailed_dispatch_ws")  # of `Telemetry`
 COUNTER_MODULUS: Final = 1 << 31  # a counter is never negative, and so never `UNKNOWN`
-CHANGE_SERIES_S: Final = 120.0  # the time that `Telemetry.change_series` should cover
+# The time that `Telemetry.change_series` should cover: an outage of two minutes, the time that was
+# not settled before it, and the recovery.
+CHANGE_SERIES_S: Final = 180.0
 FINE_SERIES_S: Final = 20.0  # the newest part of that, whose points are at most a second apart
 COARSE_SPAN_S: Final = 4.0  # between its older points
 MAX_CHANGE_POINT_COUNT: Final = 256

@@ -8,6 +8,7 @@ from typing import Final
 from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S, ChangePoint
 
 _POINT_INTERVAL_S: Final = 0.5
+_UNMERGED_POINT_COUNT: Final = 120  # older ones are sent in pairs, so that all fit one frame
 _MAX_STEP_SPAN_S: Final = 1.5  # between two readings, within which they date a step
 _MIN_STEP_W: Final = 200
 
@@ -42,12 +43,14 @@ class ChangeSeries:
         for index in [index for index in self._sums if index < self._first_index]:
             del self._sums[index]
         points = [ChangePoint(self._first_index * _POINT_INTERVAL_S, 0, 0)]
+        change_ws = home_s = 0.0
         for index in range(self._first_index, end_index):
-            change_ws, home_s = self._sums[index]
-            home_count = round(home_s / _POINT_INTERVAL_S)
-            points.append(
-                ChangePoint((index + 1) * _POINT_INTERVAL_S, round(change_ws), home_count)
-            )
+            change_ws, home_s = change_ws + self._sums[index][0], home_s + self._sums[index][1]
+            if index % 2 or index >= end_index - _UNMERGED_POINT_COUNT:
+                time_s = (index + 1) * _POINT_INTERVAL_S
+                home_count = round(home_s / (time_s - points[-1].time_s))
+                points.append(ChangePoint(time_s, round(change_ws), home_count))
+                change_ws = home_s = 0.0
         return points if len(points) > 1 else []
 
 

@@ -65,15 +65,7 @@ def test_row_without_a_target_is_final_after_the_crash_of_one_node(polled_fracti
     assert (row.status, row.measured_s) == ("final", 300)
 
 
-@pytest.mark.parametrize(
-    "outage_s",
-    [
-        40,
-        pytest.param(
-            100, marks=mark_known_issue("E8: the gateways' 120 s must also cover the backlog")
-        ),
-    ],
-)
+@pytest.mark.parametrize("outage_s", [40, 100, 118])
 def test_row_of_direct_homes_is_final_after_an_outage_of_under_two_minutes(outage_s):
     """All nodes stop 2 s after the end of a batch, which is not logged yet."""
     cluster = start_period()

@@ -98,7 +98,7 @@ def test_outage_beyond_the_gateways_series_leaves_a_partial_row():
     run = SettlementRun(*(KillNode(at_s=70, node=node, duration_s=200) for node in range(3)))
     row = run.row
     assert (row.status, row.final_mwh, row.final_low_mwh) == ("partial", None, None)
-    assert 180 <= row.measured_s <= 220 and row.measured_mwh < 0
+    assert 240 <= row.measured_s <= 280 and row.measured_mwh < 0
     assert row.target_s == pytest.approx(300 - 200 + 10, abs=8)
 
 
