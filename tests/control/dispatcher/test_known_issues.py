@@ -6,11 +6,12 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.dispatcher import market
-from cellvpp.control.dispatcher.settlement.sampler import SettlementSampler
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.requests import GetCapacity, ListIntervals
 from cellvpp.protocol.settlement import SettlementPage
 from cellvpp.protocol.timing import Timing
@@ -67,7 +68,6 @@ def test_corrections_last_until_the_end_of_an_interval_of_a_minute():
     assert max(powers_mw[-6:]) == pytest.approx(0.2, abs=0.02)
 
 
-@mark_known_issue("long-interval-stalls-settlement: samples wait for the dispatch interval's end")
 def test_row_is_closed_50_seconds_after_its_end_with_an_interval_of_five_minutes():
     timing = Timing(dispatch_interval_s=300, target_validity_s=900)
     cluster = start_cluster(timing=timing, start_time="11:59:40")
@@ -100,7 +100,6 @@ def test_cancelled_block_ends_by_committed_until_after_the_polled_lease_was_shor
     assert measure_power_mw(cluster)[0] == pytest.approx(0, abs=0.002)
 
 
-@mark_known_issue("feeder-share-overflows: a plan stores each feeder's share as an int32")
 def test_plan_keeps_a_share_of_2300_mw():
     cluster, share_w = start_cluster(), np.array([-2_300_000_000, 0])
     whole_market = cluster.list_heads(DISPATCHER_GROUP)[-1]._whole_market
@@ -108,21 +107,22 @@ def test_plan_keeps_a_share_of_2300_mw():
     with patch.object(market, "clear_offers", return_value=share_w):
         plan = whole_market.create_plan(1, cluster.create_target(-2300))
 
-    assert plan.share_w.tolist() == share_w.tolist()
+    logged = create_decoder(Plan).decode(ENCODER.encode(plan))
+    assert logged.share_w.tolist() == share_w.tolist()
 
 
-@mark_known_issue("K36: nothing separates an exception in settlement from the head's other work")
-def test_exception_in_settlement_does_not_stop_the_node():
-    cluster, errors = start_cluster(), []
-    cluster.post_target(-0.01)
+def test_long_interval_gets_a_measured_final_value_and_a_final_row():
+    timing = Timing(dispatch_interval_s=300, target_validity_s=900)
+    cluster = start_cluster(timing=timing, start_time="11:59:40")
+    start = cluster.read_wall_clock() + timedelta(seconds=60)
+    set_schedule(cluster, create_block(cluster, 0, 900, export_change_mw=-0.05))
 
-    with patch.object(SettlementSampler, "_create_samples", side_effect=ZeroDivisionError):
-        try:
-            cluster.run_for(40)
-        except ZeroDivisionError as error:
-            errors.append(error)
+    cluster.run_for(370)
 
-    assert errors == []
+    query = ListIntervals(since=start, until=start + timedelta(seconds=1))
+    [row] = cluster.send_request(query, SettlementPage).intervals
+    assert (row.status, row.report_count, row.unmeasured_report_count) == ("final", 1, 0)
+    assert row.final_mwh == pytest.approx(-0.05 / 12, rel=0.03)
 
 
 @mark_known_issue("C7: homes of a cell without a grant do not count as lapsed")

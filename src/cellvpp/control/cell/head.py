@@ -23,6 +23,7 @@ from cellvpp.control.cell.tracking.listing import list_unresponsive
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.host.service import Service, report_errors
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.limits.scope import has_same_part
 from cellvpp.control.shard_model import ShardModel
@@ -109,15 +110,19 @@ class CellHead:
         self._inspector = CellInspector(
             context, model, self.telemetry, self.envelopes, self.dispatches, held_limits
         )
-        self._history = HistoryRecorder(
+        self._history = Service(
             context,
-            state,
-            model,
-            self.telemetry,
-            held_limits,
-            self._clock,
-            self._inspector.create_sampler,
-            self.envelopes.offering,
+            "history",
+            lambda own: HistoryRecorder(
+                own,
+                state,
+                model,
+                self.telemetry,
+                held_limits,
+                self._clock,
+                self._inspector.create_sampler,
+                self.envelopes.offering,
+            ),
         )
         self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
@@ -165,9 +170,10 @@ class CellHead:
                 self._clock.handle_reading(message)
             case SeriesRequest():
                 self._poller.needs_feeder_series = any(message.feeder_sets)
-                self._changes.handle_request(message)
+                with report_errors(self.context, "series"):
+                    self._changes.handle_request(message)
             case SampleReceipt():
-                self._history.handle_receipt(message)
+                self._history.call_instance(lambda each: each.handle_receipt(message))
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
         if frame.model_version != self._gateway_version:
@@ -267,7 +273,8 @@ class CellHead:
     def _handle_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
-        self._changes.record_telemetry(gateway, frame)
+        with report_errors(self.context, "series"):
+            self._changes.record_telemetry(gateway, frame)
         issuer.record_telemetry(gateway)
         refusing_homes = gateway.home_indices[issuer.find_alarm_homes(gateway)]
         self.envelopes.alarms.set_alarm(
@@ -283,8 +290,9 @@ class CellHead:
     def _handle_offers(self) -> None:
         self.dispatches.handle_new_offers()
         self.envelopes.demand.solar_margin = self.dispatches.compute_solar_margin()
-        self._history.record_round()
-        self._changes.send_series()
+        self._history.call_instance(HistoryRecorder.record_round)
+        with report_errors(self.context, "series"):  # the next series repeats this one
+            self._changes.send_series()
 
     def _send_metering(
         self, scope: ResourceScope, sequence: int, readings: dict[int, MeterReading]

@@ -24,9 +24,10 @@ from cellvpp.control.dispatcher.metering import end_metering
 from cellvpp.control.dispatcher.report_clock import ReportClock
 from cellvpp.control.dispatcher.resource_dispatcher import ResourceDispatcher
 from cellvpp.control.dispatcher.resource_state import ResourceState
-from cellvpp.control.dispatcher.settlement.sampler import SettlementSampler
+from cellvpp.control.dispatcher.settlement.sampler import SamplerMemory, SettlementSampler
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, create_child_context
+from cellvpp.control.host.service import Service, report_errors
 from cellvpp.protocol.entries import FeederSet, Membership, MembershipChange
 from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S
 from cellvpp.protocol.history import PERIOD_S
@@ -36,14 +37,15 @@ from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 _CLOCK_POLL_S: Final = 0.1  # in which all replicas' clocks are usually read
 # Each takes a cell head 0.5 ms a round. Beyond it, the oldest memberships get no further series.
 _MAX_SET_COUNT: Final = 256
+_MAX_OUTAGE_S: Final = 3600.0  # of a failing service, for which the series are kept
 _REVIEW_PERIOD_S: Final = 10.0  # of the requests, which settled memberships leave
 
 
 class _Account(NamedTuple):
     context: HeadContext
     state: ResourceState
-    final_values: FinalValues
-    sampler: SettlementSampler
+    final_values: Service[FinalValues]
+    sampler: Service[SettlementSampler]
 
 
 class Accounts:
@@ -68,15 +70,16 @@ class Accounts:
 
     def handle_report(self, name: str, sequence: int) -> None:
         if account := self._accounts.get(name):
-            account.final_values.handle_report(sequence)
+            account.final_values.call_instance(lambda each: each.handle_report(sequence))
 
     def handle_series(self, message: ChangeSeries) -> None:
-        self._store.store_series(message)
+        with report_errors(self._context, "series"):  # the next series repeats this one
+            self._store.store_series(message)
         request = self._requests.get(message.shard)
         if request and request.digest != message.request_digest:
             self._context.send_to_head(request)
         for name in sorted(self._readers.get((message.shard, message.feeder_ids), ())):
-            self._accounts[name].final_values.finalise_intervals()
+            self._accounts[name].final_values.call_instance(FinalValues.finalise_intervals)
 
     def log_memberships(self, names: Iterable[str]) -> None:
         """Call this once the feeders of the resources `names` have changed."""
@@ -112,7 +115,7 @@ class Accounts:
         for name in names:
             if name not in self._accounts:
                 self._accounts[name] = self._create_account(name)
-            self._accounts[name].sampler.record_baseline()
+            self._accounts[name].sampler.call_instance(SettlementSampler.record_baseline)
             if name not in self._dispatchers:
                 end_metering(self._accounts[name].context, resources[name])
         self._update_requests()
@@ -162,15 +165,31 @@ class Accounts:
             return market.estimate_baseline_w() if market and is_known else None
 
         change = MeasuredChange(context, self._store, clock, lambda: self._list_memberships(name))
-        final_values = FinalValues(context, state, change, clock, has_pending_target)
-        sampler = SettlementSampler(
-            context, name, state, change, clock, final_values, estimate_baseline_w
+        final_values = Service(
+            context,
+            "final_values",
+            lambda own: FinalValues(own, state, change, clock, has_pending_target),
+        )
+
+        def has_open_verdict(before_s: float) -> bool:
+            return final_values.instance is None or final_values.instance.has_open_verdict(before_s)
+
+        memory = SamplerMemory(context.now_s, {})
+        sampler = Service(
+            context,
+            "settlement",
+            lambda own: SettlementSampler(
+                own, name, state, change, clock, memory, has_open_verdict, estimate_baseline_w
+            ),
         )
         return _Account(context, state, final_values, sampler)
 
     def _review_requests(self) -> None:
         self._context.call_later(_REVIEW_PERIOD_S, self._review_requests)
         self._update_requests()
+        accounts = self._accounts.values()
+        services = [each for own in accounts for each in (own.final_values, own.sampler)]
+        self._store.outage_s = min(max(each.outage_s for each in services), _MAX_OUTAGE_S)
 
     def _update_requests(self) -> None:
         """A series that echoes another digest makes the head repeat its request."""
@@ -188,6 +207,7 @@ class Accounts:
                     feeder_sets.add(feeder_ids)
                 readers[shard_id, feeder_ids].add(name)
         self._readers = dict(readers)
+        self._store.interval_s = max(each.interval_s for _, _, each in tenures)
         self._store.retain_series(self._readers.__contains__)
         for shard in self._context.topology.shards:
             sets = tuple(sorted(sets_by_shard[shard.id], key=lambda each: each or ()))

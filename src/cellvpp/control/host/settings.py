@@ -47,6 +47,9 @@ class NodeSettings:
     # Called when a head fails to build a view. By default that is fatal, so a simulation finds it.
     report_read_error: Callable[[Exception], None] = _raise_error
 
+    def report_service_error(self, _name: str, error: Exception) -> None:
+        self.report_read_error(error)
+
     @property
     def has_several_sites(self) -> bool:
         return len({node.site for node in self.nodes}) > 1

@@ -216,7 +216,7 @@ def test_sample_names_a_limit_that_is_replaced_between_its_slices(tmp_path, monk
     cluster = RecordedRun(tmp_path, *limits).cluster
     cluster.run_for(25)
     [head] = cluster.list_heads(CELL_GROUP)
-    task = head._history._publish_sample()
+    task = head._history.instance._publish_sample()
     next(task)
     cluster.run_for(20)
     samples = collect_samples(cluster)

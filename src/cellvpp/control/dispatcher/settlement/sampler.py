@@ -13,11 +13,11 @@ import math
 import zlib
 from collections.abc import Callable
 from datetime import UTC, datetime
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.control.dispatcher.final_values import FinalValues
+from cellvpp.control.dispatcher.final_values import compute_verdict_delay_s
 from cellvpp.control.dispatcher.measured_change import MeasuredChange
 from cellvpp.control.dispatcher.report_clock import ReportClock
 from cellvpp.control.dispatcher.resource_state import ResourceState, compute_period_end_s
@@ -27,7 +27,6 @@ from cellvpp.market.clearing import HOME_TOLERANCE_W, RELATIVE_TOLERANCE
 from cellvpp.market.performance import SAMPLE_INTERVAL_S
 from cellvpp.numerics.arrays import Float32Array, Float64Array
 from cellvpp.protocol.entries import Settled
-from cellvpp.protocol.gateway_frames import CHANGE_SERIES_S
 from cellvpp.protocol.history import PERIOD_S
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.settlement import SampleColumn
@@ -44,6 +43,13 @@ _MAX_WIDTH_FRACTION: Final = 0.2  # of the range of homes of which nothing is kn
 _MIN_TILED_FRACTION: Final = 0.95  # of a sample, in reports' intervals; a desk's timer jitters
 
 
+class SamplerMemory(NamedTuple):
+    """What a head's samplers of one resource share, because the log does not have it."""
+
+    started_s: float
+    baselines_mw: dict[float, float]  # by Unix time
+
+
 class SettlementSampler:
     def __init__(
         self,
@@ -52,16 +58,16 @@ class SettlementSampler:
         state: ResourceState,
         change: MeasuredChange,
         clock: ReportClock,
-        final_values: FinalValues,
+        memory: SamplerMemory,
+        has_open_verdict: Callable[[float], bool],
         estimate_baseline_w: Callable[[], int | None],
     ) -> None:
         self._context, self._name, self._state = context, name, state
-        self._change, self._clock, self._final_values = change, clock, final_values
+        self._change, self._clock, self._has_open_verdict = change, clock, has_open_verdict
         self._estimate_baseline_w = estimate_baseline_w
-        self._started_s = context.now_s
+        self._started_s, self._baselines_mw = memory
         self._is_committing = False
         self._waiting_tick_count = 0
-        self._baselines_mw: dict[float, float] = {}  # by Unix time
         end_s, recent = state.settlement.end_s, state.settlement.recent
         if end_s and recent and change.list_memberships()[0].start_s <= end_s - SAMPLE_INTERVAL_S:
             for last in recent.samples[-1:][recent.samples[-1:, SampleColumn.BASELINE_S] > 0]:
@@ -76,7 +82,8 @@ class SettlementSampler:
         if (baseline_w := self._estimate_baseline_w()) is not None:
             start_s = self._change.list_memberships()[-1].start_s
             self._baselines_mw[max(self._clock.read_unix_s(), start_s)] = baseline_w / 1e6
-        self._baselines_mw = dict(sorted(self._baselines_mw.items())[-_BASELINE_COUNT:])
+        for time_s in sorted(self._baselines_mw)[:-_BASELINE_COUNT]:
+            del self._baselines_mw[time_s]
 
     def _handle_tick(self) -> None:
         self._context.call_later(_TICK_S, self._handle_tick)
@@ -97,7 +104,7 @@ class SettlementSampler:
             return
         offset_s = context.now_s - now_s
         is_overdue = self._waiting_tick_count * _TICK_S > _TIMEOUT_S
-        if self._final_values.has_open_interval(end_s + offset_s) or not (
+        if self._has_open_verdict(end_s + offset_s) or not (
             is_overdue or self._change.covers_period(start_s + offset_s, end_s + offset_s)
         ):
             return
@@ -122,11 +129,11 @@ class SettlementSampler:
         if past and not past[-1].shards:
             if len(past) < len(memberships) and start_s % PERIOD_S == 0:
                 start_s = next_s // PERIOD_S * PERIOD_S
-        elif start_s < now_s - CHANGE_SERIES_S:
+        elif start_s < (oldest_s := now_s - self._change.reach_s):
             validity_s = self._context.timing.target_validity_s
             reports = self._list_reports(start_s - validity_s, now_s, limit=1)
             issued_s = reports[0].issued_at.timestamp() if reports else math.inf
-            start_s = max(start_s, min(issued_s, next_s, now_s - CHANGE_SERIES_S))
+            start_s = max(start_s, min(issued_s, next_s, oldest_s))
         return int(start_s) // SAMPLE_INTERVAL_S * SAMPLE_INTERVAL_S
 
     def _list_reports(self, since_s: float, until_s: float, limit: int = 0) -> list[Report]:
@@ -158,13 +165,14 @@ class SettlementSampler:
         columns[SampleColumn.TARGET_S] = in_force_s.sum(axis=1)
         columns[SampleColumn.REQUESTED_MWS] = in_force_s @ [each.target_mw for each in reports]
         home_counts = self._change.count_homes(issued_s + offset_s)
-        is_issued = np.diff(edges_s[:, None] > issued_s, axis=0)
+        intervals_s = [self._change.find_interval_s(each.sequence) for each in reports]
+        counted_s = issued_s + list(map(compute_verdict_delay_s, intervals_s))
+        is_counted = np.diff(edges_s[:, None] > counted_s, axis=0)
         verdicts = np.reshape([*map(self._judge_report, reports, home_counts)], (-1, 3))
-        columns[SampleColumn.REPORT_COUNT :] = (is_issued @ verdicts).T
+        columns[SampleColumn.REPORT_COUNT :] = (is_counted @ verdicts).T
 
         has_final = list(map(self._has_measured_final, reports, home_counts))
         finals_mw = [(each.final_mw or 0, *(each.final_range_mw or (0, 0))) for each in reports]
-        intervals_s = [self._change.find_interval_s(each.sequence) for each in reports]
         tiled_s = compute_overlaps_s(intervals_s) * has_final
         for sample, time_s, weights_s in zip(columns.T, edges_s, tiled_s, strict=False):
             final_mw = self._measure_sample_mw(time_s + offset_s)
