@@ -16,13 +16,13 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import uvloop
+from numpy.typing import NDArray
 
 from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.files import write_file_atomically
-from cellvpp.numerics.arrays import Int16Array
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.transport.endpoint import Endpoint
@@ -39,7 +39,7 @@ IDLE = SimpleNamespace(wake_at_s=float("inf"), has_background_work=False)
 
 
 class Ping(msgspec.Struct, tag=True):
-    values: Int16Array
+    values: NDArray[np.int16]
     received_at_s: float = 0.0
 
 
