@@ -290,8 +290,8 @@ class ControlNode:
         # Other nodes get their messages first, so that they work in parallel with this one.
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
-        self.replicas.allow_rebalancing(self._rebalancing.is_open(self.settings.timing, now_s))
         if self.replicas.is_tick_due(now_s):
+            self.replicas.allow_rebalancing(self._rebalancing.is_open(self.settings.timing, now_s))
             self.relay.handle_tick()
         ready = self.replicas.advance(now_s, is_busy=scheduler.is_paused)
         if ready.messages or ready.leader_changes or ready.removed_groups:

@@ -30,7 +30,7 @@ class RebalancingWindow:
         self._finished_s = now_s
 
     def is_open(self, timing: Timing, now_s: float) -> bool:
-        """Call this at each step."""
+        """Call this before each tick, which is when heads move."""
         cutoff_s = self._started_s + timing.report_cutoff_s
         opens_s = min(self._finished_s, cutoff_s) + _REPORT_COMMIT_S
         is_idle = now_s > cutoff_s + timing.dispatch_interval_s

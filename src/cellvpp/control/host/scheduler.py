@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterator
 from enum import IntEnum
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 from cellvpp.control.host.shedding import LOAD_WINDOW_S, LoadShedder, Priority
@@ -47,6 +48,10 @@ class _QueuedTask(NamedTuple):
     priority: int
     stage: Stage
     number: int  # in the order of starting
+
+
+_get_priority: Final = attrgetter("priority")
+_get_priority_and_stage: Final = attrgetter("priority", "stage")
 
 
 def _is_read(queued: _QueuedTask) -> bool:
@@ -158,7 +163,7 @@ class Scheduler:
     def record_step(self, wake_at_s: float) -> None:
         """Measure the load. Call this at the end of each step, with the process's next timer."""
         tasks = self._tasks if self.has_ready_task else ()
-        priority = min((queued.priority for queued in tasks), default=None)
+        priority = min(map(_get_priority, tasks)) if tasks else None
         self.load.record_step(self.now_s, wake_at_s, priority)
 
     def fire_timers(self) -> None:
@@ -207,7 +212,7 @@ class Scheduler:
 
     def _choose_task(self) -> _QueuedTask:
         if self.load.has_spare_capacity:
-            first = min(self._tasks, key=lambda each: (each.priority, each.stage))
+            first = min(self._tasks, key=_get_priority_and_stage)
             # A read takes one slice, so it alternates with a plan and need not wait for its end.
             may_read = first.priority >= Priority.REPLANNING and not self._was_read
             read = next(filter(_is_read, self._tasks), None) if may_read else None
@@ -241,4 +246,4 @@ class Scheduler:
         queued = self._find_urgent_task() or self._choose_task()
         self._tasks.remove(queued)
         if next(queued.task, StopIteration) is None:
-            self._tasks.append(queued._replace(stage=Stage.RUNNING))
+            self._tasks.append(queued._replace(stage=Stage.RUNNING) if queued.stage else queued)
