@@ -79,11 +79,14 @@ def scale_flexibility(
 ) -> None:
     """Multiply each device's range by its cell's `fractions`, of shape (cells, 2), and sum anew.
 
-    The homes that `is_exempt` marks, in shape (2, homes), keep their ranges.
+    The homes that `is_exempt` marks, in shape (2, homes), keep their ranges. `offers` must have
+    the sums of `result`.
     """
     for band in range(len(table.band_start) - 1):
         cell, kind = divmod(band, KIND_COUNT)
         for direction in range(2):
+            if fractions[cell, direction] == 1:
+                continue
             total_w = 0
             for device in get_span(table.band_start, band):
                 device_w = result.device_w[direction, device]

@@ -42,6 +42,7 @@ class _Stored(NamedTuple):
     load_w: Int32Array
     has_block_control: BoolArray
     was_online: BoolArray
+    capabilities: UInt8Array
 
 
 class _Reported(NamedTuple):
@@ -86,7 +87,7 @@ class PolledDevices:
         self._is_hidden = np.zeros((KIND_COUNT, len(homes)), np.bool_)
         self._stored = _Stored(
             *(self._ranges, self.measured_w, self._is_hidden, np.zeros(len(homes), np.int32)),
-            *(self.has_block_control, self._was_online),
+            *(self.has_block_control, self._was_online, np.zeros(len(homes), np.uint8)),
         )
         self._solar = _SolarReports(
             np.full(len(homes), UNKNOWN, np.int32),
@@ -187,18 +188,12 @@ def _store_homes(
 ) -> None:
     """Update the values of `stored` that are not copies of a device's, and fill `powers`."""
     (preferred_w, minimum_w, maximum_w), limits = stored.ranges, reported.limits
-    for index in range(len(homes)):
+    for index in range(len(homes)):  # only this loop gathers, so that the next ones vectorise
         home = np.uint64(homes[index])
         if reported.status[home] != OFFLINE:
-            capabilities = reported.capabilities[home]
             stored.load_w[index], stored.was_online[index] = limits.load_w[home], True
-            stored.has_block_control[index] = capabilities & BLOCK_CONTROL != 0
-            may_hide = capabilities & (BLOCK_CONTROL | AVAILABILITY_READING) == BLOCK_CONTROL
-            for kind in range(EV_CHARGER, KIND_COUNT):
-                shown_w = abs(_get_known_w(stored.measured_w[kind, index])) + _MIN_HIDDEN_W
-                stored.is_hidden[kind, index] = may_hide & (abs(preferred_w[kind, index]) > shown_w)
-        powers.load_w[index] = load_w = stored.load_w[index]
-        powers.counted_load_w[index] = load_w * reported.import_limit_includes_load[home]
+            stored.capabilities[index] = reported.capabilities[home]
+        powers.counted_load_w[index] = reported.import_limit_includes_load[home]
         powers.limits_w[EXPORT, index] = limits.limits_w[EXPORT, home]
         powers.limits_w[IMPORT, index] = limits.limits_w[IMPORT, home]
         up_w = down_w = 0
@@ -209,6 +204,18 @@ def _store_homes(
             up_w = maximum_w[BATTERY, index] - battery_w
             down_w = battery_w - minimum_w[BATTERY, index]
         powers.battery_range_w[UP, index], powers.battery_range_w[DOWN, index] = up_w, down_w
+    for index in range(len(homes)):
+        stored.has_block_control[index] = stored.capabilities[index] & BLOCK_CONTROL != 0
+        powers.load_w[index] = stored.load_w[index]
+        powers.counted_load_w[index] *= stored.load_w[index]
+    for kind in range(EV_CHARGER, KIND_COUNT):
+        for index in range(len(homes)):
+            capabilities = stored.capabilities[index] & (BLOCK_CONTROL | AVAILABILITY_READING)
+            shown_w = narrow_int32(
+                abs(_get_known_w(stored.measured_w[kind, index])) + _MIN_HIDDEN_W
+            )
+            is_above = abs(preferred_w[kind, index]) > shown_w
+            stored.is_hidden[kind, index] = (capabilities == BLOCK_CONTROL) & is_above
     for sum_w, kind_w in ((powers.preferred_w, preferred_w), (powers.highest_w, maximum_w)):
         for index in range(len(homes)):
             sum_w[index] = kind_w[BATTERY, index] + kind_w[EV_CHARGER, index] + kind_w[SOLAR, index]

@@ -19,7 +19,7 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.numerics.compiler import inline_kernel, kernel, noalias_kernel
-from cellvpp.numerics.vectorisation import get_span
+from cellvpp.numerics.vectorisation import get_span, narrow_int32
 from cellvpp.protocol.forecast import Estimate
 
 DEVIATION_COUNT: Final = 2.0  # standard errors, for a one-sided confidence of 97.7%
@@ -75,14 +75,17 @@ def add_baselines(
     unlimited_w = np.empty(len(start) - 1, np.int64)
     for cell in range(len(unlimited_w)):
         shift_w = lapse_w = rating_w = 0
-        for index in get_span(start, cell):
-            home, load_w = np.uint64(homes[index]), powers.load_w[index]
-            baseline_w = compute_baseline_w(powers, powers.limits_w, index) - load_w
-            shift_w += (baseline_w - flexibility.baseline_w[home]) * is_leased[index]
+        for index in get_span(start, cell):  # only this loop gathers, so the next vectorises
+            home = np.uint64(homes[index])
+            shift_w -= flexibility.baseline_w[home] * is_leased[index]
             lapse_change_w[index] = change_w = flexibility.lapse_change_w[home] * is_leased[index]
             lapse_w += change_w
+        for index in get_span(start, cell):
+            load_w = powers.load_w[index]
+            baseline_w = narrow_int32(compute_baseline_w(powers, powers.limits_w, index) - load_w)
+            shift_w += narrow_int32(baseline_w * is_leased[index])
             is_unlimited = powers.preferred_w[index] < powers.limits_w[EXPORT, index] + load_w
-            rating_w += solar_rating_w[index] * (is_leased[index] & is_unlimited)
+            rating_w += narrow_int32(solar_rating_w[index] * (is_leased[index] & is_unlimited))
         offers.baseline_w[cell] += shift_w
         offers.polled_lapse_change_w[cell], unlimited_w[cell] = lapse_w, rating_w
     return unlimited_w

@@ -72,9 +72,10 @@ def _apply_limits(
             (applied_w[EXPORT, home], applied_w[IMPORT, home]),
         )
         step_w += narrow_int32(power_w - clip_to_envelope(power_w, load_w, *old_w)) * is_counted
-        for side in range(2):
-            change_w = narrow_int32(
-                (homes.limits_w[side, home] - applied_w[side, home]) * is_counted
-            )
-            applied_w[side, home] += max(change_w, narrow_int32(change_w >> 1))
+    for side in range(2):  # in a loop of its own, or LLVM vectorises neither
+        limits_w, values_w = homes.limits_w[side], applied_w[side]
+        for home in get_span(bounds, 0):
+            change_w = narrow_int32(limits_w[home] - values_w[home])
+            change_w = narrow_int32(change_w * (homes.is_offering[home] & is_direct[home]))
+            values_w[home] += max(change_w, narrow_int32(change_w >> 1))
     return step_w
