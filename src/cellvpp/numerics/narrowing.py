@@ -1,11 +1,11 @@
-"""Converts int32 arrays to int16 and back in one pass. The lowest value of each is unknown."""
+"""Converts int32 arrays to bytes, and to int16 and back. The lowest int32 or int16 is unknown."""
 
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.numerics.arrays import UNKNOWN, Int32Array
+from cellvpp.numerics.arrays import UNKNOWN, Int32Array, UInt8Array
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.vectorisation import narrow_int32
 
@@ -24,6 +24,17 @@ def decode_narrow(payload: memoryview) -> Int32Array:
 
 def compile_narrowing_kernels() -> None:
     encode_narrow(decode_narrow(memoryview(bytes(2))))
+
+
+@kernel
+def split_bytes(values: Int32Array) -> UInt8Array:
+    """Return the bytes of `values`, lowest first, in shape (4, values)."""
+    planes = np.empty((4, len(values)), np.uint8)
+    for index in range(len(values)):
+        value = values[index]
+        for byte in range(4):
+            planes[byte, index] = value >> 8 * byte
+    return planes
 
 
 @kernel

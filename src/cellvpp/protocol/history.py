@@ -9,7 +9,7 @@ import numpy as np
 import zstandard
 
 from cellvpp.grid.ids import GridIds
-from cellvpp.numerics.arrays import Float64Array, Int32Array
+from cellvpp.numerics.arrays import Float64Array, Int32Array, UInt8Array
 
 PERIOD_S: Final = 300
 RETENTION_S: Final = 31 * 86_400
@@ -85,7 +85,12 @@ class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 def compress_values(values: Int32Array) -> bytes:
     """Compress `values`, of shape (columns, homes), with bytes of equal significance together."""
-    return zstandard.compress(values.view(np.uint8).reshape(-1, 4).T.tobytes(), level=1)
+    return compress_planes(np.ascontiguousarray(values.view(np.uint8).reshape(-1, 4).T))
+
+
+def compress_planes(planes: UInt8Array) -> bytes:
+    """Finish `compress_values` from the values' bytes, in shape (4, values), lowest first."""
+    return zstandard.compress(planes.ravel().data, level=1)
 
 
 def decompress_values(part: bytes, column_count: int = len(Column)) -> Int32Array:

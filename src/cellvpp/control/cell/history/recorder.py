@@ -29,6 +29,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.model.gateway_scope import create_selection
 from cellvpp.numerics.arrays import UNKNOWN, Int32Array, Int64Array
 from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.narrowing import split_bytes
 from cellvpp.protocol.entries import SampleTime
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
 from cellvpp.protocol.history import (
@@ -36,7 +37,7 @@ from cellvpp.protocol.history import (
     Column,
     CounterColumn,
     HistorySample,
-    compress_values,
+    compress_planes,
 )
 from cellvpp.protocol.messages import SampleReceipt
 
@@ -140,9 +141,9 @@ class HistoryRecorder:
             cells = range(cell, min(cell + _CELLS_PER_SLICE, grid.cell_count))
             homes = slice(*grid.lv.connection_start[[cells.start, cells.stop]])
             values = sample_cells(cells)
-            parts.append(compress_values(values))
+            parts.append(compress_planes(split_bytes(values.ravel())))
             counters = self._read_counters(homes, values[Column.IS_OBSERVED], started_s)
-            counter_parts.append(compress_values(counters))
+            counter_parts.append(compress_planes(split_bytes(counters.ravel())))
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S

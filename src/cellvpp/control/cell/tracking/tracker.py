@@ -52,6 +52,7 @@ from cellvpp.control.cell.tracking.remainders import Remainders
 from cellvpp.control.cell.tracking.sums import sum_kinds
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.charger_rotation import locate_charging
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.offers import DOWN, Offers, scale_battery_offers, split_by_side
@@ -109,6 +110,7 @@ class Tracker:
         self._masked_offers: tuple[Offers, Offers] | None = None  # before and after the mask
         self._floors = Floors(len(home_counts))
         self._remainders = Remainders(context.timing.margins.settle_s)
+        self._measured_sums: tuple[list[tuple[Gateway, LeaseRequest]], Int64Array] | None = None
         self._frozen_meters = FrozenMeterDetector(len(home_counts), self._sum_measured_w)
         self._memory = TrackerMemory(
             context, log, scope, self.observer, self._law, offering.compliance
@@ -513,11 +515,16 @@ class Tracker:
         return has_changed | meters.find_steady_cells(reading, command_w, measured_s)
 
     def _sum_measured_w(self) -> Int64Array:
-        table, measured_w = self._scope.table, self._telemetry.measured_w
-        is_online = self._telemetry.status != OFFLINE
-        return self._scope.expand_cells(
-            sum_metered_baselines_w(table, measured_w, measured_w, is_online, self._is_direct)
-        )
+        """Each meter reading needs these sums, which change only with the telemetry."""
+        requests = self._telemetry.list_requests()
+        if self._measured_sums is None or self._measured_sums[0] != requests:
+            table, measured_w = self._scope.table, self._telemetry.measured_w
+            is_online = self._telemetry.status != OFFLINE
+            band_w = sum_metered_baselines_w(
+                table, measured_w, measured_w, is_online, self._is_direct
+            )
+            self._measured_sums = requests, self._scope.expand_cells(band_w)
+        return self._measured_sums[1]
 
     def _send_baseline(self) -> None:
         now_s, response_s = self._context.now_s, self._compute_response_s()
