@@ -7,6 +7,7 @@ import uuid
 from datetime import timedelta
 
 from benchmarks.timing.percentiles import print_percentiles
+from cellvpp.consensus.blobs import read_part
 from cellvpp.control.dispatcher.report_archive import RETAINED_REPORT_COUNT, ReportArchive
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import PowerByKind, ShortfallByCause
@@ -81,7 +82,7 @@ def main():
     print_timing("create_snapshot", ReportArchive.create_snapshot, [archive] * 20)
     parts = archive.create_snapshot()
     print_timing("restore_snapshot", ReportArchive().restore_snapshot, [parts] * 20)
-    print(f"{sum(map(len, parts)) / 1e6:.1f} MB in {len(parts)} parts")
+    print(f"{sum(len(read_part(part)) for part in parts) / 1e6:.1f} MB in {len(parts)} parts")
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import msgspec
 from prometheus_client import CollectorRegistry
 
 from cellvpp.api.server import serve_api
-from cellvpp.control.dispatcher.operator_log import OperatorLog
+from cellvpp.control.dispatcher.operator_log import RETAINED_OPERATION_COUNT, OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.protocol import requests, views
 from cellvpp.protocol.model_change import ModelView
@@ -40,6 +40,10 @@ def create_report(sequence, **overrides):
         "expected_range_mw": (0.0, 0.0),
     }
     return views.Report(**fields | overrides)
+
+
+def list_operations(log):
+    return log.list_page(requests.ListOperations(RETAINED_OPERATION_COUNT)).operations
 
 
 class FakeNode:

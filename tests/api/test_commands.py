@@ -12,7 +12,7 @@ from cellvpp.protocol.limits import LimitList
 from cellvpp.protocol.model_change import ChangeOptions
 from cellvpp.protocol.requests import ListLimits, Refusal, SetLimit
 from cellvpp.runtime.credentials import ClientConfig
-from checks.harness.api import start_fake_cluster
+from checks.harness.api import list_operations, start_fake_cluster
 from checks.harness.processes import run_async
 from tests.api.test_limits import DRAIN_REQUEST
 
@@ -83,9 +83,9 @@ async def test_command_does_not_run_after_its_client_has_disconnected():
         node.submit = submit_after_close
         writer.write(DRAIN_REQUEST)
         writer.write_eof()
-        await wait_until(lambda: log.operations and log.operations[0].outcome != "unknown")
+        await wait_until(lambda: any(each.outcome != "unknown" for each in list_operations(log)))
         writer.close()
-    assert (node.requests, log.operations[0].outcome) == ([], "refused")
+    assert (node.requests, list_operations(log)[0].outcome) == ([], "refused")
 
 
 @run_async

@@ -6,12 +6,9 @@ from datetime import UTC, datetime, timedelta
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
-from msgspec.structs import replace
 
 from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.routes import export_service
-from cellvpp.codec import ENCODER
-from cellvpp.control.dispatcher.operator_log import RETAINED_OPERATION_COUNT, OperatorLog
 from cellvpp.counters import compute_epoch_floor, compute_first_id
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import IdList
@@ -23,25 +20,6 @@ START = datetime(2026, 1, 1, tzinfo=UTC)
 
 def create_backend(response):
     return AsyncMock(submit=AsyncMock(return_value=response))
-
-
-@mark_known_issue("operator-log-stalls-nodes: the log bounds its operations, but not their size")
-@run_async
-async def test_full_operator_log_of_long_schedules_is_below_100_mb(tmp_path):
-    """A snapshot encodes the whole log in one step."""
-    blocks = [
-        {"starts_at": START + timedelta(hours=hour), "duration_s": 300, "export_change_mw": -1.5}
-        for hour in range(100)
-    ]
-    recorder = OperationRecorder(backend := create_backend(b"{}"), tmp_path)
-    async with recorder.record_operation("set_schedule", None, {"blocks": blocks}):
-        pass
-    operation, log = backend.submit.call_args.args[0].operation, OperatorLog([])
-
-    for number in range(RETAINED_OPERATION_COUNT):
-        log.store_operation(replace(operation, id=str(number)))
-
-    assert len(log.operations) * len(ENCODER.encode(log.operations[-1])) < 100e6
 
 
 @mark_known_issue("K27: a stored record has no checksum")

@@ -12,7 +12,7 @@ from cellvpp.control.dispatcher import operator_log
 from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import ConfirmDisconnection, ListOperations, Refusal
 from cellvpp.runtime.tokens import add_personal_token
-from checks.harness.api import START_TIME, TOKENS, start_fake_cluster
+from checks.harness.api import START_TIME, TOKENS, list_operations, start_fake_cluster
 from checks.harness.processes import run_async
 
 NAMED_TOKENS, PERSONAL_TOKEN = add_personal_token(TOKENS, "=operator-1", "operate", ())
@@ -71,7 +71,7 @@ async def test_without_a_quorum_only_urgent_requests_run_and_a_restarted_node_lo
         task = asyncio.create_task(recorder.commit_stored_operations())
         await asyncio.sleep(0)
         task.cancel()
-    assert {(each.kind, each.outcome) for each in cluster.operator_log.operations} == {
+    assert {(each.kind, each.outcome) for each in list_operations(cluster.operator_log)} == {
         ("confirm_disconnection", "done"),
         ("lift_limit", "refused"),
     }
@@ -88,7 +88,7 @@ async def test_record_of_an_urgent_request_survives_the_loss_of_its_node():
         async with asyncio.timeout(30):
             while list(cluster.nodes[1].node_directory.rglob("*.json")):
                 await asyncio.sleep(0.05)
-    assert [(each.kind, each.outcome) for each in log.operations] == [
+    assert [(each.kind, each.outcome) for each in list_operations(log)] == [
         ("confirm_disconnection", "done")
     ]
 
@@ -109,7 +109,7 @@ def test_late_copy_of_a_request_does_not_replace_its_outcome():
     log, request = operator_log.OperatorLog([]), create_operation(0)
     for operation in (request, replace(request, outcome="done"), request):
         log.store_operation(operation)
-    assert log.operations == [replace(request, number=1, outcome="done")]
+    assert list_operations(log) == [replace(request, number=1, outcome="done")]
 
 
 @pytest.mark.parametrize(

@@ -174,9 +174,9 @@ def test_node_marks_an_older_log_and_refuses_a_newer_one(tmp_path):
     migrate_directory(directory, print)
     config = directory.load_config()
     identity_path = directory.claim_node_directory(config, 0) / "identity.toml"
-    replace_text(identity_path, "format_version = 4", "format_version = 3")
+    replace_text(identity_path, "format_version = 5", "format_version = 4")
     directory.claim_node_directory(config, 0)
-    replace_text(identity_path, "format_version = 4", "format_version = 5")
+    replace_text(identity_path, "format_version = 5", "format_version = 6")
     with pytest.raises(InputError, match="install the release that wrote it"):
         directory.claim_node_directory(config, 0)
 

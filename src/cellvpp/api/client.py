@@ -7,7 +7,7 @@ import operator
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Iterable
 from datetime import UTC, datetime, timedelta
-from typing import Any, Final, Self, TypeVar
+from typing import Any, BinaryIO, Final, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -462,13 +462,16 @@ class Client:
                 return
             query["cursor"] = page.next_cursor
 
-    async def get_checkpoint(self, group: int) -> bytes:
-        """Return the committed state of `group` as frames of the log, from its head."""
+    async def get_checkpoint(self, group: int, output: BinaryIO | None = None) -> bytes:
+        """Return the committed state of `group` as frames of the log, from its head.
+
+        The dispatcher's can have gigabytes. With `output`, it is written there and not returned.
+        """
         status, path = await self.get_status(), f"/v1/groups/{group}/checkpoint"
         health = next((each for each in status.groups if each.id == group), None)
         url = next((node.url for node in status.nodes if health and node.id == health.head), None)
         try:
-            return await self._session.send_in_turn(path, None, 1, first_url=url)
+            return await self._session.send_in_turn(path, None, 1, first_url=url, output=output)
         except ApiError as error:
             if not (health and error.reason == "unavailable"):
                 raise

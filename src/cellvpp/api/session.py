@@ -6,7 +6,7 @@ import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
-from typing import Any, Final
+from typing import Any, BinaryIO, Final
 
 import aiohttp
 import msgspec
@@ -86,6 +86,16 @@ async def _iterate_chunks(
         with suppress(RuntimeError):  # an early response has ended the timeout
             timeout.reschedule(asyncio.get_running_loop().time() + idle_timeout_s)
         yield body[start : start + _CHUNK_BYTES]
+
+
+async def _read_body(response: aiohttp.ClientResponse, output: BinaryIO | None) -> bytes:
+    if output is None:
+        return await response.read()
+    output.seek(0)
+    output.truncate()
+    async for data in response.content.iter_any():
+        output.write(data)
+    return b""
 
 
 class ClusterSession:
@@ -177,11 +187,12 @@ class ClusterSession:
         node_count: int,
         first_url: str | None = None,
         timeout_s: float = TRANSFER_TIMEOUT_S,
+        output: BinaryIO | None = None,
     ) -> bytes:
         """Send a large transfer to one node after another, until `node_count` have answered.
 
         Fewer will do if no more can. The preferred node, usually the dispatcher's, comes last,
-        unless it is `first_url`.
+        unless it is `first_url`. With `output`, the answer replaces its content and isn't returned.
         """
         answers: list[bytes] = []
         errors: list[ApiError] = []
@@ -189,7 +200,7 @@ class ClusterSession:
         for url in reversed(urls):
             try:
                 async with self._open_response(url, path, body, timeout_s) as response:
-                    answers.append(await response.read())
+                    answers.append(await _read_body(response, output))
             except ApiError as error:
                 errors.append(error)
             if len(answers) == node_count:

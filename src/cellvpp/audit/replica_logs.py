@@ -4,6 +4,7 @@ from typing import Final
 
 from cellvpp.audit.run_records import LoggedShare, ReplicaLog
 from cellvpp.codec import create_decoder
+from cellvpp.consensus.blobs import read_part
 from cellvpp.consensus.storage import RecoveredState, StoredGroup
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.entries import HISTORY_LENGTH, AcceptedShares, CellEntry, CellSnapshot
@@ -23,7 +24,7 @@ def parse_replica_logs(node: int, recovered: RecoveredState) -> list[ReplicaLog]
 def _parse_group(node: int, group: int, stored: StoredGroup) -> ReplicaLog:
     shares, resources = [], []
     if stored.snapshot_parts:
-        snapshot = _SNAPSHOT_DECODER.decode(stored.snapshot_parts[0])
+        snapshot = _SNAPSHOT_DECODER.decode(read_part(stored.snapshot_parts[0]))
         shares = [LoggedShare(*share) for share in snapshot.history]
         resources = snapshot.history_resources
     first_sequence = shares[0].sequence if len(shares) >= HISTORY_LENGTH else 0

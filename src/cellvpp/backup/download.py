@@ -24,7 +24,6 @@ from cellvpp.api.session import ClusterSession
 from cellvpp.backup.copier import CONCURRENT_FILE_COUNT, FileCopier
 from cellvpp.backup.layout import BackupDirectory, create_output_directory
 from cellvpp.deployment.cluster_directory import ClusterDirectory
-from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.provisioning import read_authority
 from cellvpp.history.files import HistoryFiles
 from cellvpp.model.index import load_index
@@ -103,8 +102,11 @@ async def _download_checkpoints(client: Client, backup: BackupDirectory) -> str:
     groups = range(len(backup.operator.load_config().placement))
 
     async def download_checkpoint(group: int) -> None:
-        content = await client.get_checkpoint(group)
-        write_file_atomically(backup.get_checkpoint_file(group), content)
+        path = backup.get_checkpoint_file(group)
+        path.parent.mkdir(exist_ok=True)
+        path.touch(0o600)
+        with path.open("wb") as file:  # the whole backup is synced before it is renamed
+            await client.get_checkpoint(group, file)
 
     for role in _ROLE_ORDER:
         role_groups = [group for group in groups if get_role(group) == role]

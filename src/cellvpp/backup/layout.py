@@ -2,7 +2,7 @@
 
 backup.toml      written last: the time, and the SHA-256 of every other file
 operator/        the operator's files and secrets, and the model
-groups/ID.wal    each group's checkpoint and the drain flags, as frames of the log
+groups/ID.wal    each group's checkpoint, its blobs and the drain flags, as frames of the log
 history/         the union of the nodes' history files
 
 Nothing writes to a complete backup, so backups may share files as hard links.
@@ -21,13 +21,14 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from cellvpp.consensus.storage import RecoveredState
+from cellvpp.consensus.blobs import Blob, BlobReference, compute_reference
+from cellvpp.consensus.storage import BlobRecord, RecoveredState
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import Table, encode_toml, read_toml_file
 from cellvpp.deployment.files import sync_tree, write_file_atomically
 from cellvpp.errors import InputError
 from cellvpp.runtime.wal.file_system import LocalFileSystem
-from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, decode_frames
+from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, read_frames
 
 
 class Manifest(Table, frozen=True):
@@ -36,6 +37,31 @@ class Manifest(Table, frozen=True):
     format_version: Literal[1]
     created_at: Annotated[datetime, msgspec.Meta(tz=True)]  # before the first checkpoint was read
     digests: dict[str, str]  # by relative path
+
+
+class _CheckpointBlobs:
+    """Implements `BlobStore` with the frames of a checkpoint file."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.offsets: dict[BlobReference, int] = {}
+
+    def open_blob(self, reference: BlobReference) -> Blob | None:
+        if reference not in self.offsets:
+            return None
+        return Blob(reference, self.read_blob(reference) if reference.is_resident else None, self)
+
+    def read_blob(self, reference: BlobReference) -> bytes:
+        with self.path.open("rb") as file:
+            file.seek(self.offsets[reference])
+            for record in next(read_frames(file, EXPORTED_SEGMENT)).records:
+                content = record.content if isinstance(record, BlobRecord) else b""
+                if compute_reference(content, reference.is_resident) == reference:
+                    return content
+        raise InputError(f"{self.path} has a damaged copy of blob {reference.digest.hex()}")
+
+    def list_damaged_blobs(self) -> list[Blob]:
+        return []
 
 
 class BackupDirectory:
@@ -51,10 +77,17 @@ class BackupDirectory:
         return self.path / "groups" / f"{group}.wal"
 
     def read_checkpoint(self, group: int) -> RecoveredState:
-        state, content = RecoveredState(), self.get_checkpoint_file(group).read_bytes()
-        for frame in decode_frames(content, EXPORTED_SEGMENT):
-            for record in frame.records:
-                state.replay_record(record)
+        """Only the resident blobs are loaded. Raises `InputError` if it is incomplete."""
+        blobs = _CheckpointBlobs(self.get_checkpoint_file(group))
+        state = RecoveredState(blobs)
+        with blobs.path.open("rb") as file:
+            for frame in read_frames(file, EXPORTED_SEGMENT):
+                for record in frame.records:
+                    if isinstance(record, BlobRecord):
+                        blobs.offsets[record.reference] = frame.start
+                    state.replay_record(record)
+        if group not in state.groups or state.groups[group].snapshot_parts is None:
+            raise InputError(f"{blobs.path} has no complete checkpoint of group {group}")
         return state
 
     def read_manifest(self) -> Manifest:

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from cellvpp import counters
 from cellvpp.backup.credentials import copy_credentials, create_credentials
 from cellvpp.backup.layout import BackupDirectory, create_output_directory
+from cellvpp.consensus.blobs import Part, list_file_blobs, read_part
 from cellvpp.consensus.log import Log
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Snapshot
@@ -92,6 +93,7 @@ def restore_cluster(
             node_id: LogStore(directory.claim_node_directory(config, node_id))
             for node_id, directory in directories.items()
         }
+        _link_blobs(checkpoints[DISPATCHER_GROUP], logs)
         index = restore_logs(
             checkpoints.__getitem__, operator.store, config.model_digest, logs, created_at, now
         )
@@ -137,6 +139,18 @@ def _get_placement(checkpoints: list[RecoveredState]) -> dict[int, tuple[int, ..
     }
 
 
+def _link_blobs(checkpoint: RecoveredState, logs: dict[int, LogStore]) -> None:
+    """Files never change, so they are hard links, and the output needs space for only one copy."""
+    stored = checkpoint.groups[DISPATCHER_GROUP]
+    first, *others = (logs[each].blobs for each in stored.log.membership.nodes if each in logs)
+    for blob in dict.fromkeys(list_file_blobs(stored.snapshot_parts or ())):
+        path = first.get_path(blob.reference.digest)
+        path.touch(0o600)
+        path.write_bytes(blob.read_content())  # the whole output is synced before it is renamed
+        for other in others:
+            os.link(path, other.get_path(blob.reference.digest))
+
+
 def _copy_private_files(source: Path, target: Path) -> None:
     """Copy a tree with mode 0600, because an archive of the backup may not have kept the modes."""
     for file in filter(Path.is_file, source.rglob("*")):
@@ -174,13 +188,16 @@ def restore_logs(
         checkpoint = read_checkpoint(group)
         stored = checkpoint.groups[group]
         if group == DISPATCHER_GROUP:
-            parts = dispatcher.create_snapshot()
+            parts: list[Part] = dispatcher.create_snapshot()
         else:
-            parts = _restore_shard_group(store, index, group, stored.snapshot_parts or [])
+            stored_parts = list(map(read_part, stored.snapshot_parts or ()))
+            parts = [*_restore_shard_group(store, index, group, stored_parts)]
         membership = Membership(stored.log.membership.nodes, stored.log.membership.voters)
         snapshot = Snapshot(stored.log.base, membership, parts)
         for node_id, log in logs.items():
             if node_id in membership.nodes:
+                for blob in list_file_blobs(parts):
+                    log.blobs.write_blob(blob)
                 _write_records(log, generate_checkpoint(group, stored.term, snapshot))
             else:  # the group's first nodes must not form it a second time
                 _write_records(log, [TombstoneRecord(group, stored.term, stored.log.base)])

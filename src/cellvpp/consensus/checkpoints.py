@@ -2,12 +2,13 @@
 
 In memory, a log keeps only a short tail of applied entries, because a snapshot can be taken on
 demand. On disk, a pass rewrites every group as a checkpoint, one chunk per tick, after which the
-log store deletes the older segments.
+log store deletes the older segments. A blob is written once.
 """
 
 from collections.abc import Iterator
 from typing import Final
 
+from cellvpp.consensus.blobs import Blob, Part, list_file_blobs
 from cellvpp.consensus.log import ENTRY_OVERHEAD_BYTES
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.peers import Peers
@@ -21,6 +22,9 @@ from cellvpp.consensus.storage import (
 
 RETAINED_BYTES: Final = 256 << 10
 RETAINED_ENTRY_COUNT: Final = 64
+RETAINED_BYTES_WITH_BLOBS: Final = 8 << 20  # such a snapshot is slow to send and to install
+BLOB_BYTES_PER_TICK: Final = 1 << 20
+_NO_GROUP: Final = -1  # is being written, but the pass continues
 # A pass starts once the entries since the last one are this many times its size, so checkpoints
 # add at most a quarter to the bytes written.
 LOG_TO_CHECKPOINT_RATIO: Final = 4
@@ -69,6 +73,8 @@ class Checkpointer:
             return
         limit_bytes = max(MIN_LOG_BYTES, LOG_TO_CHECKPOINT_RATIO * self._checkpoint_bytes)
         limit_bytes *= SHEDDING_LOG_FACTOR if load.shed_count else 1
+        if self._outbox.has_unwritten_blobs and self._group_being_written == _NO_GROUP:
+            return
         if self._group_being_written is None and self._log_bytes > limit_bytes:
             self._pass = self._write_checkpoints()
         self._group_being_written = next(self._pass, None)
@@ -83,13 +89,32 @@ class Checkpointer:
         ]
         for group in list(self._replicas):
             if replica := self._replicas.get(group):
-                log, reader = replica.log, ChunkReader(replica.create_snapshot())
-                self._checkpoint_bytes += sum(map(len, reader.snapshot.parts))
+                snapshot = replica.create_snapshot()
+                if new_blobs := [b for b in list_file_blobs(snapshot.parts) if b.store is None]:
+                    yield from self._write_blobs(new_blobs)
+                    snapshot = replica.create_snapshot()  # the log has been trimmed meanwhile
+                log, reader = replica.log, ChunkReader(snapshot, is_for_own_log=True)
+                self._checkpoint_bytes += sum(map(_count_chunk_bytes, snapshot.parts))
                 has_more = True
                 # A tombstone or an installed snapshot supersedes the checkpoint.
                 while has_more and self._replicas.get(group) is replica and replica.log is log:
                     has_more = replica.write_chunk(reader)
                     yield group
+
+    def _write_blobs(self, blobs: list[Blob]) -> Iterator[int]:
+        free_bytes = BLOB_BYTES_PER_TICK
+        for blob in blobs:
+            self._outbox.blobs.append(blob)
+            if (free_bytes := free_bytes - blob.reference.size_bytes) <= 0:
+                free_bytes = BLOB_BYTES_PER_TICK
+                yield _NO_GROUP
+        yield _NO_GROUP
+
+
+def _count_chunk_bytes(part: Part) -> int:
+    if isinstance(part, bytes):
+        return len(part)
+    return 0 if part.store else part.reference.size_bytes
 
 
 def _estimate_log_bytes(batch: WriteBatch) -> int:
@@ -104,7 +129,11 @@ def _estimate_log_bytes(batch: WriteBatch) -> int:
 def _trim_log(replica: Replica) -> None:
     """Discard old applied entries, except those that a follower's catch-up will need."""
     log = replica.log
-    limits = [replica.applied_index, log.find_tail_base(RETAINED_ENTRY_COUNT, RETAINED_BYTES)]
+    if replica.has_blobs:
+        tail_base = log.find_tail_base(len(log.entries), RETAINED_BYTES_WITH_BLOBS)
+    else:
+        tail_base = log.find_tail_base(RETAINED_ENTRY_COUNT, RETAINED_BYTES)
+    limits = [replica.applied_index, tail_base]
     if replica.leader:
         followers = replica.leader.followers.values()
         limits += [progress.sent_index for progress in followers if not progress.is_paused]

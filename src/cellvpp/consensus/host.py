@@ -12,6 +12,7 @@ from typing import Final
 
 import msgspec
 
+from cellvpp.consensus.blob_transfer import BlobTransfers
 from cellvpp.consensus.checkpoints import Checkpointer
 from cellvpp.consensus.directory import Directory
 from cellvpp.consensus.elections import Elections
@@ -22,6 +23,8 @@ from cellvpp.consensus.machine import StateMachine
 from cellvpp.consensus.maintenance import Maintenance
 from cellvpp.consensus.membership import Member
 from cellvpp.consensus.messages import (
+    BlobReply,
+    BlobRequest,
     ConsensusMessage,
     Heartbeat,
     StaleTerm,
@@ -38,7 +41,7 @@ from cellvpp.consensus.storage import (
     RecoveredState,
     Reformation,
     WriteBatch,
-    generate_checkpoint,
+    export_checkpoint,
 )
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
@@ -106,6 +109,7 @@ class ReplicaHost:
         self._checkpointer = Checkpointer(
             replicas, self._table.tombstones, peers, outbox, recovered.log_bytes
         )
+        self._blob_transfers = BlobTransfers(replicas, recovered.blobs, peers, outbox)
 
     def receive(self, sender: int, message: ConsensusMessage, now_s: float) -> None:
         self._pauses.record_step(now_s)
@@ -116,6 +120,8 @@ class ReplicaHost:
             self._handle_heartbeat(sender, message)
         elif self.peers.is_disconnected(sender):
             return  # either side may have resumed from a snapshot, which only heartbeats show
+        elif isinstance(message, BlobRequest | BlobReply):
+            self._blob_transfers.handle_message(sender, message)
         elif isinstance(message, VoteRequest) and message.is_pre_vote:
             self._handle_pre_vote(sender, message)
         elif replica := self._table.find_receiver(message):
@@ -164,6 +170,7 @@ class ReplicaHost:
         if self._is_checkpointer_due and not (is_busy or self._is_withdrawn):
             self._is_checkpointer_due = False
             self._checkpointer.handle_tick()
+            self._blob_transfers.handle_tick()
             self.high_water.write_changes()
         while outbox.unsent_groups or self._node_id in outbox.messages:
             self._send_entries()
@@ -173,6 +180,8 @@ class ReplicaHost:
         may_write = self._group_commit.admit_write(outbox.records, now_s)
         if batch := outbox.take_batch() if may_write else None:
             self._checkpointer.written_batches.append(batch)
+            if batch.blobs:
+                self._blob_transfers.request_blobs()
         return Ready(
             self._pauses.filter_messages(outbox.take_messages()),
             batch,
@@ -202,7 +211,7 @@ class ReplicaHost:
         replica = self.replicas.get(group)
         if not (replica and replica.leader and replica.leader.is_serving):
             return None
-        checkpoint = generate_checkpoint(group, replica.term, replica.create_snapshot())
+        checkpoint = export_checkpoint(group, replica.term, replica.create_snapshot())
         return itertools.chain([self.peers.drains], checkpoint)
 
     def describe_cluster(self) -> ClusterHealth:

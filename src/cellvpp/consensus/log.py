@@ -39,6 +39,7 @@ class Log:
         self.base_membership = membership
         self.entries: list[Entry] = []
         self._size_bytes = 0  # of `entries`
+        self.appended_bytes = 0  # also of those that were discarded
         self.last_index = base.log_index
         self.commit_index = base.log_index
         self.membership = membership
@@ -83,6 +84,7 @@ class Log:
     def append_entry(self, entry: Entry) -> None:
         self.entries.append(entry)
         self._size_bytes += entry.size_bytes
+        self.appended_bytes += entry.size_bytes
         self.last_index += 1
         if isinstance(entry.payload, Membership):
             self.membership = entry.payload

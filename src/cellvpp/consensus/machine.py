@@ -1,6 +1,9 @@
 """What a group replicates."""
 
+from collections.abc import Sequence
 from typing import Protocol
+
+from cellvpp.consensus.blobs import Part
 
 
 class StateMachine(Protocol):
@@ -9,10 +12,10 @@ class StateMachine(Protocol):
     def apply(self, index: int, data: bytes) -> None:
         """Apply a committed command. Indices increase, and skip the configuration entries."""
 
-    def create_snapshot(self) -> list[bytes]:
-        """Return the state after the last applied command."""
+    def create_snapshot(self) -> Sequence[Part]:
+        """Return the state after the last applied command. Only `bytes` are copied each time."""
 
-    def restore_snapshot(self, parts: list[bytes]) -> None:
+    def restore_snapshot(self, parts: Sequence[Part]) -> None:
         """Replace the whole state."""
 
     def start_leading(self, term: int) -> None:

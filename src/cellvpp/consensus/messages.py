@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from cellvpp.consensus.blobs import BlobReference
 from cellvpp.consensus.log import Entry, Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Chunk
@@ -44,7 +45,10 @@ class AppendRejected(GroupMessage, frozen=True):
 
 
 class InstallChunk(GroupMessage, frozen=True):
-    """A chunk of the leader's snapshot. `AppendAccepted` answers the last one."""
+    """A chunk of the leader's snapshot. `AppendAccepted` answers the last one.
+
+    That one is repeated until the receiver has fetched the snapshot's blobs.
+    """
 
     chunk: Chunk
 
@@ -54,6 +58,20 @@ class ChunkReceived(GroupMessage, frozen=True):
 
     position: Position
     chunk_count: int
+
+
+class BlobRequest(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Asks any node for a blob."""
+
+    reference: BlobReference
+
+
+class BlobReply(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """A blob's bytes from `offset`, or None if the sender has no intact copy."""
+
+    reference: BlobReference
+    offset: int
+    content: bytes | None
 
 
 class VoteRequest(GroupMessage, frozen=True):
@@ -203,9 +221,11 @@ ReplicaMessage = (
     | TermConfirmed
 )
 CreatingMessage = Append | InstallChunk | VoteRequest  # creates a missing replica on its receiver
-ConsensusMessage = ReplicaMessage | Heartbeat
+ConsensusMessage = ReplicaMessage | Heartbeat | BlobRequest | BlobReply
 
 
 def is_bulk(message: ConsensusMessage) -> bool:
     """Return whether `message` is catch-up traffic, which every other message should overtake."""
-    return message.is_catch_up if type(message) is Append else type(message) is InstallChunk
+    if type(message) is Append:
+        return message.is_catch_up
+    return type(message) is InstallChunk or type(message) is BlobReply

@@ -7,6 +7,7 @@ Everything else leaves at once, so a leader's appends travel while its own disk 
 
 from collections import defaultdict
 
+from cellvpp.consensus.blobs import Blob
 from cellvpp.consensus.membership import Member
 from cellvpp.consensus.messages import ConsensusMessage, ReplicaMessage
 from cellvpp.consensus.storage import Record, WriteBatch
@@ -21,13 +22,19 @@ class Outbox:
         self.boot_id = boot_id  # differs between the processes of one incarnation
         self.messages: defaultdict[int, list[ConsensusMessage]] = defaultdict(list)
         self.records: list[Record] = []
+        self.blobs: list[Blob] = []  # to be written before `records`
         self.unsent_groups: set[int] = set()  # whose leader has new entries
         self.changed_groups: set[int] = set()  # whose term or claim has changed
         self.supported_candidates: dict[int, int] = {}  # by group, the node just voted for
         self.is_writing = False
+        self._is_writing_blobs = False
         self._batch_id = 0
         self._awaiting_next_batch: list[tuple[int, ReplicaMessage]] = []
         self._awaiting_current_batch: list[tuple[int, ReplicaMessage]] = []
+
+    @property
+    def has_unwritten_blobs(self) -> bool:
+        return bool(self.blobs) or (self.is_writing and self._is_writing_blobs)
 
     def send_message(self, node: int, message: ConsensusMessage) -> None:
         self.messages[node].append(message)
@@ -45,13 +52,14 @@ class Outbox:
         return messages
 
     def take_batch(self) -> WriteBatch | None:
-        if self.is_writing or not self.records:
+        if self.is_writing or not (self.records or self.blobs):
             return None
-        self.is_writing = True
+        self.is_writing, self._is_writing_blobs = True, bool(self.blobs)
         self._batch_id += 1
         self._awaiting_current_batch, self._awaiting_next_batch = self._awaiting_next_batch, []
         records, self.records = self.records, []
-        return WriteBatch(self._batch_id, records)
+        blobs, self.blobs = self.blobs, []
+        return WriteBatch(self._batch_id, records, blobs)
 
     def confirm_batch(self, batch_id: int) -> None:
         if not self.is_writing or batch_id != self._batch_id:

@@ -8,6 +8,7 @@ paused      the follower is unreachable: nothing is sent
 from collections.abc import Callable
 from typing import Final
 
+from cellvpp.consensus.blobs import Blob, BlobReference, list_file_blobs
 from cellvpp.consensus.log import Entry, Log, count_fitting_entries
 from cellvpp.consensus.messages import (
     Append,
@@ -22,6 +23,8 @@ from cellvpp.consensus.snapshots import ChunkReader, Snapshot
 MAX_APPEND_BYTES: Final = 512 << 10
 PROBE_AFTER_TICKS: Final = 2
 RESEND_CHUNK_AFTER_TICKS: Final = 10
+# The log is kept while a follower fetches blobs. Above this it gets a newer snapshot instead.
+MAX_LOG_BYTES_PER_FETCH: Final = 64 << 20
 
 
 class _Transfer:
@@ -29,6 +32,8 @@ class _Transfer:
 
     def __init__(self, snapshot: Snapshot) -> None:
         self.reader = ChunkReader(snapshot)
+        self.blobs = {blob.reference: blob for blob in list_file_blobs(snapshot.parts)}
+        self.max_appended_bytes: int | None = None  # of the log, from the last chunk on
         self.chunk = self.reader.read_chunk()
 
 
@@ -62,6 +67,10 @@ class Progress:
     @property
     def is_streaming(self) -> bool:
         return not (self.is_paused or self.is_throttled)
+
+    def find_blob(self, reference: BlobReference) -> Blob | None:
+        """Return a blob of the snapshot that is on its way."""
+        return self._transfer.blobs.get(reference) if self._transfer else None
 
     def send_entries(self) -> None:
         log = self._log
@@ -97,7 +106,11 @@ class Progress:
             if self._waited_ticks >= PROBE_AFTER_TICKS:
                 self.send_probe()
         elif self._waited_ticks >= RESEND_CHUNK_AFTER_TICKS:
-            self._send_chunk(self._transfer)
+            limit_bytes = self._transfer.max_appended_bytes
+            if limit_bytes is not None and self._log.appended_bytes > limit_bytes:
+                self._send_snapshot()
+            else:
+                self._send_chunk(self._transfer)
 
     def handle_acceptance(self, message: AppendAccepted) -> None:
         if message.incarnation != self.incarnation or message.match_index > self.match_index:
@@ -122,9 +135,7 @@ class Progress:
                 self.sent_index, self.is_throttled = index, False
                 self.send_entries()
                 return
-        snapshot = self._create_snapshot()
-        self.sent_index, self.is_throttled = snapshot.position.log_index, True
-        self._send_chunk(_Transfer(snapshot))
+        self._send_snapshot()
 
     def handle_chunk_receipt(self, message: ChunkReceived) -> None:
         transfer = self._transfer
@@ -135,6 +146,11 @@ class Progress:
             self._send_chunk(transfer)
         elif message.chunk_count < transfer.chunk.ordinal:
             self._send_chunk(_Transfer(transfer.reader.snapshot))
+
+    def _send_snapshot(self) -> None:
+        snapshot = self._create_snapshot()
+        self.sent_index, self.is_throttled = snapshot.position.log_index, True
+        self._send_chunk(_Transfer(snapshot))
 
     def _send_append(self, entries: tuple[Entry, ...]) -> None:
         log, index = self._log, self.sent_index
@@ -152,4 +168,6 @@ class Progress:
 
     def _send_chunk(self, transfer: _Transfer) -> None:
         self._transfer, self._waited_ticks = transfer, 0
+        if transfer.blobs and transfer.chunk.is_last and transfer.max_appended_bytes is None:
+            transfer.max_appended_bytes = self._log.appended_bytes + MAX_LOG_BYTES_PER_FETCH
         self._outbox.send_message(self._node, InstallChunk(self._group, self._term, transfer.chunk))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from cellvpp.consensus.blobs import list_file_blobs
 from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.log import ORIGIN, Log
@@ -33,7 +34,7 @@ from cellvpp.consensus.messages import (
     VoteRequest,
 )
 from cellvpp.consensus.outbox import Outbox
-from cellvpp.consensus.snapshots import ChunkAssembler, ChunkReader, Snapshot
+from cellvpp.consensus.snapshots import Chunk, ChunkAssembler, ChunkReader, Snapshot
 from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, StoredGroup, TermRecord
 from cellvpp.counters import EPOCH_SKIP, advance_counter
 
@@ -41,6 +42,14 @@ from cellvpp.counters import EPOCH_SKIP, advance_counter
 class _Candidate(NamedTuple):
     node: int
     boot_id: int
+
+
+class ReceivedSnapshot(NamedTuple):
+    """All chunks have arrived in `term`. The host puts the blobs into `snapshot.parts`."""
+
+    leader: int
+    term: int
+    snapshot: Snapshot
 
 
 @dataclass
@@ -83,6 +92,8 @@ class Replica:
         self.is_suspended = False  # after a long pause; it votes only in unanimous elections
         self.leader: Leader | None = None
         self.campaign: Campaign | None = None
+        self.received: ReceivedSnapshot | None = None
+        self.has_blobs = bool(list_file_blobs(stored.snapshot_parts or ()))  # when last seen
         self._outbox = outbox
         self._high_water = high_water
         self._identity = outbox.identity
@@ -197,7 +208,8 @@ class Replica:
 
     def create_snapshot(self) -> Snapshot:
         log, index = self.log, self.applied_index
-        parts = self.machine.create_snapshot()
+        parts = list(self.machine.create_snapshot())
+        self.has_blobs = bool(list_file_blobs(parts))
         return Snapshot(log.get_position(index), log.find_membership(index), parts)
 
     def write_chunk(self, reader: ChunkReader) -> bool:
@@ -205,6 +217,7 @@ class Replica:
         chunk = reader.read_chunk()
         entries = self.log.list_entries_after(chunk.position.log_index) if chunk.is_last else []
         record = ChunkRecord(self.group, self.term, self.vote_floor, chunk, tuple(entries))
+        self._outbox.blobs += reader.chunk_blobs  # keeps their files until the record is written
         self._outbox.records.append(record)
         return not chunk.is_last
 
@@ -249,25 +262,41 @@ class Replica:
         if entries:
             record = EntriesRecord(self.group, self.term, term, index, entries, log.commit_index)
             self._outbox.records.append(record)
+        self.received = None
         self._acknowledge_entries(sender, index + len(entries))
+        if message.is_catch_up and self.has_blobs:
+            self.apply_entries()  # the leader's log is long, so a tick would have too many
 
     def _handle_chunk(self, sender: int, message: InstallChunk) -> None:
         self.campaign = None
         position = message.chunk.position
         if position <= self.log.base or self.log.has_entry(*position):
             self._acknowledge_entries(sender, position.log_index)
-        elif snapshot := self._assembler.add_chunk(message.chunk):
-            self._install_snapshot(snapshot)
-            self._acknowledge_entries(sender, position.log_index)
+        elif snapshot := self._add_chunk(sender, message.chunk):
+            if all(blob.is_available for blob in list_file_blobs(snapshot.parts)):
+                self._install_snapshot(snapshot)
+                self._acknowledge_entries(sender, position.log_index)
         else:
             count = self._assembler.count_chunks(position)
             self._outbox.send_message(sender, ChunkReceived(self.group, self.term, position, count))
 
+    def _add_chunk(self, leader: int, chunk: Chunk) -> Snapshot | None:
+        """Return the snapshot if `chunk` completes it, or repeats the one that did."""
+        known = self.received
+        is_known = known and (known.term, known.snapshot.position) == (self.term, chunk.position)
+        if known and is_known and chunk.is_last:
+            return known.snapshot
+        if snapshot := self._assembler.add_chunk(chunk):
+            self.received = ReceivedSnapshot(leader, self.term, snapshot)
+        return snapshot
+
     def _install_snapshot(self, snapshot: Snapshot) -> None:
+        self._assembler.discard_chunks()
+        self.received, self.has_blobs = None, bool(list_file_blobs(snapshot.parts))
         self.machine.restore_snapshot(snapshot.parts)
         self.log = Log(snapshot.position, snapshot.membership)
         self.applied_index = snapshot.position.log_index
-        reader = ChunkReader(snapshot)
+        reader = ChunkReader(snapshot, is_for_own_log=True)
         while self.write_chunk(reader):
             pass
 
@@ -322,7 +351,7 @@ class Replica:
                 self.observe_term(self._choose_term(campaign) - 1)
             self.start_campaign(membership, is_pre_vote=False, is_forced=campaign.is_forced)
         else:
-            self.campaign, self.is_suspended = None, False
+            self.campaign, self.is_suspended, self.received = None, False, None
             if membership.is_unanimous:
                 self._high_water.record_reformation(
                     self.group, self.log.last.term, self.term, campaign.is_forced

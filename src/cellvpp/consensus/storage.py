@@ -5,13 +5,21 @@ replays to a valid and possibly old state, and a damaged disk is no worse than a
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from cellvpp.consensus.blobs import (
+    Blob,
+    BlobReference,
+    BlobStore,
+    MemoryBlobStore,
+    Part,
+    list_file_blobs,
+)
 from cellvpp.consensus.log import ORIGIN, Entry, Log, Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Chunk, ChunkAssembler, ChunkReader, Snapshot
@@ -49,6 +57,13 @@ class TombstoneRecord(GroupRecord, frozen=True, tag=4):
     """The configuration committed at `vote_floor` excludes this node, which drops its replica."""
 
     vote_floor: Position
+
+
+class BlobRecord(msgspec.Struct, frozen=True, array_like=True, tag=8):
+    """A blob in an exported checkpoint, before the chunk that refers to it. No log has one."""
+
+    reference: BlobReference
+    content: bytes
 
 
 class DrainCounts(msgspec.Struct, frozen=True, array_like=True, tag=5):
@@ -125,14 +140,18 @@ Record = (
     | EntriesRecord
     | ChunkRecord
     | TombstoneRecord
+    | BlobRecord
     | DrainCounts
     | DrainFlags
     | HighWaterMarks
 )
 
 
-def generate_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[ChunkRecord]:
-    """Yield the records of a replica that holds `snapshot`, and no entry after it."""
+def generate_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[Record]:
+    """Yield the records of a replica that holds `snapshot`, and no entry after it.
+
+    They lack the blobs, which have to be written first.
+    """
     reader, is_last = ChunkReader(snapshot), False
     while not is_last:
         chunk = reader.read_chunk()
@@ -140,11 +159,19 @@ def generate_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[C
         yield ChunkRecord(group, term, ORIGIN, chunk, ())
 
 
+def export_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[Record]:
+    """Yield the records of a checkpoint that needs no file, reading one blob at a time."""
+    for blob in dict.fromkeys(list_file_blobs(snapshot.parts)):
+        yield BlobRecord(blob.reference, blob.read_content())
+    yield from generate_checkpoint(group, term, snapshot)
+
+
 class WriteBatch(msgspec.Struct, frozen=True, gc=False):
-    """Records to write with one fsync. The next batch follows `confirm_durable(id)`."""
+    """Records to write after `blobs`. The next batch follows `confirm_durable(id)`."""
 
     id: int
     records: list[Record]
+    blobs: Sequence[Blob] = ()
 
 
 @dataclass
@@ -157,7 +184,7 @@ class StoredGroup:
 
     term: int = 0
     vote_floor: Position = ORIGIN
-    snapshot_parts: list[bytes] | None = None
+    snapshot_parts: list[Part] | None = None
     log: Log = field(default_factory=lambda: Log(ORIGIN, Membership()))
 
     @property
@@ -176,7 +203,8 @@ class StoredGroup:
 class RecoveredState:
     """What a node's disk holds. A new instance stands for an empty disk."""
 
-    def __init__(self) -> None:
+    def __init__(self, blobs: BlobStore | None = None) -> None:
+        self.blobs = blobs or MemoryBlobStore()
         self.groups: dict[int, StoredGroup] = {}
         self.drains = DrainFlags()
         self.high_water_marks = HighWaterMarks({}, 0)
@@ -188,6 +216,10 @@ class RecoveredState:
     def replay_record(self, record: Record) -> None:
         if isinstance(record, DrainCounts | DrainFlags):
             self.drains = record.convert_to_flags() if isinstance(record, DrainCounts) else record
+            return
+        if isinstance(record, BlobRecord):
+            if isinstance(self.blobs, MemoryBlobStore):
+                self.blobs.contents[record.reference] = record.content
             return
         if isinstance(record, HighWaterMarks):
             self.high_water_marks = record
@@ -202,9 +234,19 @@ class RecoveredState:
                     record.previous_term, record.previous_index, record.entries, record.commit_index
                 )
             case ChunkRecord():
-                if snapshot := self._assemblers[record.group].add_chunk(record.chunk):
+                snapshot = self._assemblers[record.group].add_chunk(record.chunk)
+                if snapshot and self._open_blobs(snapshot.parts):
                     stored.vote_floor, stored.snapshot_parts = record.vote_floor, snapshot.parts
                     stored.log = Log(snapshot.position, snapshot.membership)
                     stored.log.merge_entries(*snapshot.position, record.entries, 0)
             case TombstoneRecord():
                 self.groups[record.group] = StoredGroup(stored.term, record.vote_floor)
+
+    def _open_blobs(self, parts: list[Part]) -> bool:
+        """Replace each blob in `parts` with the stored one. Return False if one is missing."""
+        for index, part in enumerate(parts):
+            if isinstance(part, Blob):
+                if (blob := self.blobs.open_blob(part.reference)) is None:
+                    return False
+                parts[index] = blob
+        return True

@@ -41,7 +41,7 @@ from cellvpp.runtime.transport.handshake import Peer
 
 BACKUP_NAME: Final = "before-migration"
 # Raise it when an earlier release could misread the log. That release then refuses the directory.
-LOG_FORMAT_VERSION: Final = 4
+LOG_FORMAT_VERSION: Final = 5
 
 
 class HostIdentity(Table, frozen=True):

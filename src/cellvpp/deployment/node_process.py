@@ -100,8 +100,10 @@ async def _serve_node(
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
         run_job = ThreadPoolExecutor(1, "model").submit
+        with store.blobs.withdraw_damaged_file():
+            node = ControlNode(settings, recovered, environment.clock(), environment.roles, run_job)
         runtime = NodeRuntime(
-            ControlNode(settings, recovered, environment.clock(), environment.roles, run_job),
+            node,
             endpoint._replace(listener=peer_socket),
             store.write,
             RecordWriter(directory.records, local.name),
@@ -115,6 +117,7 @@ async def _serve_node(
             runtime.transport.run(),
             runtime.monitor_gateways(),
             clean_model_store(runtime, directory.store, config.model_digest),
+            store.blobs.verify_files(),
             runtime.adapt_keepalives(),
             runtime.free_stopped_heads(),
             runtime.metrics.sample_loop_lag(),
@@ -125,7 +128,7 @@ async def _serve_node(
         trim_heap()  # of the temporary arrays with which the shards were loaded
         _logger.info("started", extra={"url": endpoint.hello.url, "pid": settings.pid})
         try:
-            with closing(runtime):
+            with store.blobs.withdraw_damaged_file(), closing(runtime):
                 await runtime.run_until_stopped(services)
         except RollbackError:
             store.marker.clear_record()  # it matches the old log, and would restore the vote

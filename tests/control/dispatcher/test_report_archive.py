@@ -88,7 +88,7 @@ def test_retention_counts_reports_and_ignores_a_clock_step(reports):
 def test_reports_with_sparse_sequences_fill_whole_chunks():
     reports = [create_report(200 * index + index % 7) for index in range(1, 1000)]
     archive = create_archive(reports)
-    assert len(archive.create_snapshot()) == 2
+    assert len(archive.create_snapshot()) == 3  # the header, and one summary and content
     assert read_all_pages(archive, ListReports(descending=True)) == reports[::-1]
     for report in reports[::37]:
         assert archive.get(report.sequence) == archive.find(report.request_id) == report

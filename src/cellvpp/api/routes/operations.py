@@ -48,9 +48,8 @@ async def get_checkpoint(call: Call[IdParameters, None]) -> Response:
         raise ApiError("unavailable", f"this node is not the head of group {call.parameters.id}")
 
     async def generate_frames() -> AsyncIterator[bytes]:
-        for record in records:
+        while record := await asyncio.to_thread(next, records, None):  # it may read a file
             yield encode_frame([record], EXPORTED_SEGMENT)
-            await asyncio.sleep(0)  # a fast reader never makes the transport wait
 
     return StreamingResponse(generate_frames(), media_type=BINARY_MEDIA_TYPE)
 

@@ -2,7 +2,7 @@
 
 Every dispatch can come from a new client. So only the recent clients are kept by name. They are
 then sealed into a *segment*: one immutable byte string of uint64, with the sorted hashes of their
-identifiers followed by their sequences. A segment is a snapshot part as it stands.
+identifiers followed by their sequences. A segment is a resident blob.
 """
 
 import math
@@ -14,6 +14,7 @@ from typing import Final
 
 import xxhash
 
+from cellvpp.consensus.blobs import Part, create_blob
 from cellvpp.control.dispatcher.report_archive import RETAINED_REPORT_COUNT
 
 CLIENTS_PER_SEGMENT: Final = 4096
@@ -27,16 +28,17 @@ def _hash_client_id(client_id: str) -> int:
 class ClientSequences:
     """Holds at least the clients of the newest `RETAINED_REPORT_COUNT` dispatches."""
 
-    def __init__(self, unsealed: dict[str, int], segments: Iterable[bytes]) -> None:
+    def __init__(self, unsealed: dict[str, int], segments: Iterable[Part]) -> None:
         self.unsealed = unsealed
-        self.segments = deque(segments, MAX_SEGMENT_COUNT)  # oldest first
+        blobs = (create_blob(segment, is_resident=True) for segment in segments)
+        self.segments = deque(blobs, MAX_SEGMENT_COUNT)  # oldest first
 
     def get_sequence(self, client_id: str) -> int | None:
         if client_id in self.unsealed:
             return self.unsealed[client_id]
         client_hash = _hash_client_id(client_id)
         for segment in reversed(self.segments):
-            words = memoryview(segment).cast("Q")
+            words = memoryview(segment.read_content()).cast("Q")
             client_count = len(words) // 2
             index = bisect_left(words, client_hash, hi=client_count - 1)
             if words[index] == client_hash:
@@ -51,5 +53,5 @@ class ClientSequences:
     def _seal_segment(self) -> None:
         rows = zip(map(_hash_client_id, self.unsealed), self.unsealed.values(), strict=True)
         hashes, sequences = zip(*sorted(rows), strict=True)
-        self.segments.append(array("Q", hashes + sequences).tobytes())
+        self.segments.append(create_blob(array("Q", hashes + sequences).tobytes(), True))
         self.unsealed = {}

@@ -1,7 +1,9 @@
 """One resource's part of the dispatcher's replicated state: its plans, reports and settlement."""
 
 import math
+from collections.abc import Sequence
 
+from cellvpp.consensus.blobs import Part
 from cellvpp.control.dispatcher.client_sequences import ClientSequences
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.control.dispatcher.settlement.table import SettlementTable
@@ -80,7 +82,7 @@ class ResourceState:
             for plan in (self.open_plan, self.reported_plan)
         )
 
-    def create_snapshot(self) -> tuple[ResourceSnapshot, list[bytes]]:
+    def create_snapshot(self) -> tuple[ResourceSnapshot, list[Part]]:
         clients = self.client_sequences
         parts = [*clients.segments, *self.archive.create_snapshot()]
         parts += [self.settlement.rows] if self.settlement.recent else []
@@ -100,7 +102,7 @@ class ResourceState:
         )
         return header, parts
 
-    def restore_snapshot(self, header: ResourceSnapshot, parts: list[bytes]) -> None:
+    def restore_snapshot(self, header: ResourceSnapshot, parts: Sequence[Part]) -> None:
         self.open_plan, self.reported_plan = header.open_plan, header.reported_plan
         self.first_sequence, self._last_post = header.first_sequence, header.last_post or ("", 0)
         self._previous_client_sequence = header.previous_client_sequence

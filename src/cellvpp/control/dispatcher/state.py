@@ -1,10 +1,12 @@
 """The replicated state of the dispatcher: its resources, commands and model."""
 
+from collections.abc import Sequence
 from typing import Final
 
 from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.consensus.blobs import Part, read_part
 from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.control.dispatcher.resource_state import ResourceState
@@ -63,7 +65,7 @@ class DispatcherState:
         self.schedules: dict[str, Schedule] = {}  # by resource
         self.feeders: ChildEvidence | None = None
         self.baselines_w: Int64Array | None = None  # of 0.5.0 or earlier; `feeders` replaces it
-        self.operator_log = OperatorLog([])
+        self.operator_log = OperatorLog()
         self.drains = Drains()
 
     @property
@@ -115,7 +117,8 @@ class DispatcherState:
         candidates = [recent] if recent else self.resources.values()
         return next((each for each in candidates if sequence in each.archive), None)
 
-    def create_snapshot(self) -> list[bytes]:
+    def create_snapshot(self) -> list[Part]:
+        """Return the header, the parts of each resource, and those of the operator log."""
         resources = {name: each.create_snapshot() for name, each in self.resources.items()}
         header = DispatcherSnapshot(
             self.last_sequence,
@@ -130,7 +133,6 @@ class DispatcherState:
             limit_table=self.limit_table,
             limit_timers=self.limit_timers,
             drains=self.drains,
-            operations=self.operator_log.operations,
             schedules=self.schedules,
             resources={name: resource for name, (resource, _) in resources.items()},
             resource_changes=self.resource_changes,
@@ -138,10 +140,11 @@ class DispatcherState:
         return [
             ENCODER.encode(header),
             *(part for _, parts in resources.values() for part in parts),
+            *self.operator_log.create_snapshot(),
         ]
 
-    def restore_snapshot(self, parts: list[bytes]) -> None:
-        header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+    def restore_snapshot(self, parts: Sequence[Part]) -> None:
+        header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(read_part(parts[0]))
         self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
         self.model, self.change = header.model, header.change
         self.change_ids = header.change_ids
@@ -162,6 +165,8 @@ class DispatcherState:
             self.resources[name], stop = ResourceState(), start + resource.part_count
             self.resources[name].restore_snapshot(resource, parts[start:stop])
             start = stop
+        if parts[start:]:  # 0.6.0 and earlier stored the operator log in the header
+            self.operator_log.restore_snapshot(parts[start:])
 
     def _apply_command(
         self, entry: LoggedOperation | Drains | LimitTable | LimitTimers | Schedule | ResourceChange

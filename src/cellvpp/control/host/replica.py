@@ -1,8 +1,9 @@
 """Joins one Raft replica to its role: the replicated state always, and the head while it leads."""
 
-from collections.abc import Callable
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol
 
+from cellvpp.consensus.blobs import Part
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.protocol.entries import ModelState
 from cellvpp.protocol.messages import Call, RoleMessage
@@ -15,9 +16,10 @@ class ReplicatedState(Protocol):
 
     def apply(self, data: bytes) -> None: ...
 
-    def create_snapshot(self) -> list[bytes]: ...
+    def create_snapshot(self) -> Sequence[Part]: ...
 
-    def restore_snapshot(self, parts: list[bytes]) -> None: ...
+    def restore_snapshot(self, parts: list[Any]) -> None:
+        """`parts` has a blob only where `create_snapshot` has returned one."""
 
 
 class Head(Protocol):
@@ -46,11 +48,11 @@ class RoleReplica:
         if self.head:
             self.head.context.confirm_commit(index)
 
-    def create_snapshot(self) -> list[bytes]:
+    def create_snapshot(self) -> Sequence[Part]:
         return self.state.create_snapshot()
 
-    def restore_snapshot(self, parts: list[bytes]) -> None:
-        self.state.restore_snapshot(parts)
+    def restore_snapshot(self, parts: Sequence[Part]) -> None:
+        self.state.restore_snapshot(list(parts))
 
     def start_leading(self, term: int) -> None:
         self.term = term

@@ -56,10 +56,12 @@ class LocalFileSystem:
         self.sync_directory(path.parent)
 
     def rename_file(self, path: Path, new_path: Path) -> None:
+        self._close_file(path)
         path.rename(new_path)
         self.sync_directory(path.parent)
 
     def delete_file(self, path: Path) -> None:
+        self._close_file(path)
         path.unlink()
 
     def sync_directory(self, directory: Path) -> None:
@@ -68,6 +70,10 @@ class LocalFileSystem:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+    def _close_file(self, path: Path) -> None:
+        if path in self._descriptors:
+            os.close(self._descriptors.pop(path))
 
     def _open_file(self, path: Path) -> int:
         if path not in self._descriptors:

@@ -12,7 +12,7 @@ The seed invalidates the frames that a recycled file holds from its earlier use.
 
 import struct
 from collections.abc import Iterator
-from typing import Final, NamedTuple
+from typing import BinaryIO, Final, NamedTuple
 
 import msgspec
 import xxhash
@@ -66,6 +66,21 @@ def decode_frames(data: bytes, segment: int) -> Iterator[Frame]:
             continue
         yield Frame(start, stop, _decode_records(body[_FIELDS.size :], version, segment))
         offset = stop
+
+
+def read_frames(file: BinaryIO, segment: int) -> Iterator[Frame]:
+    """Yield the frames from the position of `file` on, one in memory at a time.
+
+    Raises `InputError` for a damaged frame.
+    """
+    while header := file.read(_HEADER_BYTES):
+        start, frame = file.tell() - len(header), None
+        if len(header) == _HEADER_BYTES and header.startswith(_MAGIC):
+            data = header + file.read(_FIELDS.unpack_from(header, _PREFIX.size)[1])
+            frame = next(decode_frames(data, segment), None)
+        if frame is None or frame.start:
+            raise InputError(f"{file.name} has a damaged frame at offset {start}")
+        yield Frame(start, start + frame.stop, frame.records)
 
 
 def _decode_records(payload: memoryview, version: int, segment: int) -> list[Record]:

@@ -3,8 +3,11 @@
 A process never appends to a segment that an earlier one wrote, so recovery changes no byte. A
 segment is obsolete once every group has a later checkpoint. Its file is then reused, because an
 fsync that allocates no block takes half as long.
+
+A checkpoint refers only to blobs that are already synced, and replays only if all exist.
 """
 
+import logging
 import math
 import re
 from collections import deque
@@ -13,6 +16,7 @@ from io import BytesIO
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from cellvpp.consensus.blobs import Blob
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.storage import (
     ChunkRecord,
@@ -22,6 +26,7 @@ from cellvpp.consensus.storage import (
     TombstoneRecord,
     WriteBatch,
 )
+from cellvpp.runtime.wal.blob_files import BlobFiles
 from cellvpp.runtime.wal.file_system import FileSystem, LocalFileSystem
 from cellvpp.runtime.wal.format import decode_frames, encode_frame, read_checksum
 from cellvpp.runtime.wal.marker import LogMarker
@@ -37,11 +42,14 @@ _FIRST_SPARE_SEGMENT: Final = 1_000_001
 _ZERO_PAGE: Final = bytes(4096)
 _SEGMENT_NAME: Final = re.compile(r"\d{10}\.wal", re.ASCII)
 
+_logger = logging.getLogger(__name__)
+
 
 class _OpenCheckpoint(NamedTuple):
     first_segment: int
     position: Position
     chunk_count: int
+    blobs: list[Blob | None]
 
 
 class LogStore:
@@ -56,6 +64,7 @@ class LogStore:
         self.marker = marker or LogMarker(BytesIO())
         self._directory = directory
         self._file_system = file_system or LocalFileSystem()
+        self.blobs = BlobFiles(directory, self._file_system)
         self._segments: list[int] = []
         self._path: Path | None = None
         self._offset = 0
@@ -63,10 +72,13 @@ class LogStore:
         # By group, the first segment that its state needs. Other records are under their type.
         self._first_segments: dict[int | type, int] = {}
         self._open_checkpoints: dict[int, _OpenCheckpoint] = {}  # by group
+        self._checkpoint_blobs: dict[int, list[Blob | None]] = {}  # by group; keeps their files
+        self._incomplete_groups: set[int] = set()  # whose newest checkpoint lacks a blob
+        self._has_released_blobs = False
 
     def read_state(self) -> RecoveredState:
         """Replay the log, skipping torn and corrupt frames. This only reads."""
-        state = RecoveredState()
+        state = RecoveredState(self.blobs)
         paths = self._file_system.list_files(self._directory)
         self._segments = sorted(
             int(path.stem) for path in paths if _SEGMENT_NAME.fullmatch(path.name)
@@ -79,6 +91,13 @@ class LogStore:
     def recover(self) -> RecoveredState:
         """Return the stored state, once it and the log's directory are durable."""
         state = self.read_state()
+        self._has_released_blobs = False  # a replica may need any file for its next snapshot
+        self.blobs.delete_drafts()
+        if self._incomplete_groups:
+            _logger.warning("blob is missing", extra={"groups": sorted(self._incomplete_groups)})
+            # Every frame is intact, so no marker can tell whether a start has found the blob.
+            self.marker.clear_record()
+            self.marker = LogMarker(BytesIO())
         if self._segments:
             self._sync_last_frame(self._segments[-1])
         self._file_system.sync_directory(self._directory.parent)
@@ -104,8 +123,14 @@ class LogStore:
         if self._failure:
             raise self._failure
         try:
+            for blob in batch.blobs:
+                self.blobs.write_blob_unless_full(blob)
             for records in _split_into_frames(batch.records):
                 self._write_frame(records)
+            if self._has_released_blobs:
+                self._has_released_blobs = False
+                self.blobs.find_unused_files()
+            self.blobs.delete_unused_files()
         except OSError as error:
             self._failure = error
             self.marker.clear_record()
@@ -151,6 +176,9 @@ class LogStore:
                 first_segments[type(record)] = segment
             elif record.group not in first_segments or isinstance(record, TombstoneRecord):
                 first_segments[record.group] = segment
+            if isinstance(record, TombstoneRecord):
+                self._open_checkpoints.pop(record.group, None)
+                self._keep_blobs(record.group, [])
             if isinstance(record, ChunkRecord):
                 self._track_chunk(record, segment)
 
@@ -158,15 +186,25 @@ class LogStore:
         """A checkpoint that lacks a chunk does not replay, so it frees no earlier segment."""
         chunk, checkpoint = record.chunk, self._open_checkpoints.pop(record.group, None)
         if chunk.ordinal == 0:
-            checkpoint = _OpenCheckpoint(segment, chunk.position, 0)
-        if not checkpoint or checkpoint[1:] != (chunk.position, chunk.ordinal):
+            checkpoint = _OpenCheckpoint(segment, chunk.position, 0, [])
+        if not checkpoint or checkpoint[1:3] != (chunk.position, chunk.ordinal):
             return
-        if chunk.is_last:
-            self._first_segments[record.group] = checkpoint.first_segment
-        else:
+        checkpoint.blobs.extend(map(self.blobs.open_blob, chunk.list_references()))
+        if not chunk.is_last:
             self._open_checkpoints[record.group] = checkpoint._replace(
                 chunk_count=chunk.ordinal + 1
             )
+        elif all(checkpoint.blobs):
+            self._first_segments[record.group] = checkpoint.first_segment
+            self._keep_blobs(record.group, checkpoint.blobs)
+        else:
+            self._incomplete_groups.add(record.group)
+
+    def _keep_blobs(self, group: int, blobs: list[Blob | None]) -> None:
+        """A replica that starts blank after damage releases nothing, so it fetches little."""
+        self._incomplete_groups.discard(group)
+        if blobs or group in self._checkpoint_blobs:
+            self._checkpoint_blobs[group], self._has_released_blobs = blobs, True
 
     def _count_obsolete_segments(self) -> int:
         first_live = min(self._first_segments.values(), default=math.inf)

@@ -26,6 +26,7 @@ class VirtualDisk:
         return list(self.durable_files)
 
     def read_file(self, path: Path) -> bytes:
+        self._check_existence(path)
         content = self._cached_files.get(path, self.durable_files[path]).copy()
         for offset, data in self._unsynced_writes.get(path, ()):
             _overwrite_bytes(content, offset, data)
@@ -58,11 +59,13 @@ class VirtualDisk:
         self.durable_files[path] = bytearray()
 
     def rename_file(self, path: Path, new_path: Path) -> None:
+        self._check_existence(path)
         self.durable_files[new_path] = self.durable_files.pop(path)
         self._unsynced_writes[new_path] = self._unsynced_writes.pop(path, [])
         self._cached_files.pop(path, None)
 
     def delete_file(self, path: Path) -> None:
+        self._check_existence(path)
         del self.durable_files[path]
         self._cached_files.pop(path, None)
         self._unsynced_writes.pop(path, None)
@@ -88,6 +91,10 @@ class VirtualDisk:
         files = [content for content in self.durable_files.values() if content]
         for content in rng.choices(files, k=bit_count) if files else ():
             content[rng.randrange(len(content))] ^= 1 << rng.randrange(8)
+
+    def _check_existence(self, path: Path) -> None:
+        if path not in self.durable_files:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(path))
 
 
 def _overwrite_bytes(content: bytearray, offset: int, data: bytes) -> None:

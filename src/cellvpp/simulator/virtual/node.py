@@ -6,8 +6,9 @@ from contextlib import suppress
 from dataclasses import replace
 from io import BytesIO
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
+from cellvpp.consensus.blobs import DamagedBlobError
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.node import ControlNode, Output, Roles
@@ -59,7 +60,7 @@ class VirtualNode:
         clock = DriftingClock(environment.loop.get_time_s, origin_s, self._clock_rate)
         try:
             self.process = self.process or NodeProcess(self, clock)
-        except OSError:
+        except (OSError, DamagedBlobError):
             self._schedule_restart()
 
     def handle_disk_error(self) -> None:
@@ -126,8 +127,19 @@ class NodeProcess(Process[ControlNode]):
         environment.counters["corrupt frame skipped"] += recovered.damaged_bytes > 0
         settings = replace(node.settings, boot_id=environment.rng.getrandbits(63))
         recovered.incarnation = self._store.marker.choose_incarnation(settings.boot_id)
-        machine = ControlNode(settings, recovered, clock.read_s(), node.roles)
+        self.blobs = self._store.blobs
+        with self.blobs.withdraw_damaged_file():
+            machine = ControlNode(settings, recovered, clock.read_s(), node.roles)
         super().__init__(environment, settings.node_id, machine, clock)
+
+    def run_step(
+        self, handler: Callable[..., None] | None = None, *arguments: Any, pass_count: int = 0
+    ) -> None:
+        try:
+            super().run_step(handler, *arguments, pass_count=pass_count)
+        except DamagedBlobError as error:
+            self.blobs.withdraw_file(error.reference)
+            self._node.handle_disk_error()
 
     def receive_packet(self, packet: Packet) -> None:
         if packet.source == GATEWAY:

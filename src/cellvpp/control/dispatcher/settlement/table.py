@@ -11,6 +11,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.consensus.blobs import Part, create_blob
 from cellvpp.market.performance import (
     MAX_DELAY_COUNT,
     SAMPLE_INTERVAL_S,
@@ -38,8 +39,8 @@ _ROW_TYPE: Final = np.dtype([("period", "<i4"), ("sums", "<f4", _SUM_COUNT)])
 
 
 class SettlementTable:
-    def __init__(self, rows: bytes = b"", recent: Settled | None = None) -> None:
-        self.rows = rows  # of `_ROW_TYPE`, by period. It is a snapshot part as it stands
+    def __init__(self, rows: Part = b"", recent: Settled | None = None) -> None:
+        self.rows = create_blob(rows, is_resident=True)  # of `_ROW_TYPE`, by period
         self.recent = recent  # the samples after those, from the start of a period
 
     @property
@@ -79,7 +80,7 @@ class SettlementTable:
             return Refusal("invalid_request", message)
         first = int(max(since_s, 0) // PERIOD_S)
         periods = range(first, -int(-until_s // PERIOD_S) if since_s < until_s else first)
-        rows = np.frombuffer(self.rows, _ROW_TYPE)
+        rows = np.frombuffer(self.rows.read_content(), _ROW_TYPE)
         if recent := self.recent:
             rows = np.append(rows, _sum_rows(recent.start_s, recent.samples, len(recent.samples)))
         rows = rows[(periods.start <= rows["period"]) & (rows["period"] < periods.stop)]
@@ -106,8 +107,9 @@ class SettlementTable:
 
     def _store_rows(self, start_s: int, samples: Float32Array, sample_count: int) -> None:
         if sample_count:
-            rows = self.rows + _sum_rows(start_s, samples, sample_count).tobytes()
-            self.rows = rows[-(RETENTION_S // PERIOD_S) * _ROW_TYPE.itemsize :]
+            rows = self.rows.read_content() + _sum_rows(start_s, samples, sample_count).tobytes()
+            rows = rows[-(RETENTION_S // PERIOD_S) * _ROW_TYPE.itemsize :]
+            self.rows = create_blob(rows, is_resident=True)
 
 
 def _sum_rows(start_s: int, samples: Float32Array, sample_count: int) -> np.ndarray:
