@@ -42,14 +42,18 @@ class LiveLeases:
         )
         self._first_sequence = 0  # all earlier ones have expired
         self._expiries: deque[tuple[int, float]] = deque()
-        self._maxima: Int32Array | None = None  # of the live leases; None after any change
+        self._maxima: Int32Array | None = None  # of the live leases; None after one may have ended
 
     def add_round(
         self, sequence: int, limits: Int32Array, is_leased: BoolArray, expiry_s: float | None = None
     ) -> None:
-        """Charge the marked holders `limits`, until `expiry_s` if there is one."""
-        self._maxima = None
+        """Charge the marked holders `limits`, until `expiry_s` if there is one.
+
+        No holder has released the round `sequence`, and it has not expired.
+        """
         _add_leases(self._slots, self._first_sequence, sequence, limits, is_leased)
+        if self._maxima is not None:  # a slot that it replaces has ended or is covered
+            _raise_maxima(self._maxima, limits, is_leased)
         if expiry_s is not None:
             self._expiries.append((sequence, expiry_s))
 
@@ -105,15 +109,30 @@ def _add_leases(
     slots: Slots, first_sequence: int, sequence: int, limits: Int32Array, is_leased: BoolArray
 ) -> None:
     slot_limits, slot_sequences, held_sequences = slots
+    fallen, end_sequence = np.empty(_BLOCK_LENGTH + 1, np.uint32), np.int32(sequence + 1)
     for row in range(len(limits)):
-        for holder in range(len(is_leased)):
-            if not is_leased[holder]:
-                continue
-            if limits[row, holder] < slot_limits[0, row, holder]:
+        for first in range(0, len(is_leased), _BLOCK_LENGTH):
+            marks, new = is_leased[first : first + _BLOCK_LENGTH], limits[row, first:]
+            newest, sequences = slot_limits[0, row, first:], slot_sequences[0, row, first:]
+            count = np.uint64(0)
+            for index in range(len(marks)):  # with no branch, because the marks are irregular
+                fallen[count] = first + index
+                count += np.uint64(marks[index] & (new[index] < newest[index]))
+            for holder in fallen[:count]:
                 first_live = max(held_sequences[holder], first_sequence)
                 _free_first_slot(slot_limits, slot_sequences, row, holder, first_live)
-            slot_limits[0, row, holder] = limits[row, holder]
-            slot_sequences[0, row, holder] = max(sequence + 1, slot_sequences[0, row, holder])
+            for index in range(len(marks)):
+                limit, old_limit, old_sequence = new[index], newest[index], sequences[index]
+                newest[index] = limit if marks[index] else old_limit
+                sequences[index] = max(end_sequence if marks[index] else old_sequence, old_sequence)
+
+
+@kernel
+def _raise_maxima(maxima: Int32Array, limits: Int32Array, is_leased: BoolArray) -> None:
+    for row in range(len(limits)):
+        for holder in range(len(is_leased)):
+            limit, largest = limits[row, holder], maxima[row, holder]
+            maxima[row, holder] = limit if is_leased[holder] & (limit > largest) else largest
 
 
 @inline_kernel

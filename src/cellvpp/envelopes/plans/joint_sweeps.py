@@ -51,7 +51,7 @@ DISPATCHED: Final = 3  # the step row, with no power in the other direction
 
 NO_PAIR: Final = (np.float32(0),) * 2
 NO_PAIRS: Final = NO_PAIR * COLUMN_COUNT
-# What the slots of a bus add to it, besides `FLOW`:
+# What the slots of a bus add to it, besides `FLOW`, in the order of `_sweep_usage`:
 _EXPORT_POWER, _IMPORT_POWER, _EXPORT_NEED, _IMPORT_NEED, _BALANCED = 0, 2, 3, 4, 5
 
 
@@ -102,8 +102,15 @@ class SweepSpace(NamedTuple):
 
 def create_aligned_zeros(*shape: int) -> Float32Array:
     """Return an array that starts at a cache line, so that no padded vector spans two."""
+    array = create_aligned_array(*shape)
+    array.fill(0)
+    return array
+
+
+def create_aligned_array(*shape: int) -> Float32Array:
+    """Return `create_aligned_zeros`, but uninitialised."""
     size, line_size = math.prod(shape), 16
-    buffer = np.zeros(size + line_size, np.float32)
+    buffer = np.empty(size + line_size, np.float32)
     start = -buffer.ctypes.data // buffer.itemsize % line_size
     return buffer[start : start + size].reshape(shape)
 
@@ -149,24 +156,30 @@ def load_terminal(
     return terminal
 
 
-@inner_kernel
+@inline_kernel
 def sweep_cell(cells: Trees, layout: Layout, cell: int, space: SweepSpace) -> None:
     """Set the usage and the ports of `cell` from `space.cell_w`."""
+    usage = space.usage[cells.bus_start[cell] - layout.first_bus :]
+    port_w = space.port_w[(cell - layout.first_cell) * len(cells.slots[0].share) :]
+    write_cell_usage(cells, cell, space, usage, port_w)
+
+
+@inline_kernel
+def write_cell_usage(
+    cells: Trees, cell: int, space: SweepSpace, usage: Float32Array, port_w: Float32Array
+) -> None:
+    """Do `sweep_cell` into arrays that start at the first bus and the first port of `cell`."""
     phase_count, no_power_w = len(cells.slots[0].share), create_vector(NO_PAIRS)
-    offset = cells.bus_start[cell] - layout.first_bus
-    _sweep_usage(cells, cell, space.cell_w, space.sums, space.usage[offset:])
-    first_port = (cell - layout.first_cell) * phase_count
+    _sweep_usage(cells, cell, space.cell_w, space.sums, usage)
     for phase in range(phase_count):
-        store_vector(space.port_w, (first_port + phase,), no_power_w)
+        store_vector(port_w, (phase,), no_power_w)
     for index, slot in enumerate(get_span(cells.slot_start, cell)):
         if cells.slots[slot].parent != slot:
             break
         power_w = load_vector(space.cell_w, (index,), no_power_w)
         store_vector(space.cell_w, (index,), no_power_w)
         for phase in range(phase_count):
-            add_vector(
-                space.port_w, (first_port + phase,), power_w * cells.slots[slot].share[phase]
-            )
+            add_vector(port_w, (phase,), power_w * cells.slots[slot].share[phase])
 
 
 @inner_kernel
@@ -201,28 +214,26 @@ def _sweep_usage(
     """Write one tree's `usage` from `slot_w`, and move that to the root slots."""
     zeros, no_power_w = create_padded_zeros(trees), create_vector(NO_PAIRS)
     first_slot, first_bus = np.int64(trees.slot_start[tree]), np.int64(trees.bus_start[tree])
+    # The slots of a bus are adjacent, and sums in memory would each wait for the last store.
+    export_pu = import_pu = export_need_pu = import_need_pu = through_w = zeros
     for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
         slot, power_w = trees.slots[np.uint64(first_slot + index)], slot_w[np.uint64(index)]
         bus = slot.bus - first_bus
-        plain = load_vector(slot.effect, (EXPORT,), zeros)
-        imported = load_vector(slot.effect, (IMPORT,), zeros)
-        absorbing = load_vector(slot.effect, (ABSORBING,), zeros)
-        either = load_vector(slot.effect, (EITHER,), zeros)
-        for part, by_export, by_import in (
-            (0, _EXPORT_POWER, _IMPORT_POWER),
-            (1, _EXPORT_NEED, _IMPORT_NEED),
-        ):
-            effect = load_vector(sums, (bus, by_export), zeros)
-            effect = multiply_add(plain, power_w[EXPORT, part], effect)
-            effect = multiply_add(absorbing, power_w[ABSORBING, part], effect)
-            effect = multiply_add(either, power_w[EITHER, part], effect)
-            import_effect = load_vector(sums, (bus, by_import), zeros)
-            import_effect = multiply_add(imported, power_w[IMPORT, part], import_effect)
-            store_vector(sums, (bus, by_export), effect)
-            store_vector(sums, (bus, by_import), import_effect)
+        for column in (EXPORT, ABSORBING, EITHER):
+            effect = load_vector(slot.effect, (column,), zeros)
+            export_pu = multiply_add(effect, power_w[column, 0], export_pu)
+            export_need_pu = multiply_add(effect, power_w[column, 1], export_need_pu)
+        effect = load_vector(slot.effect, (IMPORT,), zeros)
+        import_pu = multiply_add(effect, power_w[IMPORT, 0], import_pu)
+        import_need_pu = multiply_add(effect, power_w[IMPORT, 1], import_need_pu)
         export_w = power_w[EXPORT, 0] + power_w[ABSORBING, 0] + power_w[EITHER, 0]
-        flow_w = blend_pairs(zeros + export_w, power_w[IMPORT, 0])
-        add_vector(sums, (bus, FLOW), _load_shares(slot, zeros) * flow_w)
+        through_w += _load_shares(slot, zeros) * blend_pairs(zeros + export_w, power_w[IMPORT, 0])
+        if not index or trees.slots[np.uint64(first_slot + index - 1)].bus != slot.bus:
+            for kind, total in enumerate(
+                (export_pu, through_w, import_pu, export_need_pu, import_need_pu)
+            ):
+                store_vector(sums, (bus, kind), total)
+            export_pu = import_pu = export_need_pu = import_need_pu = through_w = zeros
         below_w = load_vector(slot_w, (index,), no_power_w)
         if len(trees.regulators):
             record, columns_w = trees.regulators[slot.bus], select_even_lanes(below_w)
@@ -277,7 +288,7 @@ def load_port_prices(feeders: Trees, layout: Layout, port: int, prices: Float32A
     return columns
 
 
-@inner_kernel
+@inline_kernel
 def price_cell(
     cells: Trees,
     cell: int,

@@ -139,8 +139,16 @@ def choose_margins(
     margin_pu = cells.compute_margin_pu(cells.state.doubt_pu) / cells.gains.values
     margin_pu = rows.trees.pad_cell_rows(margin_pu)
     shared_pu = rows.expand_terminals(cells.compute_terminal_effect_pu(issued_w))
-    is_affordable = margin_pu + shared_pu < room_pu + _MARGIN_PU
-    return np.where(is_affordable, margin_pu, margin_pu.clip(max=DEADBAND_PU))
+    _cap_margins(*flatten_rows(shared_pu, room_pu, margin_pu))
+    return margin_pu
+
+
+@noalias_kernel
+def _cap_margins(shared_pu: Float32Array, room_pu: Float32Array, margins_pu: Float32Array) -> None:
+    for row in range(len(margins_pu)):
+        margin_pu = margins_pu[row]
+        is_affordable = margin_pu + shared_pu[row] < room_pu[row] + _MARGIN_PU
+        margins_pu[row] = margin_pu if is_affordable else min(margin_pu, np.float32(DEADBAND_PU))
 
 
 def select_room(
