@@ -68,7 +68,7 @@ def test_model_change_locates_the_most_limits_in_several_steps():
         record_steps(cluster, counts, lambda: counted.call_count)
 
     assert sum(counts) >= MAX_LIMIT_COUNT
-    assert max(counts) <= 20
+    assert max(counts) <= 10
 
 
 def count_divided_homes(cluster):

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass
-from functools import cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -41,7 +41,13 @@ from cellvpp.numerics.arrays import (
     Int64Array,
 )
 from cellvpp.protocol.gateway_frames import ENERGISATION_CONTROL, OFFLINE
-from cellvpp.protocol.limits import LimitUsage, NextUsage, OperatorLimit, UnacknowledgedHome
+from cellvpp.protocol.limits import (
+    MAX_LIMIT_COUNT,
+    LimitUsage,
+    NextUsage,
+    OperatorLimit,
+    UnacknowledgedHome,
+)
 from cellvpp.protocol.messages import LimitCommand, LimitProgress
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT
 
@@ -83,6 +89,8 @@ class LimitEnforcer:
         self._context, self._state, self._model = context, state, model
         self._telemetry, self._issuer = telemetry, issuer
         self._proposed_version = state.limit_table.version
+        name_count = MAX_LIMIT_COUNT * MAX_NAMED_HOME_COUNT  # that one round may report
+        self._identify_home = lru_cache(name_count)(partial(_identify_home, model))
         self._limit_numbers = itertools.count(1)
         # By the version of each limit:
         self._parts: dict[int, _ShardLimit] = {}
@@ -185,8 +193,7 @@ class LimitEnforcer:
             caps = Caps(target.defaults.copy(), np.maximum(*target))
             shard_homes, numbers = self.describe_homes(need_w), np.zeros_like(caps.limits)
             for group in groups.values():
-                usages |= self._apply_limits(group, caps, numbers, shard_homes)
-                yield from pacer.count_limit(len(next(iter(group.values())).homes))
+                usages |= yield from self._apply_limits(group, (caps, numbers), shard_homes, pacer)
             yield
         self._parts, self._usages, self.cap_numbers = parts, usages, numbers
         self._measured_s = started_s
@@ -240,12 +247,12 @@ class LimitEnforcer:
     def _apply_limits(
         self,
         parts: dict[int, _ShardLimit],
-        shard_caps: Caps,
-        shard_numbers: Int32Array,
+        shard_arrays: tuple[Caps, Int32Array],
         shard_homes: ShardHomes,
-    ) -> dict[int, LimitUsage]:
-        """Lower `shard_caps` for `parts`, which have the same homes, and update `shard_numbers`."""
-        homes = next(iter(parts.values())).homes
+        pacer: StepPacer,
+    ) -> Generator[None, None, dict[int, LimitUsage]]:
+        """Apply `parts`, which have the same homes, to the caps and numbers in `shard_arrays`."""
+        (shard_caps, shard_numbers), homes = shard_arrays, next(iter(parts.values())).homes
         caps, numbers = Caps(*map(homes.gather, shard_caps)), homes.gather(shard_numbers)
         signed_w, is_reachable = map(
             homes.gather, (shard_homes.charges_w, shard_homes.is_reachable)
@@ -275,13 +282,12 @@ class LimitEnforcer:
             homes.scatter(values, gathered)
         is_inside = charges_w <= caps.limits.clip(0)
         is_inside &= homes.gather(self._issuer.ledger.default_charges) <= caps.defaults.clip(0)
-        describe_home = cache(self._describe_home)
-        return {
-            version: self._record_acknowledgements(
-                part, is_inside, is_stopped, usage, describe_home
-            )
-            for version, part in parts.items()
-        }
+        usages, home_count = {}, len(homes)  # which count as work only once
+        for version, part in parts.items():
+            usages[version] = self._record_acknowledgements(part, is_inside, is_stopped, usage)
+            yield from pacer.count_limit(home_count)
+            home_count = 0
+        return usages
 
     def _measure_usage(self, homes: Ranges, charges_w: Int32Array) -> LimitUsage:
         """The result has no unacknowledged home."""
@@ -343,7 +349,6 @@ class LimitEnforcer:
         is_inside: BoolArray,
         is_stopped: BoolArray | bool,
         usage: LimitUsage,
-        describe_home: Callable[[int], UnacknowledgedHome],
     ) -> LimitUsage:
         """Return `usage` with the unacknowledged homes of `part`. `is_inside` is by direction."""
         limit = part.limit
@@ -355,13 +360,12 @@ class LimitEnforcer:
         named = part.homes.select_members(pending[:MAX_NAMED_HOME_COUNT]).tolist()
         return usage._replace(
             unacknowledged_home_count=len(pending),
-            unacknowledged_homes=list(map(describe_home, named)),
+            unacknowledged_homes=list(map(self._describe_home, named)),
         )
 
     def _describe_home(self, home: int) -> UnacknowledgedHome:
-        name = self._model.grid.list_names("homes", slice(home, home + 1))[0].decode()
         is_online = bool(self._telemetry.status[home] != OFFLINE)
-        return UnacknowledgedHome(self._model.shard.homes[home], name, is_online)
+        return UnacknowledgedHome(*self._identify_home(home), is_online)
 
     def _send_progress(self, dispatcher_version: int, *, has_usages: bool) -> None:
         table = self._state.limit_table
@@ -373,6 +377,12 @@ class LimitEnforcer:
                 DISPATCHER_GROUP, shard_id, table.version, usages, newer_table, next_usages
             )
         )
+
+
+def _identify_home(model: ShardModel, home: int) -> tuple[int, str]:
+    """Return the id and the name of the home at a position."""
+    name = model.grid.list_names("homes", slice(home, home + 1))[0]
+    return model.shard.homes[home], name.decode()
 
 
 def _lower_caps(caps: Caps, numbers: Int32Array, direction: int, lower: Caps, number: int) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import Final
 
 _HOMES_PER_STEP: Final = 200_000  # which take a few milliseconds
-_HOMES_PER_LIMIT: Final = 10_000  # which take as long as a limit's fixed cost
+_HOMES_PER_LIMIT: Final = 25_000  # which take as long as a limit's fixed cost
 
 
 class StepPacer:
