@@ -162,3 +162,35 @@ def test_joint_sweep_equals_separate_sweeps_for_each_kind_of_row(phase_count):
         usage_pu += rows.expand_terminals(rows.trees.get_terminals(usage_pu))
     np.testing.assert_allclose(usage.rows, expected, rtol=1e-4, atol=1e-6)
     np.testing.assert_allclose(usage.sum_ports(), cells.tiers.sum_ports(power_w), rtol=1e-5)
+
+
+@pytest.mark.parametrize("phase_count", [1, 3])
+def test_sweep_that_reuses_unchanged_cells_equals_a_first_sweep(phase_count):
+    (cells, requests), random = create_uneven_inputs(phase_count), np.random.default_rng(5)
+    rows, history = JointRows.from_cells(cells, requests.need_w), [requests.request_w]
+    for _ in range(40):
+        limits_w = history[random.integers(len(history))].copy()
+        limits_w[random.integers(2), random.integers(600, size=random.integers(9))] -= 700
+        history.append(limits_w)
+
+        usage = rows.compute_usage(limits_w)
+
+        expected = JointRows.from_cells(cells, requests.need_w).compute_usage(limits_w)
+        np.testing.assert_equal(usage, expected)
+
+
+@pytest.mark.parametrize("added_load_w", [0, 400])
+def test_grant_request_reuses_another_states_sweep_only_at_the_same_load(added_load_w):
+    cells, requests = create_uneven_inputs(3)
+    tiers, state, capacity_w = cells.tiers, cells.state, cells.reach.capacity_w
+    rows, fresh = (CellRows(tiers, state, capacity_w, cells.gains) for _ in range(2))
+    state = state._replace(load_w=state.load_w + np.float32(added_load_w))
+    checked, held_w = CellRows(tiers, state, capacity_w, cells.gains), requests.defaults_w
+    grant = fresh.compute_least_grant(held_w + 100)
+    grant = grant._replace(allowance_pu=0 * grant.allowance_pu)
+    list(checked.limit_growth(grant, held_w, held_w, held_w + (np.arange(600) < 50).astype("i4")))
+
+    rows.take_sweep(checked)
+
+    assert (rows._swept is None) == bool(added_load_w)
+    np.testing.assert_equal(rows.compute_least_grant(held_w), fresh.compute_least_grant(held_w))

@@ -56,3 +56,23 @@ def test_charges_follow_each_kind_of_change_since_they_were_last_read():
     for change_leases, expected in steps:
         change_leases()
         assert compute_charges(live, (1, 1)) == expected
+
+
+def test_maxima_that_rounds_have_raised_equal_those_of_the_slots():
+    shape, rng = (2, 5000), np.random.default_rng(2)  # more than one block of the kernels
+    kept, recomputed = LiveLeases(shape), LiveLeases(shape)
+    for sequence in range(1, 60):
+        limits = rng.integers(0, 100, shape, np.int32) + np.int32(20 * (-sequence % 15))
+        is_leased = rng.random(shape[1]) < 0.7
+        released = sequence - rng.integers(1, 40, shape[1], np.int32)
+        for live in kept, recomputed:
+            live.release(released, 0)
+            live.expire_rounds(now_s=sequence)
+        compute_charges(kept, shape)
+
+        for live in kept, recomputed:
+            live.add_round(sequence, limits, is_leased, expiry_s=sequence + 12)
+
+        charges = compute_charges(kept, shape)
+        assert (charges >= limits * is_leased).all()
+        np.testing.assert_array_equal(charges, compute_charges(recomputed, shape))
