@@ -67,6 +67,15 @@ def compute_id_wait_s(first_id: int, end_id: int, now: datetime) -> int:
     return max(end_id - floor, 0) if is_limited else 0
 
 
+def compute_next_rating_version(version: int, forced_epoch: int) -> int:
+    """Return what follows `version` in a group whose newest recovery led to `forced_epoch`.
+
+    The jump keeps the low digits, so that a repeated request can be told from an outdated one.
+    """
+    floor = SEQUENCES_PER_EPOCH * forced_epoch
+    return 1 + (version if version >= floor else floor + version % SEQUENCES_PER_EPOCH)
+
+
 def compute_first_version(epoch: int) -> int:
     """Return the number after which the dispatcher of `epoch` counts limit versions and change ids.
 

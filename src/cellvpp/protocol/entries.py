@@ -180,6 +180,7 @@ class Derate(Entry, frozen=True, tag=3):
     feeder: int
     factor: float
     rating_version: int  # the entry changes nothing unless the feeder still has this version
+    next_version: int | None = None  # 0.6.0 and earlier stored none, and added 1
 
 
 class PlanOrigin(NamedTuple):

@@ -194,7 +194,7 @@ class FeederView(View, frozen=True):
     head: int
     epoch: int
     rating_factor: float
-    rating_version: int  # counts the derates
+    rating_version: int  # rises with each derate: by 1, except after a recovery
     export_headroom_mw: float
     import_headroom_mw: float
     pending_export_headroom_mw: float | None

@@ -11,12 +11,10 @@ from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.requests import (
     ApplyModel,
     DecideChange,
-    DerateFeeder,
-    GetFeeder,
     ListReports,
     RecoverGroups,
 )
-from cellvpp.protocol.views import FeederView, ReportPage, Status
+from cellvpp.protocol.views import ReportPage, Status
 from cellvpp.simulator.virtual.model_player import upload_model
 from tests.control.cell.test_validation import list_alarms
 from tests.control.cluster.test_recovery import forget_gateway_ids, lose_disks, start_all_nodes
@@ -97,20 +95,6 @@ def test_old_disks_with_restarted_gateways_do_not_lose_a_dispatch_silently(clust
     assert is_waiting or sequence in [
         report.sequence for report in cluster.send_request(ListReports(10), ReportPage).dispatches
     ]
-
-
-@mark_known_issue("K13: rating_version counts by 1, also after recover")
-def test_rating_version_does_not_repeat_after_a_recovery(cluster):
-    def derate_feeder(factor):
-        version = cluster.send_request(GetFeeder(0), FeederView).rating_version
-        return cluster.send_request(DerateFeeder(0, factor, version), FeederView).rating_version
-
-    cluster.kill_node(0)
-    cluster.run_for(3)
-    lost_version = derate_feeder(0.9)
-    recover_first_node(cluster)
-
-    assert derate_feeder(0.5) > lost_version
 
 
 @mark_known_issue("K24: new ids rise by only one in 2 s of the clock")

@@ -15,6 +15,7 @@ from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.identity import describe_lost_derate
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.counters import compute_next_rating_version
 from cellvpp.market.offers import sum_by_parent, sum_children
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP
@@ -108,7 +109,9 @@ class FeederHead:
                 message = f"in the model change that is open, {describe_lost_derate(feeder_id)}"
                 self.context.confirm_leadership(lambda: respond(Refusal("conflict", message)))
             case DerateFeeder(feeder_id, factor, rating_version):
-                entry = Derate(feeders.index(feeder_id), factor, rating_version)
+                forced_epoch = self.context.high_water.get_forced_term(self.context.group)
+                next_version = compute_next_rating_version(rating_version, forced_epoch)
+                entry = Derate(feeders.index(feeder_id), factor, rating_version, next_version)
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
 
     def handle_new_parent(self) -> None:
@@ -200,7 +203,7 @@ class FeederHead:
     def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
         """A repeated request succeeds as long as no other derate has followed it."""
         view = self._describe_feeder(entry.feeder)
-        is_newest = view.rating_version == entry.rating_version + 1
+        is_newest = view.rating_version == entry.next_version
         if is_newest and self.state.rating_factor[entry.feeder] == np.float32(entry.factor):
             return view
         return Refusal(

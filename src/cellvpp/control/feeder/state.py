@@ -66,9 +66,9 @@ class FeederState:
                 if row_count != len(self.ledger.limits):
                     self.ledger = widen_image(self.ledger)
                 self.ledger = apply_change(self.ledger, change)
-            case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
+            case Derate(feeder, factor, old, new) if old == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
-                self.rating_version[feeder] += 1
+                self.rating_version[feeder] = new or old + 1
             case ChildEvidence() as cells:
                 self.cells, self.baselines_w = cells, None
             case UnreachableCells(baselines_w=baselines_w) if baselines_w is not None:
