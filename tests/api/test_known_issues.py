@@ -1,13 +1,11 @@
-"""Open bugs of the operator log and of the export service's limits."""
+"""Open bugs of the export service's limits."""
 
-import asyncio
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 
-from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.routes import export_service
 from cellvpp.counters import compute_epoch_floor, compute_first_id
 from cellvpp.errors import InputError
@@ -16,28 +14,6 @@ from checks.harness.processes import run_async
 from tests.known_issues import mark_known_issue
 
 START = datetime(2026, 1, 1, tzinfo=UTC)
-
-
-def create_backend(response):
-    return AsyncMock(submit=AsyncMock(return_value=response))
-
-
-@mark_known_issue("K27: a stored record has no checksum")
-@run_async
-async def test_damaged_record_that_is_valid_json_is_not_logged(tmp_path):
-    recorder = OperationRecorder(create_backend(None), tmp_path)
-    async with recorder.record_operation("derate", None, {"factor": 0.125}):
-        pass
-    [path] = tmp_path.iterdir()
-    path.write_bytes(path.read_bytes().replace(b":0.125", b":0.925"))
-
-    recorder = OperationRecorder(backend := create_backend(b"{}"), tmp_path)
-    task = asyncio.create_task(recorder.commit_stored_operations())
-    await recorder.wait_for_stored_operations()
-    task.cancel()
-
-    logged = [call.args[0].operation.arguments for call in backend.submit.call_args_list]
-    assert {"factor": 0.925} not in logged
 
 
 @mark_known_issue("added-home-shortens-export-report: one new id counts as a full block of ids")

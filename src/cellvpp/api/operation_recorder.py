@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, Final
 
 import msgspec
+import xxhash
 from msgspec.structs import replace
 
 from cellvpp.api.backend import NodeBackend
@@ -36,6 +37,13 @@ _URGENT_KINDS: Final = ("derate", "confirm_disconnection", "recover")
 _logger = logging.getLogger(__name__)
 
 
+class _Record(msgspec.Struct, frozen=True):
+    """A file's content. In 0.6.0 and earlier that was the operation itself."""
+
+    checksum: str | None = None
+    operation: msgspec.Raw = msgspec.Raw()
+
+
 class OperationRecorder:
     """Keeps one file in `directory` for each operation whose newest record is uncommitted."""
 
@@ -45,7 +53,7 @@ class OperationRecorder:
         self._uncommitted = asyncio.Queue[tuple[Path, Operation]]()
         for path in sorted(directory.glob("*.json"), key=lambda path: path.stat().st_mtime_ns):
             try:
-                operation = msgspec.json.decode(path.read_bytes(), type=Operation)
+                operation = _decode_record(path.read_bytes())
             except (OSError, ValueError) as error:  # it may be the only copy, so it is kept
                 _logger.error("damaged operation skipped", extra={"reason": f"{path}: {error}"})
             else:
@@ -135,9 +143,24 @@ class OperationRecorder:
         return False
 
 
+def _encode_record(operation: Operation) -> bytes:
+    content = msgspec.json.encode(operation)
+    return msgspec.json.encode(_Record(xxhash.xxh3_64_hexdigest(content), msgspec.Raw(content)))
+
+
+def _decode_record(content: bytes) -> Operation:
+    """Raises `ValueError` if `content` is damaged."""
+    record = msgspec.json.decode(content, type=_Record)
+    if record.operation:
+        content = bytes(record.operation)
+        if xxhash.xxh3_64_hexdigest(content) != record.checksum:
+            raise ValueError(f"its operation does not have the checksum {record.checksum}")
+    return msgspec.json.decode(content, type=Operation)
+
+
 async def _store_operation(path: Path, operation: Operation) -> None:
     """The write may still complete after this has raised `TimeoutError`."""
-    write = asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(operation))
+    write = asyncio.to_thread(write_file_atomically, path, _encode_record(operation))
     try:
         await asyncio.wait_for(write, _DISK_TIMEOUT_S)
     except TimeoutError:
