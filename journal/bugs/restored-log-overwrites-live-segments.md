@@ -9,9 +9,9 @@ number 7. A restored log of more than six segments (24 MiB) then replaced the fi
 **Fix.** A new log's spare segments count from 1,000,001. The copied segments precede the live ones and are replayed first, as on
 a node that was never emptied. File names and frames keep their format.
 
-**Limit.** A node that an earlier release started empty keeps its low numbers. Delete `hosts/NAME/node-ID/` in the operator's
-directory before the next copy to such a node.
+A log that an earlier release started empty has low numbers too. So every node starts its new segments above 1,000,000, and
+writes a checkpoint at once if a live segment is below that. Only a copy before the end of that first checkpoint can still do harm.
 
-**Test.** `test_copy_of_a_restored_log_overwrites_no_segment_of_a_log_that_started_empty`.
+**Tests.** `test_copy_of_a_restored_log_overwrites_no_segment_of_a_log_that_started_empty`, and `..._of_an_earlier_release`.
 
 **Cost.** None at run time. Only the numbers of new segments change.

@@ -5,6 +5,7 @@ import os
 import secrets
 import socket
 import ssl
+import sys
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, nullcontext
@@ -97,6 +98,8 @@ async def _serve_node(
         add_restore_decisions(recovered)
         add_forced_terms(recovered)
         store.preallocate_segments()
+        if store.leave_low_segments():
+            recovered.log_bytes = sys.maxsize  # starts a checkpoint
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
         run_job = ThreadPoolExecutor(1, "model").submit

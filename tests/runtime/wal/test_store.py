@@ -8,7 +8,13 @@ import pytest
 from cellvpp.consensus.log import ORIGIN, Entry, Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Chunk
-from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, WriteBatch
+from cellvpp.consensus.storage import (
+    ChunkRecord,
+    DrainCounts,
+    DrainFlags,
+    EntriesRecord,
+    WriteBatch,
+)
 from cellvpp.errors import InputError
 from cellvpp.runtime.wal import format as log_format
 from cellvpp.runtime.wal import store as log_store
@@ -222,3 +228,31 @@ def test_received_snapshot_is_stored_in_several_frames(tmp_path, frame_count):
     path.write_bytes(data[: [0, *(frame.stop for frame in frames)][frame_count]])
 
     assert read_group(tmp_path).log.last_index == (9 if frame_count == 3 else 2)
+
+
+def test_copy_of_a_restored_log_overwrites_no_segment_of_an_earlier_release(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_store, "SEGMENT_BYTES", 1)  # each write starts a segment
+    restored_path, live_path = tmp_path / "restored", tmp_path / "live"
+    restored_path.mkdir()
+    live_path.mkdir()
+    write_records(restored_path, [create_chunk_record(1, each, each == 19) for each in range(20)])
+    write_records(live_path, [create_chunk_record(5), create_entry_record(6)])  # from segment 1
+    for records in [create_chunk_record(6), create_entry_record(7)], [create_entry_record(8)]:
+        store = LogStore(live_path)
+        store.recover()
+        assert store.leave_low_segments() == isinstance(records[0], ChunkRecord)
+        store.write(WriteBatch(0, records))
+
+    shutil.copytree(restored_path, live_path, dirs_exist_ok=True)
+
+    assert [index for index, _, _ in read_group(live_path).list_commands()] == [7, 8]
+
+
+def test_drain_counts_of_0_5_0_keep_no_segment_after_a_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_store, "SEGMENT_BYTES", 1)
+    write_records(tmp_path, [DrainCounts({2: 1})])
+    for index in range(1, 20):
+        write_records(tmp_path, [DrainFlags(1, frozenset([2])), create_chunk_record(index)])
+
+    assert len(list(tmp_path.iterdir())) < 5
+    assert LogStore(tmp_path).read_state().drains.drained_nodes == {2}

@@ -20,6 +20,8 @@ from cellvpp.consensus.blobs import Blob
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.storage import (
     ChunkRecord,
+    DrainCounts,
+    DrainFlags,
     GroupRecord,
     Record,
     RecoveredState,
@@ -66,6 +68,7 @@ class LogStore:
         self._file_system = file_system or LocalFileSystem()
         self.blobs = BlobFiles(directory, self._file_system)
         self._segments: list[int] = []
+        self._min_new_segment = 1
         self._path: Path | None = None
         self._offset = 0
         self._failure: OSError | None = None
@@ -113,6 +116,14 @@ class LogStore:
             for offset in range(0, SEGMENT_BYTES, len(_ZERO_PAGE)):
                 self._file_system.write_file(path, offset, _ZERO_PAGE)
             self._file_system.sync_file(path)
+
+    def leave_low_segments(self) -> bool:
+        """Continue above the numbers of a restored log. Return whether a live segment has one.
+
+        A log that 0.5.0 or earlier started has them too, so it needs a checkpoint at once.
+        """
+        self._min_new_segment = _FIRST_SPARE_SEGMENT
+        return any(first < _FIRST_SPARE_SEGMENT for first in self._first_segments.values())
 
     def write(self, batch: WriteBatch) -> None:
         """Make `batch` durable with one write and one fsync for each `CHUNKS_PER_FRAME` chunks.
@@ -173,7 +184,8 @@ class LogStore:
         first_segments = self._first_segments
         for record in records:
             if not isinstance(record, GroupRecord):
-                first_segments[type(record)] = segment
+                is_drain = isinstance(record, DrainCounts)  # which `DrainFlags` supersedes
+                first_segments[DrainFlags if is_drain else type(record)] = segment
             elif record.group not in first_segments or isinstance(record, TombstoneRecord):
                 first_segments[record.group] = segment
             if isinstance(record, TombstoneRecord):
@@ -211,7 +223,7 @@ class LogStore:
         return sum(segment < first_live for segment in self._segments)
 
     def _start_segment(self) -> Path:
-        segment = self._segments[-1] + 1 if self._segments else 1
+        segment = max(max(self._segments, default=0) + 1, self._min_new_segment)
         path = self._get_path(segment)
         obsolete_count = self._count_obsolete_segments()
         live_count = max(len(self._segments) - obsolete_count, 1)
