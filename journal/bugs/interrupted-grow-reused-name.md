@@ -8,4 +8,6 @@ host's `cluster.toml` is from before the revocation.
 **Cause.** `_is_addition_unfinished` takes an existing `cluster.toml` and key as proof of completion. A revoked host's directory is kept,
 and its cluster file is no longer updated.
 
-**Open.** `test_repeat_finishes_an_interrupted_grow_that_reuses_a_revoked_name` is an expected failure.
+**Fix.** A directory is complete only if its cluster file has the host's new nodes and gateways.
+
+**Test.** `test_repeat_finishes_an_interrupted_grow_that_reuses_a_revoked_name`.

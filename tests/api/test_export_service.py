@@ -2,18 +2,25 @@
 
 import csv
 import time
+from datetime import UTC, datetime, timedelta
+from unittest.mock import AsyncMock, Mock
 
 import httpx
+import numpy as np
 import polars as pl
 import pytest
 from playwright.sync_api import expect
 
+from cellvpp.api.routes import export_service
+from cellvpp.counters import compute_epoch_floor, compute_first_id
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.errors import InputError
+from cellvpp.grid.ids import IdList
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.rows import SCHEMA
 from cellvpp.history.store import HistoryStore
 from cellvpp.runtime.credentials import read_client_config
-from checks.harness.processes import block_until
+from checks.harness.processes import block_until, run_async
 from tests.api.browser import click_button, get_card, open_page, open_view
 from tests.live_cluster import run_command
 
@@ -102,3 +109,26 @@ def test_console_ranks_cells_and_leads_to_their_homes(running_cluster, client):
 
         page.get_by_label("Rows").select_option("By feeder")
         expect(card).to_contain_text("a cell has no feeders")
+
+
+@run_async
+async def test_month_of_20000_homes_can_be_exported_after_one_is_added():
+    start = datetime(2026, 1, 1, tzinfo=UTC)
+    added_id = compute_first_id(20_000, 1, compute_epoch_floor(start))
+    call = Mock(
+        parameters=export_service.ExportParameters(
+            by="home", since=start, until=start + timedelta(days=30)
+        )
+    )
+    backend, history = call.services.backend, call.services.history
+    backend.get_topology().index.ids.homes = IdList.from_array(np.int32([*range(20_000), added_id]))
+    backend.name_search.find_by_ids.return_value = {}
+    history.configure_mock(is_summing=False, render_export_service=AsyncMock(return_value=b"id"))
+
+    await export_service.export_export_service(call)
+
+    assert history.render_export_service.await_count == 1
+
+    backend.get_topology().index.ids.homes = IdList.from_array(np.arange(40_000, dtype=np.int32))
+    with pytest.raises(InputError, match="allow 26 UTC days"):
+        await export_service.export_export_service(call)

@@ -1,5 +1,7 @@
 """A backup has the history of a majority of each shard's replicas, or fails."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -40,3 +42,22 @@ def test_history_from_a_minority_of_replicas_is_refused(tmp_path):
     download._check_history_sources(backup, set(range(4)) - {replicas[0]})
     with pytest.raises(ApiError, match="history of group 2 may be incomplete"):
         download._check_history_sources(backup, set(range(4)) - set(replicas[:2]))
+
+
+@run_async
+async def test_history_is_copied_from_the_other_nodes_if_one_writer_hangs(monkeypatch):
+    async def download_files(session, _):
+        if cluster.nodes[2].url in session.urls:
+            raise ApiError("unavailable", "the history writer of node 2 is busy or has failed")
+        return True
+
+    monkeypatch.setattr(download, "_download_new_files", download_files)
+    monkeypatch.setattr(download, "_RETRY_INTERVAL_S", 0)
+    source_ids = None
+    async with start_fake_cluster(3) as cluster, Client(cluster.config) as client:
+        with suppress(ApiError):
+            source_ids = await download._retry_step(
+                lambda: download._download_history(client, copier=None)
+            )
+
+    assert source_ids == {0, 1}

@@ -252,3 +252,23 @@ async def test_revoking_a_gateway_refuses_only_its_earlier_certificates(operator
     assert results == [False, False, True, True]
     assert await is_accepted(nodes[-1], other_gateway, port)
     assert await is_accepted(nodes[0], gateways[-1], port)  # before the node's restart
+
+
+def test_repeat_finishes_an_interrupted_grow_that_reuses_a_revoked_name(tmp_path):
+    hosts = [{"name": f"host-{index}"} for index in range(4)]
+    run_init(tmp_path, [*hosts, {"name": "field", "nodes": 0, "fleets": 1}])
+    if status := run_cli("rekey", "--revoke-node", 3, "--data-dir", tmp_path / "operator"):
+        raise RuntimeError(f"rekey exited with {status}")
+    hosts_path = write_hosts(tmp_path, [{"name": "host-3", "port": 15000, "api_port": 15100}])
+
+    for write_index in count():
+        path = shutil.copytree(tmp_path / "operator", tmp_path / f"copy-{write_index}")
+        with interrupt_write(write_index):
+            if run_cli("grow", hosts_path, "--data-dir", path) == 0:
+                break
+        run_cli("grow", hosts_path, "--data-dir", path)
+
+        operator = ClusterDirectory(path)
+        if operator.load_config().nodes[-1].id != 4:
+            raise RuntimeError("the repeated grow added no node 4")
+        assert get_host_directory(operator, "host-3").load_config() == operator.load_config()

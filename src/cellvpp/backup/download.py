@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from datetime import UTC, datetime
 from functools import partial
-from itertools import compress
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -124,7 +123,7 @@ async def _fetch_active_digest(client: Client) -> str:
 
 
 async def _download_history(client: Client, copier: FileCopier) -> set[int]:
-    """Copy the files of every node that answers, and return the ids of those nodes.
+    """Copy the files of every node that serves them all, and return the ids of those nodes.
 
     A node that the status calls down may only be cut off from the one that gave the status.
     """
@@ -136,23 +135,22 @@ async def _download_history(client: Client, copier: FileCopier) -> set[int]:
         ]
         for session in sessions:
             stack.push_async_callback(session.close)
-        answers = await asyncio.gather(*map(_probe_node, sessions))
+        node_ids: set[int] = set()
 
-        async def download_node_files(session: ClusterSession) -> None:
-            while not await _download_new_files(session, copier):
-                await asyncio.sleep(_RETRY_INTERVAL_S)
+        async def download_node_files(position: int) -> None:
+            session = sessions[position]
+            try:
+                await session.send_request("/v1/status")
+                while not await _download_new_files(session, copier):
+                    await asyncio.sleep(_RETRY_INTERVAL_S)
+            except ApiError as error:
+                if not (error.is_retryable or error.reason == "unauthorized"):  # a revoked node
+                    raise
+            else:
+                node_ids.add(nodes[position].id)
 
-        await transfer_concurrently(compress(sessions, answers), download_node_files)
-    return {node.id for node in compress(nodes, answers)}
-
-
-async def _probe_node(session: ClusterSession) -> bool:
-    try:
-        return bool(await session.send_request("/v1/status"))
-    except ApiError as error:
-        if error.is_retryable or error.reason == "unauthorized":  # as from a revoked node
-            return False
-        raise
+        await transfer_concurrently(range(len(nodes)), download_node_files, len(nodes))
+    return node_ids
 
 
 def _check_history_sources(backup: BackupDirectory, node_ids: set[int]) -> None:
@@ -164,7 +162,7 @@ def _check_history_sources(backup: BackupDirectory, node_ids: set[int]) -> None:
                 raise ApiError(
                     "unavailable",
                     f"the history of group {group} may be incomplete, because nodes {missing_ids} "
-                    "do not answer",
+                    "do not serve their files",
                 )
 
 
@@ -188,7 +186,7 @@ async def _download_new_files(session: ClusterSession, copier: FileCopier) -> bo
                 raise
             missing_paths.append(path)
 
-    listing = await session.send_in_turn("/v1/history/files", None, node_count=1)
+    listing = await _retry_step(partial(session.send_in_turn, "/v1/history/files", None, 1))
     paths = msgspec.json.decode(listing)["paths"]
     random.shuffle(paths)  # or else the replicas of a shard would all wait for the same file
     await transfer_concurrently(paths, download_file, _TRANSFERS_PER_NODE)

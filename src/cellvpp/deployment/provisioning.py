@@ -115,20 +115,22 @@ def _list_gateways(hosts: Sequence[Host], first_id: int) -> tuple[GatewayConfig,
 def _is_addition_unfinished(
     operator: ClusterDirectory, config: ClusterConfig, hosts: Sequence[Host]
 ) -> bool:
-    """Return whether `config` has exactly these `hosts`, and a directory of theirs lacks a file."""
+    """Return whether `config` has exactly these `hosts`, and one directory is incomplete."""
     names = {host.name for host in hosts}
     nodes = tuple(node for node in config.active_nodes if node.host in names)
     gateways = tuple(gateway for gateway in config.gateways if gateway.host in names)
-    required_files = []
-    for name in names:
-        directory = get_host_directory(operator, name)
-        required_files.append(directory.cluster_file)
-        required_files += [directory.get_key_file(peer.name) for peer in config.list_peers(name)]
+
+    def is_complete(name: str) -> bool:
+        """The directory can be that of a revoked host with the same name."""
+        directory, peers = get_host_directory(operator, name), config.list_peers(name)
+        files = [directory.cluster_file, *(directory.get_key_file(peer.name) for peer in peers)]
+        return all(map(Path.exists, files)) and directory.load_config().list_peers(name) == peers
+
     return (
         names <= set(list_host_names(config))
         and nodes == list_nodes(hosts, nodes[0].id if nodes else 0)
         and gateways == _list_gateways(hosts, gateways[0].id if gateways else 0)
-        and not all(map(Path.exists, required_files))
+        and not all(map(is_complete, names))
     )
 
 

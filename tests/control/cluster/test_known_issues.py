@@ -16,7 +16,6 @@ from cellvpp.protocol.requests import (
 )
 from cellvpp.protocol.views import ReportPage, Status
 from cellvpp.simulator.virtual.model_player import upload_model
-from tests.control.cell.test_validation import list_alarms
 from tests.control.cluster.test_recovery import forget_gateway_ids, lose_disks, start_all_nodes
 from tests.control.model_change import support
 from tests.control.model_change.support import compile_change, get_model, start_change
@@ -70,17 +69,6 @@ def test_model_change_activates_while_the_disk_of_one_head_is_full(cluster):
 
     change = get_model(cluster).change
     assert (change.stage, change.error) == ("active", None)
-
-
-@mark_known_issue("false-alarm-after-model-change: the simulated gateway loses its checksums")
-def test_model_change_after_an_expired_dispatch_raises_no_alarm(cluster):
-    cluster.post_target(-0.01)
-    cluster.run_for(15)
-
-    apply_change(cluster, added_homes=1)
-    cluster.run_for(12)
-
-    assert list_alarms(cluster) == []
 
 
 @mark_known_issue("K1: with restarted gateways, nothing shows a loss that has no round of leases")

@@ -1,5 +1,7 @@
 from cellvpp.protocol.model_frames import ModelStatus
+from tests.control.cell.test_validation import list_alarms
 from tests.control.model_change.support import (
+    apply_change,
     compile_change,
     get_model,
     list_faults,
@@ -48,3 +50,14 @@ def test_gateway_that_is_down_stops_delaying_a_change():
     start_change(cluster, index)
     send_statuses(cluster, index.previous_digest, 1)
     wait_for_stage(cluster, "active")
+
+
+def test_model_change_after_an_expired_dispatch_raises_no_alarm():
+    cluster = start_cluster()
+    cluster.post_target(-0.01)
+    cluster.run_for(15)
+
+    apply_change(cluster, added_homes=1)
+    cluster.run_for(12)
+
+    assert list_alarms(cluster) == []

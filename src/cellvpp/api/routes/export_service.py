@@ -13,7 +13,7 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.routes.history import ViewResponse, await_call, list_period_starts_s
 from cellvpp.api.schemas import Timestamp
 from cellvpp.errors import InputError
-from cellvpp.grid.ids import AXES, Axis, IdList
+from cellvpp.grid.ids import ABSENT, AXES, Axis, IdList
 from cellvpp.history.calls import RenderExportService
 from cellvpp.history.files import BLOCK_SIZE
 from cellvpp.model.index import ModelIndex
@@ -21,7 +21,8 @@ from cellvpp.numerics.arrays import Int32Array
 from cellvpp.protocol.export_service import ExportServiceView
 
 MAX_ELEMENT_COUNT: Final = 50_000
-MAX_FILE_COUNT: Final = 64  # of blocks times days
+MAX_FILE_COUNT: Final = 64  # of full blocks times days
+_MIN_FILE_SIZE: Final = BLOCK_SIZE // 16  # the ids that a smaller block counts as
 _AXES_BY_KIND: Final[dict[str, Axis]] = {axis[:-1]: axis for axis in AXES}
 
 
@@ -59,12 +60,11 @@ async def _fetch_body(
     if not starts_s:
         raise InputError("no 5-minute period between `since` and `until` has ended")
     ids = _select_ids(index, axis, parameters)
-    block_count = len(np.unique(ids // BLOCK_SIZE))
     day_count = starts_s[-1] // 86_400 - starts_s[0] // 86_400 + 1
-    if block_count * day_count > MAX_FILE_COUNT:
+    if day_count > (max_day_count := _compute_max_day_count(getattr(index.ids, axis), ids)):
         raise InputError(
-            f"these {axis} are in {block_count} blocks of ids, which allows "
-            f"{MAX_FILE_COUNT // block_count} UTC days; shorten the period, or select a `feeder`"
+            f"the blocks of ids of these {axis} allow {max_day_count} UTC days; "
+            "shorten the period, or select a `feeder`"
         )
     names = await asyncio.to_thread(backend.name_search.find_by_ids, index, axis, ids.tolist())
     if history.is_summing:
@@ -74,6 +74,17 @@ async def _fetch_body(
         axis, IdList.from_array(ids), list(names.values()), *span_s, body_format, limit
     )
     return await await_call(history.render_export_service(request))
+
+
+def _compute_max_day_count(all_ids: IdList, ids: Int32Array) -> int:
+    """A day's file has the rows of all of `all_ids` that share a block with one of `ids`."""
+    budget, read_count = MAX_FILE_COUNT * BLOCK_SIZE, 0
+    for first_id in np.unique(ids - ids % BLOCK_SIZE).tolist():
+        positions = all_ids.find_positions(np.arange(first_id, first_id + BLOCK_SIZE))
+        read_count += max(int(np.count_nonzero(positions != ABSENT)), _MIN_FILE_SIZE)
+        if read_count > budget:
+            break
+    return budget // read_count
 
 
 def _select_ids(index: ModelIndex, axis: Axis, parameters: ElementFilter) -> Int32Array:

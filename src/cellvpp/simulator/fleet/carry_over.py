@@ -134,7 +134,7 @@ class StateCopier:
         elif name == "lowered":  # the audit's earlier limits
             new_indices = self.matches["homes"].find_new_positions()
             new.extend(limits.renumber_homes(new_indices) for limits in old)
-        elif name == "open_excursions":  # by the id of their cell
+        elif name in ("open_excursions", "checksums"):  # by the id of a cell, or of a lease
             new.update(old if self.is_same_shard else {})
         elif name in ("received", "reports"):  # a gateway's stored answers, by field
             for field, values in old.items():
