@@ -16,6 +16,7 @@ export class ApiError extends Error {
 export class ClusterApi {
   #urls = [location.origin]; // the node that answered last comes first
   #nodeIds = new Map(); // by URL
+  acceptingUrl = location.origin; // of the last node that accepted a request
 
   constructor(token) {
     this.token = token;
@@ -144,6 +145,7 @@ export class ClusterApi {
     controller.abort();
     if (url !== urls[0]) this.#urls = [...new Set([url, ...this.#urls])];
     if (refusal) throw refusal;
+    this.acceptingUrl = url;
     return content;
   }
 }

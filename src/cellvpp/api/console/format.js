@@ -7,7 +7,8 @@ const INTEGER = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 
 function formatQuantity(value, unit) {
   if (value == null) return MISSING;
-  const rounded = Math.round(value * 1000) / 1000 + 0; // adding 0 removes the sign of -0
+  // Larger values are rounded only once, to three digits. Adding 0 removes the sign of -0.
+  const rounded = Math.abs(value) < 1 ? Math.round(value * 1000) / 1000 + 0 : value;
   const digits = (Math.abs(rounded) >= 100 ? INTEGER : THREE_DIGITS).format(rounded);
   return `${digits.replace("-", "−")}\u00a0${unit}`;
 }

@@ -32,7 +32,7 @@ const api = new ClusterApi(sessionStorage.getItem("token") ?? "");
 const store = new ClusterStore(api);
 const controller = new TargetController(store, showNotice); // renews in every view
 const router = new Router(main, store, controller);
-const selector = createResourceSelector(leaveResource);
+const selector = createResourceSelector(api, leaveResource);
 let view;
 let hasRefreshFailed = false;
 
@@ -62,6 +62,7 @@ function setToken(token) {
   }
   cancelCommands("the token has changed");
   permittedResources.replaceChildren();
+  router.clearViews();
   api.token = token.trim();
   sessionStorage.setItem("token", api.token);
 }
@@ -202,6 +203,7 @@ signInForm.addEventListener("submit", async (event) => {
   event.preventDefault();
   setToken(signInForm.elements.token.value);
   signInForm.reset();
+  showRoute();
   await refreshStore();
   refreshResource(view);
 });

@@ -30,7 +30,7 @@ export function describePendingChange({ change, shard_count }) {
       `It waits ${Math.ceil(change.id_wait_s / 60)} min for its new ids, after a restore or a recovery.`,
     blocking_home_count &&
       `It waits for ${formatCount(blocking_home_count, "home")} to acknowledge lower limits.`,
-    unready_gateways.length && `Gateways that have yet to load it: ${unready_gateways.join(", ")}.`,
+    unready_gateways.length && `It waits for gateway ${unready_gateways.join(", ")} to load it.`,
   ]
     .filter(Boolean)
     .join(" ");

@@ -24,7 +24,8 @@ function parseQuantity(text, unit, description) {
   if (typedUnit.toLowerCase() !== unit.toLowerCase()) {
     throw new RangeError(`"${text}" is not ${description}`);
   }
-  const value = number / DIVISOR_BY_PREFIX[prefix.toLowerCase()];
+  // 4.1 / 1000 is 0.0040999999999999995.
+  const value = Number((number / DIVISOR_BY_PREFIX[prefix.toLowerCase()]).toPrecision(15));
   if (Math.abs(value) > MAX_MAGNITUDE) {
     throw new RangeError(`"${text}" is too large. The maximum is 1,000,000 M${unit}.`);
   }

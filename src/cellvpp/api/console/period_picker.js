@@ -12,8 +12,17 @@ const PERIOD_LABELS = {
   custom: "From and until",
 };
 
-/** `getPeriod` returns the query parameters `since` and `until`, as far as they are set. */
-export function createPeriodPicker(initialPeriod, handleChange) {
+/** Return `time` as the value of a `datetime-local` input. */
+function formatLocalTime(time) {
+  const date = new Date(time);
+  return new Date(date - 60_000 * date.getTimezoneOffset()).toJSON()?.slice(0, 16) ?? "";
+}
+
+/**
+ * `getPeriod` returns the query parameters `since` and `until`, as far as they are set.
+ * If `parameters` has both, they replace `initialPeriod`.
+ */
+export function createPeriodPicker(initialPeriod, handleChange, parameters) {
   const period = createSelect("Period", PERIOD_LABELS, () => {
     customPeriod.hidden = period.value !== "custom";
     handleChange();
@@ -23,6 +32,11 @@ export function createPeriodPicker(initialPeriod, handleChange) {
     createElement("input", { type: "datetime-local", ariaLabel, onchange: handleChange }),
   );
   const customPeriod = createElement("span", { hidden: true }, since, " until ", until);
+  if (parameters.has("since") && parameters.has("until")) {
+    [period.value, customPeriod.hidden] = ["custom", false];
+    since.value = formatLocalTime(parameters.get("since"));
+    until.value = formatLocalTime(parameters.get("until"));
+  }
 
   function getPeriod() {
     if (period.value !== "custom") {

@@ -67,6 +67,11 @@ export class Router {
     history.scrollRestoration = "manual";
   }
 
+  /** The views hold what an earlier token could read. */
+  clearViews() {
+    this.#viewsByRoute.clear();
+  }
+
   showView(route) {
     const views = this.#viewsByRoute;
     if (this.#view) this.#view.restorePosition = capturePosition(this.container);

@@ -4,6 +4,7 @@
 import { createSelect } from "../elements.js";
 
 export const DEFAULT_RESOURCE = "default";
+const PAGE_TIMEOUT_MS = 5000;
 
 const requestedResource = new URLSearchParams(location.search).get("resource");
 
@@ -23,12 +24,22 @@ export function addResource(path) {
   return `${path}${path.includes("?") ? "&" : "?"}resource=${encodeURIComponent(RESOURCE)}`;
 }
 
+const isPageServed = () =>
+  fetch("/", { cache: "no-store", signal: AbortSignal.timeout(PAGE_TIMEOUT_MS) }).then(
+    (response) => response.ok,
+    () => false,
+  );
+
 /** Return a selector that loads the page of another resource, if `mayLeave()` agrees. */
-export function createResourceSelector(mayLeave) {
-  const element = createSelect("Resource of this tab", { [RESOURCE]: RESOURCE }, () => {
+export function createResourceSelector(api, mayLeave) {
+  const element = createSelect("Resource of this tab", { [RESOURCE]: RESOURCE }, async () => {
     const resource = element.value;
     element.value = RESOURCE;
-    if (mayLeave()) location.search = new URLSearchParams({ resource });
+    if (!mayLeave()) return;
+    const query = new URLSearchParams({ resource });
+    // The page's own node may have failed, and another origin has its own session storage.
+    if (api.acceptingUrl === location.origin || (await isPageServed())) location.search = query;
+    else location.assign(`${api.acceptingUrl}/?${query}#${new URLSearchParams({ token: api.token })}`);
   });
   element.hidden = true;
   function setNames(names) {

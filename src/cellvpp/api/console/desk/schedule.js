@@ -16,11 +16,10 @@ import { formatDateTime, formatMw, formatMwh, formatTime } from "../format.js";
 import { parseNumber, parsePowerMw, parseReserveMwh } from "../parse.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
+import { describeExcess, getEndMs } from "./capacity_check.js";
 import { SCHEDULE_PATH, TARGET_KINDS } from "./reports.js";
 
 const DURATION_RANGE_MINUTES = [5, 48 * 60];
-
-const getEndMs = (block) => Date.parse(block.starts_at) + 1000 * block.duration_s;
 
 function describePower(block) {
   const kind = Object.keys(TARGET_KINDS).find((key) => block[key] != null);
@@ -94,7 +93,8 @@ export function createScheduleCards(store) {
     }
     const [schedule, start] = [shown, fields.start.value];
     const createBlock = () => ({ ...terms, starts_at: new Date(start || store.serverTimeMs).toJSON() });
-    const question = `Add: ${summarizeBlock(createBlock())}?`;
+    const excess = describeExcess(store.capacity, null, terms);
+    const question = `Add: ${summarizeBlock(createBlock())}? ${excess}`.trim();
     confirmBlocks(question, "Confirm block", schedule, () => [...schedule.blocks, createBlock()]);
   }
 
@@ -193,6 +193,9 @@ export function createScheduleCards(store) {
   return {
     elements: [formCard, createCard("span-8", heading, query.element, toolbar, outcome.element)],
     query,
-    render: () => (toolbar.hidden = formCard.hidden = !mayDispatch()),
+    render() {
+      toolbar.hidden = formCard.hidden = !mayDispatch();
+      if (shown) table.setItems(shown.blocks); // a block's state follows the server's time
+    },
   };
 }

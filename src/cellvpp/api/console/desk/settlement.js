@@ -128,7 +128,7 @@ export function createSettlementView({ store: { api }, parameters }) {
   const reload = () => query.reload();
   const initialName = parameters.get("resource") ?? RESOURCE;
   const resource = createSelect("Resource", { [initialName]: initialName }, reload);
-  const period = createPeriodPicker("hour", reload);
+  const period = createPeriodPicker("hour", reload, parameters);
   const tiles = createTiles({
     "Performance score": ({ total }) => describeScore(total),
     "Intervals on target": ({ total }) => describeIntervals(total),

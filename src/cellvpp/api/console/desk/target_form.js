@@ -10,26 +10,19 @@ import {
 } from "../elements.js";
 import { formatMw } from "../format.js";
 import { parsePowerMw } from "../parse.js";
+import { describeExcess, findRunningBlock } from "./capacity_check.js";
 import { TARGET_KINDS, getClientName } from "./reports.js";
 import { RESOURCE } from "./resource.js";
 
 /** Return why `target` needs a confirmation: a text by a key that lasts as long as its risk. */
-function listRisks({ capacity }, foreignReport, target) {
+function listRisks(store, foreignReport, target) {
   const risks = new Map();
   if (foreignReport) {
     const client = getClientName(foreignReport);
     risks.set(`client ${client}`, `The plant is following ${client}.`);
   }
-  if (capacity) {
-    const changeMw = target.export_change_mw ?? target.net_export_mw - capacity.baseline_mw;
-    const offeredMw = changeMw > 0 ? capacity.up_mw : capacity.down_mw;
-    if (Math.abs(changeMw) > offeredMw) {
-      const [change, offered] = [changeMw, offeredMw].map(formatMw);
-      risks.set("capacity", `A change of ${change} exceeds the ${offered} on offer.`);
-    }
-  } else {
-    risks.set("capacity", "The capacity on offer is unknown.");
-  }
+  const excess = describeExcess(store.capacity, target, findRunningBlock(store));
+  if (excess) risks.set("capacity", excess);
   return risks;
 }
 

@@ -15,6 +15,7 @@ import {
 import {
   formatAxis,
   formatCount,
+  formatDateTime,
   formatPercent,
   formatVoltage,
   formatWattHours,
@@ -28,10 +29,10 @@ const CHILD_KINDS = { feeder: "cell", cell: "home" };
 
 const formatShare = (timeS, wholeS) => (wholeS ? formatPercent(timeS / wholeS) : "–");
 
-function createChildLink({ kind, id }) {
+function createChildLink({ kind, id, since, until }) {
   const childKind = CHILD_KINDS[kind];
   if (!childKind) return "";
-  const href = `#/export-service?by=${childKind}&${kind}=${id}`;
+  const href = `#/export-service?${new URLSearchParams({ by: childKind, [kind]: id, since, until })}`;
   return createElement("a", { href }, `Its ${childKind}s`);
 }
 
@@ -79,15 +80,20 @@ const TILES = {
 };
 
 export function createExportServiceView({ store: { api }, parameters }) {
-  const reload = () => query.reload();
-  const filter = Object.fromEntries([...parameters].filter(([name]) => name in CHILD_KINDS));
+  let shownPeriod = null; // "the last hour" moves, so a download repeats the report's own times
+  function reload() {
+    shownPeriod = null;
+    query.reload();
+  }
+  const filter = Object.fromEntries([...parameters].filter(([name]) => Object.hasOwn(KINDS, name)));
   const kind = createSelect("Rows", KINDS, reload);
   if (Object.hasOwn(KINDS, parameters.get("by"))) kind.value = parameters.get("by");
-  const period = createPeriodPicker("day", reload);
+  const period = createPeriodPicker("day", reload, parameters);
   const [tiles, table, note] = [createTiles(TILES), createTable(COLUMNS), createNote()];
 
   function getPath(suffix) {
-    const terms = new URLSearchParams({ by: kind.value, ...filter, ...period.getPeriod() });
+    const times = shownPeriod ?? period.getPeriod();
+    const terms = new URLSearchParams({ by: kind.value, ...filter, ...times });
     return `/v1/export-service${suffix}?${terms}`;
   }
 
@@ -99,11 +105,14 @@ export function createExportServiceView({ store: { api }, parameters }) {
   }
 
   function render(report) {
-    const { elements, element_count } = report;
-    const durationS = (Date.parse(report.until) - Date.parse(report.since)) / 1000;
+    const { elements, element_count, since, until } = report;
+    const durationS = (Date.parse(until) - Date.parse(since)) / 1000;
+    shownPeriod = { since, until };
     tiles.render({ ...report, durationS });
-    table.setItems(elements.map((row) => ({ ...row, kind: report.kind, durationS })));
-    note.textContent = `The first ${elements.length} of ${formatCount(element_count, report.kind)}.`;
+    table.setItems(elements.map((row) => ({ ...row, kind: report.kind, durationS, ...shownPeriod })));
+    note.textContent =
+      `The first ${elements.length} of ${formatCount(element_count, report.kind)}. ` +
+      `From ${formatDateTime(since)} until ${formatDateTime(until)}.`;
   }
 
   const query = new Query(

@@ -38,7 +38,8 @@ function describeBound(limit, direction) {
   const limitMw = limit[`${direction}_limit_mw`];
   if (limitMw === null) return "none";
   const permitted = createNote(`${formatMw(limit[`permitted_${direction}_mw`])} permitted`);
-  return createElement("div", {}, formatMw(limitMw), permitted);
+  const isStop = direction === "export" && limit.stops_inverters;
+  return createElement("div", {}, isStop ? "all inverters stopped" : formatMw(limitMw), permitted);
 }
 
 export function createLimitsView(context) {

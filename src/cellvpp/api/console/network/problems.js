@@ -129,7 +129,7 @@ export function createUnresponsiveCard({ api, names }, filter = {}) {
     Device: (device) => formatDeviceKind(device.kind),
     Cell: (device) => names.createLink("cells", device.cell),
   };
-  const table = createTable(columns, "None has been found.");
+  const table = createTable(columns, "None is listed. Only devices that get setpoints are tested.");
   const pageNumber = createText("note", "");
 
   function loadPage(cursor) {

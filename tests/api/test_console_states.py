@@ -1,6 +1,6 @@
-"""The console's open bugs, on a live cluster that never gets a dispatch.
+"""The console's warnings, periods and states, on a live cluster that never gets a dispatch.
 
-Setup waits with `wait_for`, because a failed `expect` would count as the expected failure.
+Setup waits with `wait_for`, because a failed `expect` would count as an expected failure.
 """
 
 import re
@@ -75,7 +75,6 @@ def get_query_time(url, name):
     return datetime.fromisoformat(httpx.URL(url).params[name])
 
 
-@mark_known_issue("C4: a block is not compared with the capacity on offer")
 def test_block_above_the_capacity_gets_a_warning(page):
     page.get_by_label("Duration (minutes)").fill("5")
     page.get_by_label("Power of the block").fill("1000000")
@@ -84,7 +83,6 @@ def test_block_above_the_capacity_gets_a_warning(page):
     assert "on offer" in page.locator(".confirmation").inner_text()
 
 
-@mark_known_issue("C4: the question about capacity omits the running block")
 def test_target_that_exceeds_the_capacity_with_a_running_block_gets_a_warning(page, cluster):
     change_mw = -round(0.75 * call_client(cluster.data_directory, Client.get_capacity).down_mw, 3)
     page.route(SCHEDULE_URL, lambda route: route.fulfill(json=create_running_schedule(change_mw)))
@@ -96,10 +94,9 @@ def test_target_that_exceeds_the_capacity_with_a_running_block_gets_a_warning(pa
 
     type_text(page.get_by_label("Target in MW"), str(change_mw))
 
-    assert page.get_by_role("button", name="Post anyway").is_visible()
+    assert "With the running block" in page.locator(".confirmation").inner_text()
 
 
-@mark_known_issue("C5: the router keeps the views that an earlier token has loaded")
 def test_limited_token_sees_no_settlement_of_another_resource(page, cluster_with_token):
     cluster, token = cluster_with_token
     page.goto(f"{cluster.urls[0]}/?resource=east#/settlement")
@@ -112,20 +109,20 @@ def test_limited_token_sees_no_settlement_of_another_resource(page, cluster_with
     open_view(page, "Settlement")
 
     assert resource.input_value() == "east"
+    assert "default" not in resource.inner_text()
 
 
-@mark_known_issue("C6: a change of resource loads the page from its first node")
 def test_resource_can_be_changed_after_the_serving_node_has_failed(page, cluster):
     page.route(f"{cluster.urls[0]}/**", lambda route: route.abort("connectionrefused"))
     page.wait_for_function("() => /Live from node [12]/.test(document.body.innerText)")
 
-    with page.expect_event("framenavigated"):
+    with page.expect_navigation():
         page.get_by_label("Resource of this tab").select_option("east")
 
-    assert page.url.startswith(tuple(cluster.urls))
+    wait_for_text(page, 'apply only to the resource "east"')
+    assert page.url.startswith(tuple(cluster.urls[1:]))
 
 
-@mark_known_issue("C8: the export computes its period again from the present time")
 def test_exported_curtailment_has_the_period_on_the_screen(page):
     with page.expect_response("**/v1/export-service?*") as shown:
         page.evaluate("() => (location.hash = '/export-service')")
@@ -141,14 +138,17 @@ def test_exported_curtailment_has_the_period_on_the_screen(page):
     assert abs(difference) < timedelta(minutes=5)
 
 
-@mark_known_issue("C8: the link to a feeder's cells has no period")
 def test_cells_of_a_feeder_have_the_period_of_its_row(page):
     page.evaluate("() => (location.hash = '/export-service?by=feeder')")
     page.get_by_label("Period").select_option("hour")
     page.get_by_role("link", name="Its cells").first.click()
     wait_for_text(page, "Inside")
 
-    assert page.get_by_label("Period").input_value() != "day"
+    since, until = (
+        datetime.fromisoformat(page.get_by_label(name, exact=True).input_value())
+        for name in ("From", "Until")
+    )
+    assert timedelta(minutes=55) <= until - since <= timedelta(minutes=65)
 
 
 @mark_known_issue("C9: curtailed_network_wh includes the loss to a contractual cap")
@@ -167,35 +167,27 @@ def test_loss_to_a_contract_is_not_attributed_to_the_network(page, cluster):
     assert not re.search(r"2(\.0+)?\skWh by network limits", text)
 
 
-@mark_known_issue("C10: an empty list does not say that no dispatch has tested the devices")
 def test_untested_devices_are_not_reported_as_responsive(page):
     open_view(page, "Network")
     card = get_card(page, "Unresponsive devices")
-    page.wait_for_function(
-        "card => card.querySelector('h2').innerText.trim() !== card.innerText.trim()",
-        arg=card.element_handle(),
-    )
 
-    assert "None has been found" not in card.inner_text()
+    wait_for_text(card, "Only devices that get setpoints are tested")
 
 
-@mark_known_issue("C12: the table of limits omits stops_inverters")
 def test_row_of_an_emergency_stop_says_that_it_stops_inverters(emergency_stop, page):
     open_view(page, "Limits")
 
     assert "stop" in page.locator("tr", has_text="storm").inner_text().lower()
 
 
-@mark_known_issue("C12: the table of feeders omits operator limits")
 def test_row_of_a_limited_feeder_names_its_limit(emergency_stop, page):
     open_view(page, "Network")
-    page.wait_for_load_state("networkidle")
-    text = get_card(page, "All feeders").locator("tbody tr").first.inner_text()
+    rows = get_card(page, "All feeders").locator("tbody tr")
 
-    assert "storm" in text or "limit" in text.lower()
+    wait_for_text(rows.first, "storm")
+    assert "storm" not in rows.last.inner_text()
 
 
-@mark_known_issue("C13: a schedule that arrives before the overview is compared with time 0")
 def test_block_is_running_once_the_reloaded_page_is_connected(page):
     overview_routes = []
     page.route(SCHEDULE_URL, lambda route: None)  # later reads never end
@@ -209,3 +201,17 @@ def test_block_is_running_once_the_reloaded_page_is_connected(page):
     wait_for_text(page, "Live from node")
 
     assert state.inner_text() == "running"
+
+
+@pytest.mark.parametrize(
+    ("module", "call", "expected"),
+    [
+        ("format", "formatWattHours(1984566)", "1.98\N{NO-BREAK SPACE}MWh"),
+        ("parse", "parseReserveMwh('4.1 kWh')", 0.0041),
+    ],
+)
+def test_figures_are_rounded_once(page, module, call, expected):
+    script = f"async () => (await import(new URL('{module}.js', MAIN_URL))).{call}"
+    main_url = "document.querySelector('script[type=module]').src"
+
+    assert page.evaluate(script.replace("MAIN_URL", main_url)) == expected
