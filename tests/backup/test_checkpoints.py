@@ -1,5 +1,6 @@
 """A backup reads each checkpoint from its head, while operators go on with their commands."""
 
+import io
 import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -10,8 +11,11 @@ from msgspec.structs import replace
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.backup import download
+from cellvpp.consensus.blobs import DamagedBlobError, compute_reference
+from cellvpp.consensus.storage import DrainFlags
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.views import GroupStatus
+from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, encode_frame
 from checks.harness.api import start_fake_cluster
 from checks.harness.processes import run_async
 from tests.backup.support import create_operator, write_backup
@@ -82,3 +86,26 @@ async def test_head_is_asked_first_and_a_failure_names_the_state_of_its_group(he
             await client.get_checkpoint(0)
 
     assert (asked_ids[0], len(asked_ids)) == (head, 3)
+
+
+@run_async
+async def test_checkpoint_that_ends_at_a_damaged_blob_is_not_accepted(monkeypatch):
+    def generate_records(is_damaged):
+        yield DrainFlags()
+        if is_damaged:
+            raise DamagedBlobError(compute_reference(b"reports", False), "a test")
+
+    output = io.BytesIO()
+    async with start_fake_cluster() as cluster, Client(cluster.config) as client:
+        node, terms = cluster.nodes[0], {"epoch": 1, "replicas": [0], "state": "healthy"}
+        group = GroupStatus(id=0, role="dispatcher", head=0, detail="", **terms)
+        status = replace(node.get_status(), groups=[group])
+        monkeypatch.setattr(node, "get_status", lambda: status)
+        node.export_group = AsyncMock(side_effect=map(generate_records, (True, False)))
+
+        with pytest.raises(ApiError) as raised:
+            await client.get_checkpoint(0, output)
+        await client.get_checkpoint(0, output)
+
+    assert raised.value.is_retryable
+    assert output.getvalue() == encode_frame([DrainFlags()], EXPORTED_SEGMENT)
