@@ -9,7 +9,7 @@ could not run in virtual time. Retention by age lets one clock step erase everyt
 
 **Choice.** Zstandard chunks of 128 reports, in segments of 8,192. A segment is one immutable byte
 string with a sorted array of identifier hashes, so a snapshot copies nothing and a miss is 80
-binary searches. Retention counts reports.
+binary searches. Retention counts reports. Older segments have since moved [out of memory](snapshot-blobs.md).
 
 `benchmarks/api_archive.py`, with random UUIDs and powers to the watt: 62 MB in 81 parts. CPU time
 in ms on a busy 32-core machine:
