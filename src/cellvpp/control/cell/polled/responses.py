@@ -7,7 +7,16 @@ import numpy as np
 from cellvpp.control.cell.polled.devices import PolledDevices
 from cellvpp.control.cell.polled.terms import BlockTerms, PolledPowers, compute_baselines_w
 from cellvpp.leases.terms import LeaseClass
-from cellvpp.numerics.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array
+from cellvpp.numerics.arrays import (
+    BATTERY,
+    KIND_COUNT,
+    SOLAR,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+)
+from cellvpp.numerics.compiler import noalias_kernel
 
 _MIN_MEASURABLE_CHANGE_W: Final = 200.0
 # A reading may be of an instant, or a mean over the poll interval. So terms must be active from
@@ -50,22 +59,13 @@ class ResponseMonitor:
         `reported.limits_w` are the envelopes that homes held at `compute_last_times_s`. A device
         may need `settle_s` to follow a change, so an earlier reading cannot show that it does not.
         """
-        changes_w, measured_w = reported.compute_changes_w(terms), self._devices.measured_w
-        from_s, until_s = (read_s + each * self._interval_s for each in _WINDOW_FRACTIONS)
-        active = terms.clip_period(from_s, until_s)
-        durations_s = np.fmax(active.end_s - active.start_s, 0)  # 0 for a row of NaN
-        highest_w = changes_w.max(axis=0, where=durations_s > 0, initial=-np.inf)
-        lowest_w = changes_w.min(axis=0, where=durations_s > 0, initial=np.inf)
-        covered_fraction = np.ptp(_WINDOW_FRACTIONS) - _MAX_GAP_FRACTION
-        is_covered = durations_s.sum(axis=0) >= covered_fraction * self._interval_s
-        asked_w = np.where(is_covered, np.maximum(lowest_w, -highest_w), 0)
-        is_usable = (asked_w >= _MIN_MEASURABLE_CHANGE_W) & (measured_w != UNKNOWN).all(axis=0)
-        is_usable &= self._gap_s < read_s - self._interval_s / 2
-        made_w = (measured_w.sum(axis=0) - compute_baselines_w(reported)) * np.sign(highest_w)
-        first_s = np.fmin(self._asked_s, from_s)
-        self._asked_s, has_followed = np.where(is_usable, first_s, np.inf), made_w > asked_w / 2
-        is_usable &= has_followed | (read_s >= self._asked_s + self._settle_s)
-        np.copyto(self._responses, has_followed, where=is_usable)
+        changes_w, baselines_w = reported.compute_changes_w(terms), compute_baselines_w(reported)
+        _verify_responses(
+            (terms.start_s, terms.end_s, changes_w),
+            (read_s, self._devices.measured_w, baselines_w),
+            (float(self._interval_s), float(self._settle_s)),
+            *(self._gap_s, self._asked_s, self._responses),
+        )
 
     def update_gains(self, unlisted_fraction: float) -> None:
         """`unlisted_fraction` of the direct devices are not listed as unresponsive."""
@@ -74,3 +74,42 @@ class ResponseMonitor:
         gains = self._responses[verified].sum() + _PRIOR_HOME_COUNT * priors
         self.gains = (gains / (len(verified) + _PRIOR_HOME_COUNT)).take(self._main_kinds)
         self.gains[verified] = self._responses[verified]
+
+
+@noalias_kernel
+def _verify_responses(
+    blocks: tuple[Float64Array, Float64Array, Float64Array],
+    readings: tuple[Float64Array, Int32Array, Int32Array],
+    durations_s: tuple[float, float],
+    gap_s: Float64Array,
+    asked_s: Float64Array,
+    responses: Float64Array,
+) -> None:
+    """`blocks` has the starts, ends and changes, and `durations_s` the interval and `settle_s`.
+
+    `readings` has their times, the measured powers (kinds, homes) and the baselines.
+    """
+    (start_s, end_s, changes_w), (read_s, measured_w, baselines_w) = blocks, readings
+    (interval_s, settle_s), (first, last) = durations_s, _WINDOW_FRACTIONS
+    for home in range(len(read_s)):
+        from_s, until_s = read_s[home] + first * interval_s, read_s[home] + last * interval_s
+        covered_s, lowest_w, highest_w = 0.0, np.inf, -np.inf
+        for row in range(len(changes_w)):
+            active_s = np.minimum(end_s[row, home], until_s) - np.maximum(
+                start_s[row, home], from_s
+            )
+            is_active, change_w = active_s > 0, changes_w[row, home]  # NaN without a block
+            covered_s += active_s if is_active else 0.0
+            lowest_w = min(lowest_w, change_w if is_active else np.inf)
+            highest_w = max(highest_w, change_w if is_active else -np.inf)
+        asked_w, total_w = max(lowest_w, -highest_w), 0
+        is_usable = covered_s >= (last - first - _MAX_GAP_FRACTION) * interval_s
+        is_usable &= asked_w >= _MIN_MEASURABLE_CHANGE_W
+        is_usable &= gap_s[home] < read_s[home] - interval_s / 2
+        for kind in range(KIND_COUNT):
+            total_w += measured_w[kind, home]
+            is_usable &= measured_w[kind, home] != UNKNOWN
+        has_followed = (total_w - baselines_w[home]) * np.sign(highest_w) > asked_w / 2
+        asked_s[home] = min(asked_s[home], from_s) if is_usable else np.inf
+        is_usable &= has_followed | (read_s[home] >= asked_s[home] + settle_s)
+        responses[home] = has_followed if is_usable else responses[home]

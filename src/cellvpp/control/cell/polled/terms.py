@@ -67,7 +67,11 @@ def join_terms(*terms: BlockTerms) -> BlockTerms:
 def select_terms(is_first: BoolArray, first: BlockTerms, second: BlockTerms) -> BlockTerms:
     if first is second or is_first.all():
         return first
-    return map_fields(lambda *values: np.where(is_first, *values), first, second)
+    homes, terms = np.flatnonzero(is_first), BlockTerms(*np.array(second))
+    for targets, sources in zip(terms, first, strict=True):  # few homes fetch in one round
+        for target, source in zip(targets, sources, strict=True):
+            target[homes] = source[homes]
+    return terms
 
 
 class PolledPowers(NamedTuple):
