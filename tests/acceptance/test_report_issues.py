@@ -69,6 +69,12 @@ def test_shortfall_of_the_first_dispatch_does_not_exceed_its_target():
     assert series["shortfall_mw"][0] <= 0.1
 
 
+def test_first_range_counts_a_missing_response_once():
+    series, _ = play_scenario(create_desk({0: 0.1}), 8, field=REALISTIC)
+
+    assert -0.03 < series["range_low_mw"][0] <= series["true_mw"][0]
+
+
 @mark_known_issue("K10: homes that reboot and stay offline count as if they kept their leases")
 def test_final_values_sum_to_the_true_change_after_devices_reboot_and_stay_offline():
     reboot = RebootDevices(at_s=12.5, devices=150, duration_s=60)

@@ -1,10 +1,8 @@
 import numpy as np
 
 from cellvpp.market.shortfall import compute_delivered_w
-from tests.known_issues import mark_known_issue
 
 
-@mark_known_issue("only a power that opposes the target takes the whole discount")
 def test_delivered_power_is_continuous_at_zero():
     discounts_w, late_w = np.full(2, 10e6), np.zeros(2)
 

@@ -62,7 +62,7 @@ def test_precision_is_the_larger_of_a_power_per_home_and_2_percent(power_w, expe
 
 @pytest.mark.parametrize(
     ("target_w", "power_w", "late_w", "expected_w"),
-    [(900, 800, 0, 500), (900, 100, 0, 0), (900, 100, 50, -50), (900, -100, 0, -400), (0, 9, 0, 9)],
+    [(900, 800, 0, 500), (900, 100, 0, 0), (900, 100, 50, -50), (900, -100, 0, -200), (0, 9, 0, 9)],
 )
 def test_only_earlier_setpoints_reverse_the_delivered_power(target_w, power_w, late_w, expected_w):
     discounts_w = np.array([7.0, 300.0])

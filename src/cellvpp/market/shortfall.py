@@ -75,10 +75,10 @@ def compute_delivered_w(
 ) -> int:
     """Discount `power_w` against the target. Only earlier setpoints, `late_w`, can reverse it.
 
-    A power that opposes the target can grow only if the field is not exact.
+    A power that opposes the target can grow only if the field is not exact, by at most its size.
     """
     side, sign = (DOWN, 1) if target_w > 0 else (UP, -1)
-    limit_w = max(sign * power_w, 0) + late_w[side] if is_exact or sign * power_w >= 0 else np.inf
+    limit_w = (max(sign * power_w, 0) if is_exact else abs(power_w)) + late_w[side]
     return power_w - sign * round(min(discounts_w[side], limit_w)) * (target_w != 0)
 
 

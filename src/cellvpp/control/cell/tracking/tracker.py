@@ -367,6 +367,7 @@ class Tracker:
             observer.compute_bias_w(end_s, home_count, plant_home_count),
             doubt.compute_battery_loss_w(observer.commands.band_w, offers.available_w, steepest_w),
         )
+        response_w = np.outer(weights, bias_w)
         bias_w = np.outer(weights, bias_w + weather_w)
         bias_w += split_by_side(self._unexplained_w * fractions)
         # Offers assume the newest limits, which devices may not follow yet. Only meters show that.
@@ -376,7 +377,10 @@ class Tracker:
         if not is_measured and answers.unacknowledged_count.any():
             # Until the delay is measured, the newest commands may not have arrived at all.
             late_w = observer.predict_bands_w(end_s - MAX_LINK_DELAY_S).sum(axis=1) * fractions
-            bias_w += split_by_side(late_w - delivered_w)
+            # A late response and a slow one together stay within the range of the commands.
+            range_w = observer.commands.compute_range_w(-np.inf) * fractions[:, None]
+            room_w = range_w - np.outer(delivered_w, (1, -1)) - response_w
+            bias_w += np.minimum(split_by_side(late_w - delivered_w), room_w.clip(0))
         estimate.delivered_w[:] = delivered_w
         estimate.bias_w[:] += bias_w
         error_w = weather_w + observer.compute_spread_w(end_s)
