@@ -1,6 +1,6 @@
 # `polled_mw` counts terms that no home was sent
 
-**Found by** the seeds, once they bounded `polled_mw` again. About 1% fail. It is open.
+**Found by** the seeds, once they bounded `polled_mw` again. About 1% failed.
 
 | seed, with `--variants` | `polled_mw`, kW | `capped_mw` | true change of polled homes at the interval's end |
 | --- | --- | --- | --- |
@@ -12,6 +12,11 @@
 **Cause.** `PolledEstimator.update_terms` expects the planned terms at each home that polls after the next round. That is right for `expected_mw`. But the same
 sum gives `polled_mw`, and so `delivered_mw`, which are documented as the change from terms that homes hold.
 
-**No fix was tried.** It would move the change from unsent terms out of both fields, as for unconfirmed setpoints.
+**Fix.** `Estimate.unsent_w` has the change that planned terms make beyond that of the terms at the gateway. A report takes it out of both fields. A steady block, whose
+planned terms repeat the sent ones, loses nothing.
 
-**Test.** `test_polled_power_comes_only_from_terms_that_were_sent` is expected to fail.
+**Cost.** In the first interval of a block, the shortfall includes the homes that poll after the next round.
+
+Seed 99310099 then showed an error of the checker. It bounded a battery's term by its rating, although a term of 7.6 kW had been sent to a charging battery of 5 kW. The bound is now the larger of the two.
+
+**Test.** `test_polled_power_comes_only_from_terms_that_were_sent`.

@@ -29,7 +29,8 @@ class Estimate(NamedTuple):
 
     expected_w: Float64Array  # of all homes
     delivered_w: Float64Array  # the part from the setpoints of reachable homes
-    polled_w: Float64Array  # the part from the blocks that reachable polled homes hold
+    polled_w: Float64Array  # the part from the blocks of reachable polled homes
+    unsent_w: Float64Array  # the part of that from terms that only the next round will send
     fallback_w: Float64Array  # the part from certain lapses
     squared_spans_w2: Float64Array  # of the homes in `independent_w`
     saturation_w2: Float64Array  # the same of reachable devices, which a step of load may clip
@@ -55,7 +56,7 @@ class Forecast(NamedTuple):
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((7, row_count)), *np.zeros((8, row_count, 2)))
+    return Estimate(*np.zeros((8, row_count)), *np.zeros((8, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

@@ -6,7 +6,6 @@ from cellvpp.grid.source import open_grid
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from cellvpp.simulator.virtual.seeds.variants import add_variants
-from tests.known_issues import mark_known_issue
 
 
 def run_variant(seed):
@@ -59,7 +58,6 @@ def test_silent_homes_need_no_lease_for_a_recovery():
     assert run_variant(96201242).failures == []
 
 
-@mark_known_issue("polled_mw counts block terms that a cell has planned, but not yet sent")
 def test_polled_power_comes_only_from_terms_that_were_sent():
     assert [each for each in run_variant(96201201).failures if "polled_mw" in each] == []
 

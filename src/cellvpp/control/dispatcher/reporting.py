@@ -74,6 +74,7 @@ def build_report(
     direct_discounts_w, reachable_discounts_w = compute_discounts_w(
         least_w, doubts_w, market.home_count
     )
+    polled_w -= round(float(estimate.unsent_w))
     polled_w = compute_delivered_w(
         target_w, polled_w, reachable_discounts_w - direct_discounts_w, np.zeros(2), False
     )

@@ -88,6 +88,8 @@ class PolledEstimator:
         )
         self._terms = create_terms(0, count)  # all that a home has followed lately or is due to
         self._changes_w = np.zeros((0, count))  # of each of those
+        # The later rows are fetched at the next poll, and are unsent if that follows this time.
+        self._held_row_count, self._next_round_s = 0, np.inf
         self._ramps = create_ramps(self._terms, context.timing.margins.settle_s)
         self._fetched_limits = FetchedLimits(self.devices, context.timing, lease_class.renewal_s)
         # (cells,) by which the baseline moves with each watt of the direct homes' available solar.
@@ -165,6 +167,7 @@ class PolledEstimator:
                 self._terms.select_rows(np.s_[held_count:])
             ),
         )
+        self._held_row_count, self._next_round_s = held_count, next_round_s
         self._changes_w = np.concatenate(changes_w) * self.responses.gains
         self._ramps = create_ramps(self._terms, self._context.timing.margins.settle_s)
 
@@ -238,6 +241,7 @@ class PolledEstimator:
         if len(self._changes_w):
             self._add_block_outcomes(estimate, time_s, change_w, reachable)
             self._add_unseen_fetches(estimate, time_s, change_w)
+            self._add_unsent_terms(estimate, time_s, reachable)
 
     def _add_block_outcomes(
         self, estimate: Estimate, time_s: float, change_w: Float64Array, reachable: Float64Array
@@ -268,14 +272,35 @@ class PolledEstimator:
     ) -> None:
         """A home that seems offline may still fetch its gateway's last round."""
         homes = np.flatnonzero(~self._is_online)
-        sent = self.sent_terms or self.no_terms
-        sent = map_fields(lambda values: np.ascontiguousarray(values[:, homes]), sent)
-        powers = map_fields(lambda values: values.take(homes, axis=-1), self.powers)
-        sent_w = (powers.compute_changes_w(sent) * sent.find_active(time_s)).sum(axis=0)
+        sent_w = self._compute_active_changes_w(self.sent_terms or self.no_terms, homes, time_s)
         for side, span_w in enumerate(split_by_side(sent_w - change_w[homes]).T):
             estimate.common_w[:, side] += np.bincount(
                 self.devices.cells[homes], span_w, len(estimate.common_w)
             )
+
+    def _add_unsent_terms(self, estimate: Estimate, time_s: float, reachable: Float64Array) -> None:
+        """Add the change that planned terms make beyond that of the terms at the gateway."""
+        homes = np.flatnonzero((self._polls_s >= self._next_round_s) & (self._polls_s < time_s))
+        if not len(homes) or self._held_row_count == len(self._changes_w):
+            return
+        rows = np.s_[self._held_row_count :]
+        terms = map_fields(lambda values: values[rows].take(homes, axis=1), self._terms)
+        ramps = create_ramps(terms, self._ramps.settle_s)
+        ramps = ramps._replace(has_limit=self._ramps.has_limit[homes])
+        planned_w = weigh_changes_w(ramps, self._changes_w[rows].take(homes, axis=1), float(time_s))
+        sent_w = self._compute_active_changes_w(self.sent_terms or self._held_terms, homes, time_s)
+        unsent_w = planned_w - planned_w.clip(sent_w.clip(max=0), sent_w.clip(min=0))
+        estimate.unsent_w[:] += np.bincount(
+            self.devices.cells[homes], unsent_w * reachable[homes], len(estimate.unsent_w)
+        )
+
+    def _compute_active_changes_w(
+        self, terms: BlockTerms, homes: Int64Array, time_s: float
+    ) -> Float64Array:
+        """Return the change that `terms` make at `time_s` in each of the columns `homes`."""
+        terms = map_fields(lambda values: np.ascontiguousarray(values[:, homes]), terms)
+        powers = map_fields(lambda values: values.take(homes, axis=-1), self.powers)
+        return np.asarray((powers.compute_changes_w(terms) * terms.find_active(time_s)).sum(axis=0))
 
     def _compute_committed_w(self) -> Float64Array:
         """Return `Offers.committed_w`, from the largest change that each home may still make."""

@@ -36,7 +36,9 @@ class SentTerms:
             # A limit can take a home from full power in its direction to that in the other.
             swing_w = (devices.solar_w + 2 * devices.battery_w + devices.ev_charger_w)[homes]
             # A report is for its interval's end, by when a home may have fetched a larger term.
-            signed_w = devices.battery_w[homes] * np.sign(0 if battery_w is None else battery_w)
+            # A term that also ends a battery's charging can exceed its rating.
+            sent_w = np.int64(0) if battery_w is None else battery_w.astype(np.int64)
+            signed_w = np.maximum(devices.battery_w[homes], abs(sent_w) + 1) * np.sign(sent_w)
             # Homes follow an end within two settle times, and the drift of their clocks.
             ends_s = frame.token.time_s + end_ms / 1000 / (1 - timing.margins.clock_drift)
             ends_s += 2 * timing.margins.settle_s
