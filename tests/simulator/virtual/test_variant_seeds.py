@@ -6,6 +6,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from cellvpp.simulator.virtual.seeds.variants import add_variants
+from tests.known_issues import mark_known_issue
 
 
 def run_variant(seed):
@@ -69,4 +70,10 @@ def test_final_range_is_for_the_interval_of_its_own_model():
 @pytest.mark.parametrize("seed", [98000081, 98000165], ids=["rating", "voltage"])
 def test_held_envelopes_keep_the_limits_of_an_imported_network(seed):
     result = run_seed(seed, has_blocks=True, has_resources=True, has_variants=True)
+    assert [each for each in result.failures if "P2: " in each] == []
+
+
+@mark_known_issue("behind delta windings, MV rows bound the voltage between conductors")
+def test_curves_keep_an_unbalanced_mv_conductor_inside_the_band():
+    result = run_seed(99310075, has_blocks=True, has_resources=True, has_variants=True)
     assert [each for each in result.failures if "P2: " in each] == []
