@@ -79,7 +79,7 @@ def compute_delivered_w(
     """
     side, sign = (DOWN, 1) if target_w > 0 else (UP, -1)
     limit_w = (max(sign * power_w, 0) if is_exact else abs(power_w)) + late_w[side]
-    return power_w - sign * round(min(discounts_w[side], limit_w)) * (target_w != 0)
+    return power_w - sign * round(float(min(discounts_w[side], limit_w))) * (target_w != 0)
 
 
 def compute_deviation(
