@@ -18,7 +18,7 @@ from cellvpp.api.errors import ApiError, NodeConnectionError
 
 TIMEOUT_S: Final = 4.0
 HEDGE_DELAY_S: Final = 0.15
-WRITE_SERVICE_S: Final = 0.003  # added to the hedge delay for each other open write
+WRITE_SERVICE_S: Final = 0.005  # added to the hedge delay for each other open write
 RETRY_DELAY_S: Final = 0.2  # between two attempts at the same node
 LIMIT_ATTEMPT_COUNT: Final = 5  # of a request that conflicts with changes of the limit table
 

@@ -22,6 +22,8 @@ TUNED_ENVIRONMENT: Final = {
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # transparent huge pages, for fewer TLB misses
 }
 
+# The last is 10 by default. A dispatcher of 200 resources then stalls for 75 ms about every 6 s.
+_COLLECTION_THRESHOLDS: Final = (700, 10, 100)
 _SWITCH_INTERVAL_S: Final = 50e-6
 _DESCRIPTOR_LIMIT: Final = 8192
 
@@ -71,6 +73,7 @@ def tune_interpreter() -> None:
     log_late_compilations()
     gc.collect()
     gc.freeze()  # a full collection would otherwise traverse every object of Numba
+    gc.set_threshold(*_COLLECTION_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)  # bounds the log writer's wait for the GIL
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if soft_limit < _DESCRIPTOR_LIMIT:
