@@ -176,7 +176,7 @@ class DispatchLoop:
         )
         self._send_outcome(active)
         self._send_receipt(active)
-        if frame.is_final and self._offering.record.record_missed_setpoints(gateway):
+        if frame.is_final and self._offering.record.record_missed_setpoints(gateway, self.scope):
             self._offering.memory.commit_homes()
 
     def is_answer_awaited(self, frame: Acknowledgement) -> bool:
@@ -552,7 +552,7 @@ class DispatchLoop:
         self.tracker.record_late_answers(answers)
         end_s = active.end_s
         estimate = offering.estimator.estimate_unreachable(
-            answers, context.now_s, end_s, self.scope.homes
+            answers, context.now_s, end_s, self.scope
         )
         moving_goal_w = active.goal_w if active.shares.terms.is_absolute else None
         self.tracker.add_prediction(estimate, answers, end_s, moving_goal_w)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.devices import DeviceTable, expand_to_devices
 from cellvpp.market.offers import map_fields
-from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array
+from cellvpp.numerics.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.numerics.masks import find_marked_range
 
 _Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
@@ -47,6 +47,11 @@ class ResourceScope:
 
     def has_members(self, members: BoolArray | None) -> bool:
         return bool(self.cells.all() if members is None else np.array_equal(self.cells, members))
+
+    def find_members(self, homes: Int64Array) -> Int64Array:
+        """Return the positions of the members in the ascending `homes`."""
+        first, stop = homes.searchsorted([self.home_range.start, self.home_range.stop])
+        return np.asarray(first + np.flatnonzero(self.homes[homes[first:stop]]))
 
     def mask_cells(self, values: _Array) -> _Array:
         return self._mask_rows(values, self.cells, self._cell_range)

@@ -489,7 +489,7 @@ class Tracker:
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
         error_w = reading.direct_change_w - sum_kinds(predicted_w)
-        failing_w = self._offering.estimator.estimate_failing_w(now_s)
+        failing_w = self._offering.estimator.estimate_failing_w(now_s, self._scope)
         self._offering.record.series.record_reading(
             np.where(self._scope.cells, error_w, np.nan), metered_counts, failing_w
         )
