@@ -72,6 +72,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Tracking after faults, and what limits the goals](tracking-after-faults.md)
 - [The score, and the open-loop baseline](score.md)
 - [Thirty days of reports in the dispatcher's state](report-archive.md)
+- [The dispatcher's archives as immutable files](snapshot-blobs.md)
 - [Totals and ranges with unreachable homes](unreachable-homes.md). *Superseded by [spans](spans.md).*
 - [One estimator for unreachable homes](one-estimator.md). *Superseded by [spans](spans.md).*
 - [False reports in the seeds](false-reports.md). *Superseded by [spans](spans.md).*

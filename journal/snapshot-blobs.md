@@ -44,6 +44,8 @@ in memory, so a short pause needs no snapshot. During a fetch the leader keeps u
 
 - A write error of a blob first stopped the node, as one of the log does. But the log reuses its files, so a node outlives
   a full disk. A blob that cannot be stored now goes into the checkpoint's chunks.
+- `zstandard.compress` returns its result in an allocation of the uncompressed size. The live run of equal schedules, whose segments
+  are too small for files, still grew by 6 kB an operation. The result is now copied.
 - 4 of the first 244 fuzz seeds showed that an interrupted checkpoint kept the files of a removed replica.
 
 ## Measurements

@@ -1,4 +1,5 @@
 import random
+import tracemalloc
 from datetime import timedelta
 
 import pytest
@@ -60,3 +61,13 @@ def test_full_log_of_long_schedules_keeps_under_6_mb_in_memory_and_in_a_snapshot
     assert not any(each.reference.is_resident for each in segments)
     assert len(header) + 8 * RETAINED_OPERATION_COUNT < 6e6
     assert log.list_page(ListOperations(1, descending=True)).operations[0].arguments == arguments
+
+
+def test_segment_that_is_too_small_for_a_file_takes_only_its_own_size():
+    log, arguments = OperatorLog(), {"name": "x" * 8000}
+    tracemalloc.start()
+    for number in range(5000):
+        log.store_operation(create_operation(number, arguments=arguments))
+    size_bytes, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert size_bytes < 6e6

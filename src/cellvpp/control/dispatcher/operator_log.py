@@ -38,7 +38,9 @@ def _hash_id(operation_id: str) -> bytes:
 
 
 def _create_segment(operations: list[bytes]) -> Blob:
-    return create_blob(zstandard.compress(msgspec.msgpack.encode(operations), 1), is_resident=False)
+    compressed = zstandard.compress(msgspec.msgpack.encode(operations), 1)
+    # The copy frees an allocation of the uncompressed size.
+    return create_blob(memoryview(compressed).tobytes(), is_resident=False)
 
 
 class OperatorLog:
