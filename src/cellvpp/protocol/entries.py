@@ -433,6 +433,14 @@ class OfflineLoads(Entry, frozen=True, tag=32):
     is_update: bool = False  # it replaces only the homes that it names
 
 
+class UnmeteredRound(Entry, frozen=True, tag=36):
+    """One round's estimate of a shard's offline and polled homes; see `ChangeReporter`."""
+
+    logged_at: LogTime
+    model_version: int
+    columns: bytes  # (12, feeders) from `pack_columns`
+
+
 class FrozenReadings(Entry, frozen=True, tag=34):
     """Replaces the homes whose voltage readings are frozen, and the values that they repeat."""
 
@@ -493,6 +501,7 @@ CellEntry = (
     ModelEntry
     | LimitTable
     | OfflineLoads
+    | UnmeteredRound
     | FrozenReadings
     | FalseIds
     | SampleTime
@@ -552,6 +561,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     energy: EnergyDigest | None = None
     peak_sunlight: float = 1.0
     offline_loads: OfflineLoads | None = None
+    unmetered_rounds: list[UnmeteredRound] = []  # oldest first
     sent_id: LeaseId | None = None
     sample_time: SampleTime | None = None
     frozen_readings: FrozenReadings | None = None

@@ -13,7 +13,7 @@ from cellvpp.errors import SafetyError
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from tests.control.dispatcher.schedule.support import list_reports
-from tests.control.dispatcher.settlement.test_known_issues import (
+from tests.control.dispatcher.settlement.test_backlog import (
     run_until,
     settle_period,
     start_period,

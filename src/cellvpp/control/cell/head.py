@@ -124,7 +124,9 @@ class CellHead:
                 self.envelopes.offering,
             ),
         )
-        self._changes = ChangeReporter(context, model, self.telemetry, self.envelopes.offering)
+        self._changes = ChangeReporter(
+            context, model, self.telemetry, self.envelopes.offering, state.unmetered_rounds
+        )
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(

@@ -54,10 +54,12 @@ from cellvpp.protocol.entries import (
     SampleTime,
     TrackingEntry,
     TrackingState,
+    UnmeteredRound,
     UnresponsiveDevices,
 )
 from cellvpp.protocol.schedule import DEFAULT_RESOURCE
 
+_UNMETERED_ROUND_COUNT: Final = 16  # they cover the time that settlement has yet to log
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(CellSnapshot)
 
@@ -76,6 +78,7 @@ class CellState:
         self.homes = HomeTable()
         self.limit_table = LimitTable()
         self.offline_loads: OfflineLoads | None = None
+        self.unmetered_rounds: list[UnmeteredRound] = []
         self.frozen_readings: FrozenReadings | None = None
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
@@ -105,6 +108,8 @@ class CellState:
                 self.limit_table = table
             case OfflineLoads() | FrozenReadings() as record:
                 self._apply_telemetry_record(record)
+            case UnmeteredRound() as newest:
+                self.unmetered_rounds = [*self.unmetered_rounds, newest][-_UNMETERED_ROUND_COUNT:]
             case SampleTime() as sample_time:
                 self.sample_time = sample_time
             case AcceptedShares() as shares:
@@ -132,6 +137,7 @@ class CellState:
             home_count=self.ledger.limits.shape[1],
             peak_sunlight=self.peak_sunlight,
             offline_loads=self.offline_loads,
+            unmetered_rounds=self.unmetered_rounds,
             sent_id=self.sent_id,
             sample_time=self.sample_time,
             frozen_readings=self.frozen_readings,
@@ -145,7 +151,7 @@ class CellState:
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.energy = snapshot.shares, snapshot.energy
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
-        self.unresponsive = snapshot.unresponsive
+        self.unresponsive, self.unmetered_rounds = snapshot.unresponsive, snapshot.unmetered_rounds
         self.peak_sunlight, self.offline_loads = snapshot.peak_sunlight, snapshot.offline_loads
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings = snapshot.frozen_readings

@@ -1,4 +1,4 @@
-"""Open bugs in which a fault leaves the sampler's backlog unmeasured."""
+"""A fault leaves none of the sampler's backlog unmeasured."""
 
 from datetime import UTC, datetime, timedelta
 
@@ -11,7 +11,6 @@ from cellvpp.protocol.settlement import SettlementPage
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from tests.known_issues import mark_known_issue
 
 PERIOD_START = datetime(2000, 1, 1, 12, tzinfo=UTC)
 
@@ -44,15 +43,7 @@ def settle_period(cluster):
     return row
 
 
-@pytest.mark.parametrize(
-    "polled_fraction",
-    [
-        0.0,
-        pytest.param(
-            0.3, marks=mark_known_issue("E3: a new cell head marks earlier polled homes as stale")
-        ),
-    ],
-)
+@pytest.mark.parametrize("polled_fraction", [0.0, 0.3])
 def test_row_without_a_target_is_final_after_the_crash_of_one_node(polled_fraction):
     """The node heads the dispatcher and a cell group, and stops 2 s before a batch ends."""
     cluster = start_period(polled_fraction=polled_fraction, poll_interval_s=60)
