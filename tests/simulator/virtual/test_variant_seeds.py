@@ -63,6 +63,11 @@ def test_polled_power_comes_only_from_terms_that_were_sent():
     assert [each for each in run_variant(96201201).failures if "polled_mw" in each] == []
 
 
+def test_polled_power_that_opposes_the_target_stays_within_its_terms():
+    result = run_seed(99320074, has_blocks=True, has_resources=True)
+    assert [each for each in result.failures if "polled_mw" in each] == []
+
+
 def test_final_range_is_for_the_interval_of_its_own_model():
     assert [each for each in run_variant(96201044).failures if "final_value" in each] == []
 

@@ -75,9 +75,14 @@ def build_report(
         least_w, doubts_w, market.home_count
     )
     polled_w -= round(float(estimate.unsent_w))
-    polled_w = compute_delivered_w(
+    discounted_w = compute_delivered_w(
         target_w, polled_w, reachable_discounts_w - direct_discounts_w, np.zeros(2), False
     )
+    if abs(discounted_w) > abs(polled_w):  # terms that oppose the target make at most their change
+        committed_w = int((np.sign(polled_w) * offers.committed_w).clip(0).sum())
+        largest_w = max(committed_w, abs(polled_w))
+        discounted_w = min(max(discounted_w, -largest_w), largest_w)
+    polled_w = discounted_w
     # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
     direct_discounts_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)
     delivered_w = polled_w + compute_delivered_w(
