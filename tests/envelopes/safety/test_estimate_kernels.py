@@ -7,7 +7,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety import reading_memory, residuals, sample_flows
 from cellvpp.envelopes.safety.bus_rows import Prior
 from cellvpp.envelopes.safety.confirmation import Changes, CorrectionFilter, Corrections
-from cellvpp.envelopes.safety.evidence import Imbalance, spread_readings
+from cellvpp.envelopes.safety.evidence import Imbalance, allocate_cell_evidence, spread_readings
 from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.load_effects import bound_load_effect, bound_unknown_effect
 from cellvpp.envelopes.safety.power_errors import PowerErrors
@@ -115,7 +115,8 @@ def test_evidence_gives_the_oracles_bounds(tiers, generator):
         draw_values(generator, CELL_COUNT, 0.01), draw_values(generator, distance_pu.shape, 0.02)
     )
 
-    bound_pu, _ = spread_readings(trees, distance_pu, imbalance, residual_pu)
+    bound_pu, _ = results = allocate_cell_evidence(trees)
+    spread_readings(trees, trees.list_trees(), (distance_pu, imbalance), residual_pu, results)
 
     expected_pu = oracle.spread_readings(trees, distance_pu, imbalance, residual_pu)
     np.testing.assert_allclose(bound_pu, expected_pu, atol=1e-7)

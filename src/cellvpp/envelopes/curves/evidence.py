@@ -10,11 +10,12 @@ from typing import Any, Final
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import READING_ERROR_PU
+from cellvpp.envelopes.curves.inverters import Curve, evaluate_readings
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.bounds import get_larger, get_smaller
 from cellvpp.envelopes.safety.estimation import Readings
-from cellvpp.numerics.arrays import BoolArray, Float32Array, Int64Array
-from cellvpp.numerics.compiler import kernel, noalias_kernel
+from cellvpp.numerics.arrays import BoolArray, Float32Array
+from cellvpp.numerics.compiler import noalias_kernel
 
 # A smaller response, as a fraction of the rating, is lost in the reactive power of the load.
 _LEAST_FRACTION: Final[Any] = np.float32(0.05)
@@ -28,47 +29,50 @@ def mark_ambiguous_var(readings: Readings, planning: Planning, rating_va: Float3
     That is all that the curve does not give at the home's voltage, and the var that a load seems
     to export if its power factor is 1 instead of the planned one.
     """
-    homes = np.flatnonzero(readings.absorbed_var != 0)
-    high_pu = readings.voltage_pu[homes] + np.float32(READING_ERROR_PU)
-    low_pu = high_pu - readings.phase_spread_pu[homes] - np.float32(2 * READING_ERROR_PU)
-    curve = planning.volt_var
-    fractions = curve.compute_fractions(high_pu), curve.compute_fractions(low_pu)
-    rating_va = np.asarray(rating_va, np.float32)
-    _add_ambiguous_var(readings, homes, fractions, rating_va, np.float32(planning.reactive_ratio))
+    if not readings.absorbed_var.any():
+        return
+    high_pu = readings.voltage_pu + np.float32(READING_ERROR_PU)
+    low_pu = high_pu - readings.phase_spread_pu - np.float32(2 * READING_ERROR_PU)
+    curve = Curve.from_points(planning.volt_var)
+    fractions = evaluate_readings(curve, high_pu), evaluate_readings(curve, low_pu)
+    homes = readings.absorbed_var, readings.load_w, np.require(rating_va, np.float32, ["C", "W"])
+    _add_ambiguous_var(
+        homes, fractions, np.float32(planning.reactive_ratio), readings.ambiguous_var
+    )
 
 
-@kernel
+@noalias_kernel
 def _add_ambiguous_var(
-    readings: Readings,
-    homes: Int64Array,
+    homes: tuple[Float32Array, Float32Array, Float32Array],
     fractions: tuple[Float32Array, Float32Array],
-    rating_va: Float32Array,
     reactive_ratio: np.float32,
+    ambiguous_var: Float32Array,
 ) -> None:
-    """`fractions` has the least and the most that the curve of each of `homes` exports, or NaN."""
-    for index, home in enumerate(homes):
-        metered_var, sure_var = -readings.absorbed_var[home], _ZERO
-        least_var, most_var = (
-            fractions[0][index] * rating_va[home],
-            fractions[1][index] * rating_va[home],
-        )
-        if (metered_var < 0) & (least_var < 0):
-            sure_var = get_larger(metered_var, least_var)
-        elif (metered_var > 0) & (most_var > 0):
-            excess_var = metered_var - reactive_ratio * readings.load_w[home]
-            sure_var = get_smaller(get_larger(excess_var, _ZERO), most_var)
-        readings.ambiguous_var[home] += metered_var - sure_var
+    """`fractions` has the least and the most that each home's curve exports, or NaN."""
+    (absorbed_var, load_w, ratings_va), (least_fractions, most_fractions) = homes, fractions
+    for home in range(len(absorbed_var)):
+        metered_var, rating_va = -absorbed_var[home], ratings_va[home]
+        least_var, most_var = least_fractions[home] * rating_va, most_fractions[home] * rating_va
+        excess_var = metered_var - reactive_ratio * load_w[home]
+        exported_var = get_smaller(get_larger(excess_var, _ZERO), most_var)
+        sure_var = exported_var if (metered_var > 0) & (most_var > 0) else _ZERO
+        lagging_var = get_larger(metered_var, least_var)
+        sure_var = lagging_var if (metered_var < 0) & (least_var < 0) else sure_var
+        ambiguous_var[home] += metered_var - sure_var
 
 
 class CurveEvidence:
     """A voltage at which the curve does not act leaves a home's evidence as it is."""
 
     def __init__(self, planning: Planning, home_count: int) -> None:
-        self._curve, self._ratios = planning.volt_var, np.full(home_count, np.nan, np.float32)
-        self._limit_fraction = self._curve.compute_fractions(np.array([planning.voltage_min_pu]))[0]
+        self._curve = Curve.from_points(planning.volt_var)
+        self._ratios = np.full(home_count, np.nan, np.float32)
+        self._limit_fraction = planning.volt_var.compute_fractions(
+            np.array([planning.voltage_min_pu])
+        )[0]
 
     def add_sample(self, readings: Readings, rating_va: Float32Array) -> None:
-        fractions = self._curve.compute_fractions(readings.voltage_pu)
+        fractions = evaluate_readings(self._curve, np.ascontiguousarray(readings.voltage_pu, "f4"))
         metered = readings.absorbed_var, readings.ambiguous_var
         _smooth_ratios(self._ratios, (fractions, self._limit_fraction), metered, rating_va)
 

@@ -12,6 +12,7 @@ from cellvpp.envelopes.safety.flows import (
     Phasors,
     add_connection_power,
     create_phasors,
+    get_case_zeros,
     get_phase_count,
 )
 from cellvpp.envelopes.safety.sweeps import add_vector
@@ -41,6 +42,7 @@ from cellvpp.numerics.vectorisation import get_span
 
 FRACTION_TOLERANCE: Final = 0.003  # of a fraction
 FIRST_STEP: Final = 0.75  # of a fraction's error. It halves whenever that error changes its sign
+_BLOCK_ZEROS: Final = get_case_zeros(16)
 
 
 class Devices(NamedTuple):
@@ -144,6 +146,20 @@ def compute_fractions(curve: Curve, voltage_pu: Vector, margin_pu: np.float32) -
         return _evaluate_curve(curve, voltage_pu)
     lowering = select_smaller(_evaluate_curve(curve, voltage_pu + margin_pu), 0)
     return lowering + select_larger(_evaluate_curve(curve, voltage_pu - margin_pu), 0)
+
+
+@kernel
+def evaluate_readings(curve: Curve, voltage_pu: Float32Array) -> Float32Array:
+    """Return the curve's fraction at each of `voltage_pu`, or NaN where that is NaN."""
+    fractions, lanes = np.empty_like(voltage_pu), create_vector(_BLOCK_ZEROS)
+    stop = len(voltage_pu) - len(voltage_pu) % len(lanes)
+    for first in range(0, stop, len(lanes)):
+        own_pu = load_vector(voltage_pu, (first,), lanes)
+        store_vector(fractions, (first,), _evaluate_curve(curve, own_pu) + 0 * own_pu)
+    for index in range(stop, len(voltage_pu)):
+        own_pu = lanes + voltage_pu[index]
+        fractions[index] = (_evaluate_curve(curve, own_pu) + 0 * own_pu)[0]
+    return fractions
 
 
 @inline_kernel

@@ -18,10 +18,10 @@ import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.flows import SINGLE_SHARE, count_scratch_rows, get_phase_count
-from cellvpp.envelopes.safety.residuals import select_reading_rows, sum_phases
-from cellvpp.envelopes.safety.sweeps import add_vector, create_bus_zeros
+from cellvpp.envelopes.safety.residuals import list_readings, select_reading_rows, sum_phases
+from cellvpp.envelopes.safety.sweeps import add_vector, count_largest_span, create_bus_zeros
 from cellvpp.envelopes.safety.trees import Trees
-from cellvpp.numerics.arrays import Float32Array, Float64Array
+from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array, Int64Array
 from cellvpp.numerics.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.numerics.simd import (
     Vector,
@@ -33,7 +33,6 @@ from cellvpp.numerics.simd import (
     store_vector,
     swap_pairs,
 )
-from cellvpp.numerics.vectorisation import get_span
 
 # Evidence has shape (buses, 2, P, 2): the weighted sums of the bounds, and their weights.
 SUM: Final = 0
@@ -153,23 +152,38 @@ def spread_evidence(trees: Trees, distance_pu: Float32Array, evidence: Float64Ar
     return bounds
 
 
+def allocate_cell_evidence(trees: Trees) -> tuple[Float32Array, Float64Array]:
+    """Return uninitialised `results` for `spread_readings`."""
+    shape = trees.phase_count, 2
+    bound_pu = np.empty((len(trees.branches), *shape), np.float32)
+    return bound_pu, np.empty((len(trees.bus_start) - 1, 2, *shape))
+
+
 @kernel
 def spread_readings(
-    trees: Trees, distance_pu: Float32Array, imbalance: Imbalance, residual_pu: Float32Array
-) -> tuple[Float32Array, Float64Array]:
-    """Return `Bounds.all_pu` from the connections' residuals or NaN, and each root's evidence."""
-    bounds, tree_count = (
-        Bounds(np.empty_like(distance_pu), distance_pu[:0]),
-        len(trees.bus_start) - 1,
-    )
+    trees: Trees,
+    selected: Int32Array,
+    distances: tuple[Float32Array, Imbalance],
+    residual_pu: Float32Array,
+    results: tuple[Float32Array, Float64Array],
+) -> None:
+    """Write `Bounds.all_pu` and the root's evidence of each `selected` tree to `results`.
+
+    `residual_pu` has the connections' residuals, or NaN.
+    """
+    (distance_pu, imbalance), (bound_pu, root_evidence) = distances, results
+    bounds = Bounds(bound_pu, bound_pu[:0])
     evidence = np.empty((count_scratch_rows(trees), 2, get_phase_count(trees), 2))
-    sent, root_evidence = np.empty_like(evidence), np.empty((tree_count, *evidence.shape[1:]))
-    zeros = convert_lanes(create_bus_zeros(trees), _DOUBLE)
-    for tree in range(tree_count):
+    sent, zeros = np.empty_like(evidence), convert_lanes(create_bus_zeros(trees), _DOUBLE)
+    indices = np.empty(count_largest_span(trees.connection_start, selected), np.uint32)
+    for tree in selected:
         for bus in range(trees.bus_start[tree + 1] - trees.bus_start[tree]):
             store_vector(evidence, (bus, SUM), zeros)
             store_vector(evidence, (bus, WEIGHT), zeros)
-        for connection in get_span(trees.connection_start, tree):
+        first, stop = trees.connection_start[tree], trees.connection_start[tree + 1]
+        tree_pu = residual_pu[first:stop]
+        for index in range(list_readings((tree_pu, tree_pu), len(tree_pu), indices)):
+            connection = np.uint32(first + indices[index])
             bus, own = trees.connection_bus[connection], residual_pu[connection]
             own_pu, is_read = select_reading_rows(
                 trees, connection, (own, own), create_bus_zeros(trees)
@@ -183,10 +197,9 @@ def spread_readings(
                 _add_evidence(evidence, bus, sums_pu, weights)
             else:
                 _add_evidence(evidence, bus, read_pu, is_read)
-        _spread_tree(trees, tree, distance_pu, (evidence, sent), bounds)
+        _spread_tree(trees, tree + 0, distance_pu, (evidence, sent), bounds)
         for kind in range(2):
             store_vector(root_evidence, (tree, kind), load_vector(evidence, (0, kind), zeros))
-    return bounds.all_pu, root_evidence
 
 
 @kernel
@@ -202,3 +215,56 @@ def tighten_bounds(trees: Trees, distance_pu: Float32Array, bound_pu: Float32Arr
             store_vector(
                 bound_pu, (bus,), select_smaller(above_pu, load_vector(bound_pu, (bus,), zeros))
             )
+
+
+@kernel
+def refer_evidence(
+    evidence: Float64Array,
+    distance_pu: Float32Array,
+    ports: tuple[Int64Array, Int64Array, Float32Array],
+    port_evidence: Float64Array,
+) -> None:
+    """Move each cell's `evidence` across its first branch, to the zeros of its MV bus.
+
+    `ports` has each cell's own MV bus, the MV phase of each of its phases, and its ratio. A cell
+    has at most the weight of one reading, because a wrong tap shifts all of its own.
+    """
+    (buses, port_phases, ratios), phases = ports, range(evidence.shape[2])
+    for cell in range(len(evidence)):
+        own = port_evidence[buses[cell]]
+        for side in range(2):
+            for phase in phases:
+                weight, back_pu = (
+                    evidence[cell, WEIGHT, phase, side],
+                    distance_pu[cell, phase, 1 - side],
+                )
+                sum_pu = (evidence[cell, SUM, phase, side] + weight * back_pu) / ratios[cell]
+                factor = _compute_attenuation(weight, abs(distance_pu[cell, phase, side] + back_pu))
+                own[SUM, port_phases[cell, phase], side] += factor * sum_pu
+                own[WEIGHT, port_phases[cell, phase], side] += factor * weight
+            for phase in phases:
+                divisor = max(own[WEIGHT, phase, side], 1)
+                own[SUM, phase, side] /= divisor
+                own[WEIGHT, phase, side] /= divisor
+
+
+@kernel
+def apply_prior(bound_pu: Float32Array, buses: Int64Array, prior_pu: Float32Array) -> None:
+    """Lower each side of `buses` to its `prior_pu`, unless the other side of a phase refutes it."""
+    phases = range(bound_pu.shape[1])
+    for index, bus in enumerate(buses):
+        upper_pu = lower_pu = np.float32(-np.inf)  # the worst bound of each refuted side
+        for side in range(2):
+            is_refuted, worst_pu = False, np.float32(-np.inf)
+            for phase in phases:
+                own_pu, planned_pu = bound_pu[bus, phase, side], prior_pu[index, phase, side]
+                is_refuted |= -bound_pu[bus, phase, 1 - side] > planned_pu
+                worst_pu = np.maximum(worst_pu, own_pu if np.isfinite(own_pu) else planned_pu)
+            if is_refuted:
+                upper_pu, lower_pu = (upper_pu, worst_pu) if side else (worst_pu, lower_pu)
+        for phase in phases:
+            for side in range(2):
+                allowed_pu = np.maximum(
+                    prior_pu[index, phase, side], lower_pu if side else upper_pu
+                )
+                bound_pu[bus, phase, side] = np.minimum(bound_pu[bus, phase, side], allowed_pu)

@@ -11,6 +11,7 @@ the column of `trees`, without EITHER. Drawn power is positive.
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -70,8 +71,20 @@ class _Flows(NamedTuple):
 _Secants = Callable[[Float32Array], tuple[Float32Array, Phasors]]
 
 
+class _Analysis(NamedTuple):
+    """What depends only on one state."""
+
+    key: tuple[bytes, ...]
+    secants: _Secants
+    uncapped_w: Float32Array  # of `_bound_power_w`
+    bounds: dict[bytes | None, FeederBounds]  # by the bytes of the caps
+
+
 class FeederLosses:
     """What no reading changes. A port's branch has the losses of its cell, and no drop."""
+
+    # A round asks for one state up to four times, so callers must not modify a result.
+    _last: _Analysis | None = None
 
     def __init__(
         self,
@@ -115,8 +128,27 @@ class FeederLosses:
 
     def bound_state(self, state: FeederState, cap_w: Float32Array | None) -> FeederBounds:
         """The result holds only for boxes within `cap_w`, of shape (cells, P, 2) by MV phase."""
-        secants = self._create_secants(state)
-        power_w = self._bound_power_w(state, secants, cap_w)
+        analysis, key = self._analyse_state(state), None if cap_w is None else cap_w.tobytes()
+        if (bounds := analysis.bounds.get(key)) is None:
+            bounds = self._compute_bounds(state, analysis, cap_w)
+            self._last = analysis._replace(bounds={key: bounds})
+        return bounds
+
+    def _analyse_state(self, state: FeederState) -> _Analysis:
+        key, last = tuple(values.tobytes() for values in state), self._last
+        if last is None or last.key != key:
+            secants = self._create_secants(state)
+            last = self._last = _Analysis(
+                key, secants, self._bound_power_w(state, secants, None), {}
+            )
+        return last
+
+    def _compute_bounds(
+        self, state: FeederState, analysis: _Analysis, cap_w: Float32Array | None
+    ) -> FeederBounds:
+        secants, power_w = analysis.secants, analysis.uncapped_w
+        if cap_w is not None:
+            power_w = self._bound_power_w(state, secants, cap_w)
         drop_pu, loss_va = secants(power_w)
         rise_pu = self._compute_rise_pu(state)
         added_pu = np.stack([rise_pu - self._linear_rise_pu, drop_pu - self._linear_drop_pu], -1)
@@ -139,8 +171,7 @@ class FeederLosses:
         A little export lowers no voltage, but a secant at much export charges every watt. A lower
         row with no room would then stop all export. Absorption lowers it anyway, so it has no cap.
         """
-        secants, starts = self._create_secants(state), self._trees.bus_start[:-1]
-        power_w = self._bound_power_w(state, secants, None)
+        (_, secants, power_w, _), starts = self._analyse_state(state), self._trees.bus_start[:-1]
         port_w = power_w[self._port_buses][..., [EXPORT, IMPORT]]
         port_w[..., IMPORT] = UNLIMITED
         trees = self._trees.expand_to_buses(np.arange(len(starts)))[self._port_buses]
@@ -182,14 +213,15 @@ class FeederLosses:
         idle = _Flows(np.ascontiguousarray(drawn_va), np.ascontiguousarray(end_pu[..., 0] ** 2))
         feedback = _sum_load_feedback(self._trees, self._impedance_pu, self._loss_pu, idle)
         scale = 2 / (start_pu + end_pu) / (1 - feedback.clip(0, _MAX_FEEDBACK))
+        return partial(self._scale_secants, idle, scale)
 
-        def sweep_secants(power_w: Float32Array) -> tuple[Float32Array, Phasors]:
-            impedances_pu = self._impedance_pu, self._loss_pu
-            power_w = np.ascontiguousarray(power_w, np.float32)
-            drop_pu, loss_va = _sweep_secants(self._trees, *impedances_pu, idle, power_w)
-            return drop_pu * scale, loss_va
-
-        return sweep_secants
+    def _scale_secants(
+        self, idle: _Flows, scale: Float32Array, power_w: Float32Array
+    ) -> tuple[Float32Array, Phasors]:
+        impedances_pu = self._impedance_pu, self._loss_pu
+        power_w = np.ascontiguousarray(power_w, np.float32)
+        drop_pu, loss_va = _sweep_secants(self._trees, *impedances_pu, idle, power_w)
+        return drop_pu * scale, loss_va
 
     def _bound_power_w(
         self, state: FeederState, secants: _Secants, cap_w: Float32Array | None

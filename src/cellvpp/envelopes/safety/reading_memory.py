@@ -125,7 +125,7 @@ def measure_read_span_s(read_s: Float64Array, is_stale: BoolArray) -> float:
     first_s, last_s = np.inf, -np.inf
     for home in range(len(read_s)):
         own_s = read_s[home]
-        if not first_s <= own_s <= last_s and not is_stale[home]:
+        if not (is_stale[home] | ((first_s <= own_s) & (own_s <= last_s))):
             if np.isnan(own_s):
                 return np.inf
             first_s, last_s = min(first_s, own_s), max(last_s, own_s)

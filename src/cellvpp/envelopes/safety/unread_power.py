@@ -7,7 +7,7 @@ is within its band, unless the readings below it prove otherwise.
 A *correction* has shape (buses, P, 2). It is by how much each side may be worse than the model.
 """
 
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -20,18 +20,19 @@ from cellvpp.envelopes.safety.bus_rows import (
     list_members,
 )
 from cellvpp.envelopes.safety.evidence import (
-    SUM,
-    WEIGHT,
     Imbalance,
-    compute_attenuation,
+    allocate_cell_evidence,
+    apply_prior,
+    refer_evidence,
     spread_evidence,
     spread_readings,
     tighten_bounds,
 )
 from cellvpp.envelopes.safety.load_effects import bound_load_effect, sum_port_loads
+from cellvpp.envelopes.safety.residuals import create_spread_scratch, spread_trees
 from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import accumulate_paths
+from cellvpp.envelopes.safety.trees import Trees, accumulate_paths
 from cellvpp.numerics.arrays import Float32Array, Float64Array, Int32Array
 
 
@@ -39,6 +40,35 @@ class Corrections(NamedTuple):
     cell_pu: Float32Array
     feeder_pu: Float32Array
     without_cell_pu: Float32Array  # of each LV source, from the readings of the other cells
+
+
+class _LastInput:
+    def __init__(self, trees: Trees) -> None:
+        self._trees = trees
+        self._bits: Int32Array | None = None
+
+    def replace_values(self, residual_pu: Float32Array) -> Int32Array:
+        """Return the cells in which `residual_pu` differs from the last: at first, all of them."""
+        previous, self._bits = self._bits, residual_pu.view(np.int32)
+        if previous is None:
+            return self._trees.list_trees()
+        is_changed = np.logical_or.reduceat(
+            previous != self._bits, self._trees.connection_start[:-1]
+        )
+        return np.flatnonzero(is_changed).astype(np.int32)
+
+
+class CellSpreads:
+    """What each cell's own readings give, for the last residuals of one sample.
+
+    A sample spreads several sets of residuals, which differ in few cells. None of them may change
+    afterwards, and neither may the silent load.
+    """
+
+    def __init__(self, trees: Trees) -> None:
+        self.pooled_input, self.evidence_input = _LastInput(trees), _LastInput(trees)
+        self.evidence = allocate_cell_evidence(trees)
+        self.pooled_pu: Float32Array = np.empty_like(self.evidence[0])
 
 
 class UnreadPower:
@@ -57,6 +87,8 @@ class UnreadPower:
         self._unbalances_feeder = has_one_phase | (phase_counts < 3)
         self._has_mean_readings = tiers.cells.trees.phase_count > 1 and (phase_counts > 1).any()
         self._imbalance = Imbalance(np.zeros_like(tiers.ratio), tiers.cell_unmetered_pu)
+        buses, phases = (each.astype(np.int64) for each in (tiers.port_buses, tiers.port_nodes[1]))
+        self._ports = buses, phases, tiers.ratio.astype(np.float32)
         self._update_feeders()
 
     def set_silent_load(self, load_w: Float32Array) -> None:
@@ -81,17 +113,31 @@ class UnreadPower:
             self._update_cell_imbalance(cells)
         self._update_feeders()
 
-    def bound_corrections(self, residual_pu: Float32Array) -> Corrections:
+    def spread_residuals(self, residual_pu: Float32Array, spreads: CellSpreads) -> Float32Array:
+        """Return the pooled readings' corrections, as `residuals.spread_residuals` does."""
+        trees, sides_pu = self._tiers.cells.trees, (residual_pu, residual_pu)
+        cells, scratch = (
+            spreads.pooled_input.replace_values(residual_pu),
+            create_spread_scratch(trees),
+        )
+        spread_trees(trees, cells, sides_pu, self.cell_distance_pu, scratch, spreads.pooled_pu)
+        return spreads.pooled_pu.copy()
+
+    def bound_corrections(
+        self, residual_pu: Float32Array, spreads: CellSpreads | None = None
+    ) -> Corrections:
         """Return corrections that hold if each of the homes' `residual_pu` is true, or NaN."""
         tiers, trees = self._tiers, self._tiers.cells.trees
-        roots = trees.bus_start[:-1]
-        cell_pu, evidence = spread_readings(
-            trees, self.cell_distance_pu, self._imbalance, residual_pu
-        )
-        feeder_pu, others_pu = self._bound_feeders(self._refer_to_ports(evidence))
-        cell_pu += np.float32(METER_ERROR_PU)
-        inherited_pu = tiers.refer_to_cells(feeder_pu) + self.cell_distance_pu[roots]
-        cell_pu[roots] = _apply_prior(cell_pu[roots], inherited_pu)
+        roots, spreads = trees.bus_start[:-1].astype(np.int64), spreads or CellSpreads(trees)
+        cells = spreads.evidence_input.replace_values(residual_pu)
+        distances = self.cell_distance_pu, self._imbalance
+        spread_readings(trees, cells, distances, residual_pu, spreads.evidence)
+        (cell_pu, evidence), root_pu = spreads.evidence, self.cell_distance_pu.take(roots, axis=0)
+        port_evidence = np.zeros((len(self.feeder_prior_pu), *evidence.shape[1:]))
+        refer_evidence(evidence, root_pu, self._ports, port_evidence)
+        feeder_pu, others_pu = self._bound_feeders(port_evidence)
+        cell_pu = cell_pu + np.float32(METER_ERROR_PU)
+        apply_prior(cell_pu, roots, np.add(tiers.refer_to_cells(feeder_pu), root_pu, dtype="f4"))
         tighten_bounds(trees, self.cell_distance_pu, cell_pu)
         return Corrections(cell_pu, feeder_pu, tiers.refer_to_cells(others_pu))
 
@@ -112,31 +158,17 @@ class UnreadPower:
         paths_pu = (accumulate_paths(feeders.forest, each_pu) for each_pu in feeders.switching_pu)
         return [path_pu.sum(axis=2, keepdims=True) for path_pu in paths_pu]
 
-    def _refer_to_ports(self, evidence: Float64Array) -> Float64Array:
-        """Move the `evidence` of each cell's first bus to its MV bus.
-
-        A cell has at most the weight of one reading, because a wrong tap shifts all of its own.
-        """
-        tiers, weights = self._tiers, evidence[:, WEIGHT]
-        distance_pu = self.cell_distance_pu[tiers.cells.trees.bus_start[:-1]]
-        sums_pu = (evidence[:, SUM] + weights * distance_pu[..., ::-1]) / tiers.ratio[:, None, None]
-        factors = compute_attenuation(weights, abs(distance_pu + distance_pu[..., ::-1]))
-        # Each cell has its own MV bus, where two of its phases may be on one MV phase.
-        port_evidence = np.zeros((len(self.feeder_prior_pu), *evidence.shape[1:]))
-        own = np.stack([factors * sums_pu, factors * weights], axis=1)
-        for phase, port_phases in enumerate(tiers.port_nodes[1].T):
-            port_evidence[tiers.port_buses, :, port_phases] += own[:, :, phase]
-        return np.asarray(port_evidence / np.maximum(port_evidence[:, WEIGHT, None], 1))
-
     def _bound_feeders(self, evidence: Float64Array) -> tuple[Float32Array, Float32Array]:
         """Return the MV corrections, and those from outside each bus's subtree."""
         trees = self._tiers.regulation.zone_trees
         roots = np.flatnonzero(trees.branches["parent"] == np.arange(len(trees.branches)))
         bounds = spread_evidence(trees, self._feeder_distance_pu, evidence)
         all_pu, outside_pu = (bound_pu + np.float32(METER_ERROR_PU) for bound_pu in bounds)
-        other_phase_pu = all_pu.min(axis=1) + self._phase_difference_pu[:, None]
+        other_phase_pu = (
+            reduce(np.minimum, all_pu.swapaxes(0, 1)) + self._phase_difference_pu[:, None]
+        )
         np.minimum(all_pu, other_phase_pu[:, None], out=all_pu)
-        all_pu[roots] = _apply_prior(all_pu[roots], self._settled_prior_pu[roots])
+        apply_prior(all_pu, roots, self._settled_prior_pu[roots].astype(np.float32))
         tighten_bounds(trees, self._feeder_distance_pu, all_pu)
         return all_pu, np.minimum(outside_pu, np.maximum(self.feeder_prior_pu, all_pu))
 
@@ -164,7 +196,9 @@ class UnreadPower:
         flow_va = flow_va + flow_w * np.complex64(1 + 1j * tiers.planning.reactive_ratio)
 
         def apply_bands(silent_pu: Float32Array) -> tuple[Float32Array, Float32Array]:
-            difference_pu = tiers.phase_difference_pu + silent_pu.max(axis=1).sum(axis=1)
+            difference_pu = tiers.phase_difference_pu + np.add(
+                *reduce(np.maximum, silent_pu.swapaxes(0, 1)).T
+            )
             return tiers.regulation.apply_bands(self.feeder_prior_pu, difference_pu, flow_va)
 
         self._settled_prior_pu, self._phase_difference_pu = apply_bands(path_pu)
@@ -177,10 +211,3 @@ class UnreadPower:
 def compile_evidence_kernels(tiers: Tiers) -> None:
     """Only a shard with unread power, or with a cell that has one reading, needs them."""
     UnreadPower(tiers).bound_corrections(np.zeros(len(tiers.planned_load_w), np.float32))
-
-
-def _apply_prior(bound_pu: Float32Array, prior_pu: Float32Array) -> Float32Array:
-    """Lower each side of `bound_pu` to `prior_pu`, unless the other side of a phase refutes it."""
-    is_refuted = (-bound_pu[..., ::-1] > prior_pu).any(axis=1, keepdims=True)
-    worst_pu = np.where(np.isfinite(bound_pu), bound_pu, prior_pu).max(axis=1, keepdims=True)
-    return np.minimum(bound_pu, np.where(is_refuted, np.maximum(prior_pu, worst_pu), prior_pu))
