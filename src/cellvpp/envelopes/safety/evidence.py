@@ -17,7 +17,12 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
-from cellvpp.envelopes.safety.flows import SINGLE_SHARE, count_scratch_rows, get_phase_count
+from cellvpp.envelopes.safety.flows import (
+    SINGLE_SHARE,
+    count_scratch_rows,
+    get_phase_count,
+    prefetch_branch,
+)
 from cellvpp.envelopes.safety.residuals import list_readings, select_reading_rows, sum_phases
 from cellvpp.envelopes.safety.sweeps import add_vector, count_largest_span, create_bus_zeros
 from cellvpp.envelopes.safety.trees import Trees
@@ -178,6 +183,7 @@ def spread_readings(
     indices = np.empty(count_largest_span(trees.connection_start, selected), np.uint32)
     for tree in selected:
         for bus in range(trees.bus_start[tree + 1] - trees.bus_start[tree]):
+            prefetch_branch(trees, trees.bus_start[tree] + bus)
             store_vector(evidence, (bus, SUM), zeros)
             store_vector(evidence, (bus, WEIGHT), zeros)
         first, stop = trees.connection_start[tree], trees.connection_start[tree + 1]

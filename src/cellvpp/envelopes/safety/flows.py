@@ -70,6 +70,12 @@ def get_phase_count(trees: Trees) -> int:
     return len(trees.slots[0].load_effect)
 
 
+@inline_kernel
+def prefetch_branch(trees: Trees, bus: Any) -> None:
+    """Load a later bus's branch. The processor does not predict a sweep from the leaves."""
+    prefetch_element(trees.branches, bus + _PREFETCH_BUS_COUNT)
+
+
 @inner_kernel
 def count_scratch_rows(trees: Trees) -> int:
     """Return the length of the `scratch` arrays of `solve_tree`."""

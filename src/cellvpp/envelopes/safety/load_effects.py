@@ -1,4 +1,4 @@
-"""The rows that added load uses. A sweep reads only the slots that have load below them."""
+"""The rows that added load uses. A sweep reads no slot of a tree with no load."""
 
 from typing import Final
 
@@ -33,7 +33,7 @@ from cellvpp.numerics.vectorisation import get_span
 _PLANNED, _UNITY, _FLOW = range(3)  # effects: on voltage at each power factor, and on flow
 _PADDED_SHARE: Final = np.pad(SINGLE_SHARE, ((0, 0), (0, 1)))
 _NO_ROWS: Final = np.zeros((0, 0, 0), np.float32)
-_PREFETCH_SLOT_COUNT: Final = 16
+_PREFETCH_SLOT_COUNT: Final = 512  # as in `sweeps`
 
 
 def bound_load_effect(
@@ -109,17 +109,17 @@ def _sweep_loads(
     effects = np.zeros((count_largest_span(trees.bus_start, selected), 3, len(zeros)), np.float32)
     for tree in selected:
         first_slot, first_bus = trees.slot_start[tree], trees.bus_start[tree]
+        has_load = False
         for connection in get_span(trees.connection_start, tree):
             total_w = load_w[connection]
             voltage_w = total_w - counted_w[connection] if len(counted_w) else total_w
             node = (trees.connection_slot[connection] - first_slot,)
             _merge_vector(slot_w, node, create_vector((voltage_w, total_w)), is_single)
-        for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
+            has_load |= (voltage_w != 0) | (total_w != 0)
+        for index in range((trees.slot_start[tree + 1] - first_slot) * has_load - 1, -1, -1):
             own_w = load_vector(slot_w, (index,), no_load_w)
-            if (own_w[VOLTAGE] == 0) & (own_w[FLOW] == 0):
-                continue
+            prefetch_element(trees.slots, trees.slot_start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
             slot = trees.slots[np.uint32(first_slot + index)]
-            prefetch_element(trees.slots, first_slot + index - _PREFETCH_SLOT_COUNT)
             _merge_vector(slot_w, (slot.parent - first_slot,), own_w, is_single)
             store_vector(slot_w, (index,), no_load_w)
             bus, shares = slot.bus - first_bus, load_vector(slot.share, (0,), slot.share)
