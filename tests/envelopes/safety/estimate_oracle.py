@@ -183,3 +183,20 @@ def update_memory(memory, sample, limits_pu, trees):
     is_held = is_read & np.isnan(residual_pu) & (~is_stale | memory.has_changed | is_outside)
     current_pu = np.stack([residual_pu, residual_pu - spread_pu])
     return current_pu, has_changed, is_new | is_saturated, is_held, is_used
+
+
+def apply_prior(bound_pu, prior_pu):
+    is_refuted = (-bound_pu[..., ::-1] > prior_pu).any(axis=1, keepdims=True)
+    worst_pu = np.where(np.isfinite(bound_pu), bound_pu, prior_pu).max(axis=1, keepdims=True)
+    return np.minimum(bound_pu, np.where(is_refuted, np.maximum(prior_pu, worst_pu), prior_pu))
+
+
+def refer_evidence(evidence, distance_pu, ports, bus_count):
+    (buses, phases, ratio), (sums_pu, weights) = ports, evidence.swapaxes(0, 1)
+    sums_pu = (sums_pu + weights * distance_pu[..., ::-1]) / ratio[:, None, None]
+    factors = 1 / (1 + weights * abs(distance_pu + distance_pu[..., ::-1]) / (2 * METER_ERROR_PU))
+    own = np.stack([factors * sums_pu, factors * weights], axis=1)
+    port_evidence = np.zeros((bus_count, *evidence.shape[1:]))
+    for phase, port_phases in enumerate(phases.T):
+        port_evidence[buses, :, port_phases] += own[:, :, phase]
+    return port_evidence / np.maximum(port_evidence[:, 1, None], 1)

@@ -3,18 +3,25 @@
 import numpy as np
 import pytest
 
+from cellvpp.envelopes.curves.inverters import Curve, evaluate_readings
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety import reading_memory, residuals, sample_flows
 from cellvpp.envelopes.safety.bus_rows import Prior
 from cellvpp.envelopes.safety.confirmation import Changes, CorrectionFilter, Corrections
-from cellvpp.envelopes.safety.evidence import Imbalance, allocate_cell_evidence, spread_readings
+from cellvpp.envelopes.safety.evidence import (
+    Imbalance,
+    allocate_cell_evidence,
+    apply_prior,
+    refer_evidence,
+    spread_readings,
+)
 from cellvpp.envelopes.safety.flows import solve_flows
 from cellvpp.envelopes.safety.load_effects import bound_load_effect, bound_unknown_effect
 from cellvpp.envelopes.safety.power_errors import PowerErrors
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tier_flows import Cases, TierSolver
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.unread_power import UnreadPower
+from cellvpp.envelopes.safety.unread_power import CellSpreads, UnreadPower
 from tests.envelopes.safety import estimate_oracle as oracle
 from tests.grid.support import build_whole_grid
 
@@ -168,7 +175,11 @@ def test_confirmed_corrections_are_the_oracles(tiers, generator):
         source_pu, held_pu[::3] = draw_values(generator, (CELL_COUNT, *shape[1:]), 0.005), np.nan
         prior, changes = Prior(source_pu, path_pu), Changes(change_pu, source_pu, 0.005)
         checked_pu, hidden_pu, unconfirmed_pu = expected.add_sample(
-            np.fmax(current_pu, held_pu), effect_pu, prior.expand_to_buses(trees), now_s % 5, now_s
+            np.fmax(current_pu, held_pu),
+            effect_pu,
+            trees.expand_to_buses(source_pu) + path_pu,
+            now_s % 5,
+            now_s,
         )
 
         sample = Corrections(current_pu, held_pu, effect_pu)
@@ -230,3 +241,65 @@ def test_memory_of_readings_is_the_oracles(tiers, generator):
         expected = oracle.update_memory(expected_memory, sample, limits_pu, trees)
         np.testing.assert_equal((*result, *memory), (*expected, *expected_memory))
     assert all(mask.any() for mask in (memory.is_frozen, result.is_held, result.is_stale))
+
+
+def test_a_second_spread_of_one_sample_equals_a_first(tiers, generator):
+    trees, unread = tiers.cells.trees, UnreadPower(tiers)
+    unread.set_silent_load(draw_values(generator, HOME_COUNT, 500) * mark_homes(generator, trees))
+    residual_pu, spreads = draw_residuals(generator, trees), CellSpreads(trees)
+
+    for new_pu in (np.nan, 0.03, np.nan, -0.01):
+        residual_pu = residual_pu.copy()
+        residual_pu[generator.choice(np.flatnonzero(~np.isnan(residual_pu)), 2)] = new_pu
+        pooled_pu = unread.spread_residuals(residual_pu, spreads)
+        bounds = unread.bound_corrections(residual_pu, spreads)
+
+        sides_pu = residual_pu, residual_pu
+        expected_pu = residuals.spread_residuals(trees, *sides_pu, unread.cell_distance_pu)
+        np.testing.assert_array_equal(pooled_pu, expected_pu)
+        for actual_pu, expected_pu in zip(
+            bounds, unread.bound_corrections(residual_pu), strict=True
+        ):
+            np.testing.assert_array_equal(actual_pu, expected_pu)
+        pooled_pu[:] = bounds.cell_pu[:] = 1  # as the estimator modifies them
+
+
+def test_prior_gives_the_oracles_bounds(tiers, generator):
+    shape = tiers.cell_prior_pu.shape
+    bound_pu, buses = draw_values(generator, shape, 0.03, -0.03), np.arange(0, shape[0], 2)
+    bound_pu[generator.random(shape) < 0.2] = np.inf
+    prior_pu, expected_pu = draw_values(generator, bound_pu[buses].shape, 0.03), bound_pu.copy()
+    expected_pu[buses] = oracle.apply_prior(bound_pu[buses], prior_pu)
+
+    apply_prior(bound_pu, buses, prior_pu)
+
+    assert (bound_pu[buses] > prior_pu).any()
+    np.testing.assert_array_equal(bound_pu, expected_pu)
+
+
+def test_ports_get_the_oracles_evidence(tiers, generator):
+    shape = CELL_COUNT, tiers.cells.trees.phase_count, 2
+    weights, distance_pu = generator.uniform(0, 3, shape), draw_values(generator, shape, 0.01)
+    evidence = np.stack([weights * generator.uniform(-0.02, 0.02, shape), weights], axis=1)
+    phases, ratio = (
+        generator.integers(0, shape[1], shape[:2]),
+        draw_values(generator, shape[0], 1.05, 0.95),
+    )
+    ports, actual = (
+        (2 * np.arange(CELL_COUNT), phases, ratio),
+        np.zeros((2 * CELL_COUNT, 2, *shape[1:])),
+    )
+
+    refer_evidence(evidence, distance_pu, ports, actual)
+
+    expected = oracle.refer_evidence(evidence, distance_pu, ports, len(actual))
+    np.testing.assert_allclose(actual, expected, atol=1e-9)
+
+
+def test_curve_at_readings_is_the_interpolation(generator):
+    curve, voltage_pu = Planning().volt_var, draw_values(generator, 101, 1.15, 0.85)
+    voltage_pu[[3, 100]] = np.nan
+
+    fractions = evaluate_readings(Curve.from_points(curve), voltage_pu)
+
+    np.testing.assert_allclose(fractions, curve.compute_fractions(voltage_pu), atol=2e-6)

@@ -5,9 +5,12 @@ import pytest
 from scipy.optimize import brentq
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.rows import bound_feeders
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.numerics.arrays import EXPORT, IMPORT
 from tests.envelopes.model_support import study_limits
 from tests.envelopes.radial_feeder import RadialFeeder
+from tests.envelopes.safety.test_voltage_band import estimate_load_state
 
 # The impedances of a 10 MVA substation transformer and of a line, in pu on 1 MW.
 FEEDERS = {
@@ -94,3 +97,20 @@ def test_bus_at_its_lower_limit_leaves_export_on_the_substation_s_other_feeder()
     assert export_w.sum() > 2e6
     assert feeder.solve_flow(load_w, export_w)[0].min() >= 0.94
     assert feeder.solve_flow(load_w, request_w[EXPORT])[0].min() < 0.935
+
+
+def test_bounds_of_a_repeated_state_equal_those_of_new_tiers():
+    grid = build_feeder("extreme").grid
+    tiers, cap_w = Tiers(grid, Planning()), np.full((grid.cell_count, 1, 2), 20_000, np.float32)
+    states = [estimate_load_state(tiers, np.full(grid.home_count, w)).feeders for w in (0, 2000)]
+    effects = set()
+
+    for index, own_w in (0, None), (0, cap_w), (0, 2 * cap_w), (1, 2 * cap_w), (1, None), (1, None):
+        actual, expected = (
+            bound_feeders(each, states[index], own_w) for each in (tiers, Tiers(grid, Planning()))
+        )
+
+        np.testing.assert_array_equal(actual.trees.slots["effect"], expected.trees.slots["effect"])
+        np.testing.assert_array_equal(actual.export_voltage_pu, expected.export_voltage_pu)
+        effects.add(actual.trees.slots["effect"].tobytes())
+    assert len(effects) == 5

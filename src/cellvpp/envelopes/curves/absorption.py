@@ -28,6 +28,7 @@ from cellvpp.numerics.simd import (
     create_zeros,
     load_vector,
     multiply_add,
+    prefetch_element,
     repeat_lanes,
     select_larger,
     select_smaller,
@@ -37,6 +38,7 @@ from cellvpp.numerics.simd import (
 )
 
 _W_PER_VAR: Final = np.float32(-1 / ABSORBED_VAR_PER_W)
+_PREFETCH_SLOT_COUNT: Final = 512  # as in `sweeps`
 
 
 class _Slots(NamedTuple):
@@ -107,6 +109,7 @@ def _sweep_slots(
             slots.records[np.uint32(first_slot + index)],
             load_vector(slot_w, (index,), lanes),
         )
+        prefetch_element(slots.records, slots.start[tree + 1] - index + _PREFETCH_SLOT_COUNT)
         add_vector(slot_w, (slot.parent - first_slot,), power_w)
         store_vector(slot_w, (index,), lanes)
         own = rows[np.uint32(slot.bus - first_bus)].values

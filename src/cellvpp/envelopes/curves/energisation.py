@@ -301,7 +301,7 @@ def select_lease_inverters(
     """Screen a measured state at zero active power, also with the loads `unread_w` and with lapses.
 
     `masks` marks the homes that can switch, those that are off, and those whose default is off.
-    `fractions`, of shape (2, homes), keeps the responses with and without the loads for next time.
+    `fractions`, of shape (2, homes), has the responses to start from, with and without the loads.
     """
     can_switch, is_off, is_default_off = masks
     if unread_w.any():

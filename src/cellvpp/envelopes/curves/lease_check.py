@@ -148,12 +148,19 @@ class LeaseCheck:
             np.ones(shape, np.float32),
         )
 
+    def copy_fractions(self) -> Float32Array:
+        """Return the newest responses with the unread loads and without, in shape (2, homes)."""
+        return self._memory.fractions.T[::-1].copy()
+
     def check_state(
         self, state: State, unread_w: Float32Array, rating_va: Float32Array, may_stop: BoolArray
     ) -> Generator[None, None, tuple[IdleSolution, bool]]:
         """Return the solution of `state`, and whether the curves of `rating_va` are all safe."""
         tiers, trees, sizes = self._tiers, self._tiers.cells.trees, self._sizes
-        phase_count, idle_pu = trees.phase_count, compute_idle_pu(tiers, state).astype("f4", "C")
+        phase_count, idle_pu = (
+            trees.phase_count,
+            np.require(compute_idle_pu(tiers, state), "f4", "C"),
+        )
         homes = _Homes(
             trees.connection_start,
             trees.connection_bus,

@@ -25,9 +25,6 @@ class Prior(NamedTuple):
     source_pu: Float32Array  # (cells, P, 2)
     path_pu: Float32Array  # (buses, P, 2) from each cell's MV bus
 
-    def expand_to_buses(self, trees: Trees) -> Float32Array:
-        return np.asarray(trees.expand_to_buses(self.source_pu) + self.path_pu)
-
 
 @inline_kernel
 def load_prior(prior: Prior, cell: int, bus: Any, zeros: Vector) -> Vector:

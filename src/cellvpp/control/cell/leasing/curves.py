@@ -71,8 +71,8 @@ class CurveTracker:
         return CurveEvidence(self._tiers.planning, len(self.is_off))
 
     @cached_property
-    def _screened_fractions(self) -> Float32Array:
-        return np.zeros((2, len(self.is_off)), np.float32)
+    def _has_device(self) -> BoolArray:
+        return np.asarray(self._model.register.installed_w.any(axis=0))
 
     def hold_de_energised_homes(self, is_stopped: BoolArray, now_s: float) -> None:
         """Restart their minimum time off, because the log does not say when it began.
@@ -121,7 +121,7 @@ class CurveTracker:
             self._set_alarms(is_uncontrolled)
             return state, None
         yield
-        unread_w = readings.unknown_load_w * self._model.register.installed_w.any(axis=0)
+        unread_w = readings.unknown_load_w * self._has_device
         idle, is_uncontrolled = yield from self._screen_leases(
             measured, unread_w, rating_va, can_switch & is_online, now_s
         )
@@ -212,11 +212,10 @@ class CurveTracker:
         was_off, may_return = self.is_off, self.is_off & can_switch
         may_return[list(self._was_unsafe_s)] = False
         if may_return.any():
-            no_power_va, fractions = (
-                np.zeros(len(rating_va), np.complex64),
-                self._screened_fractions,
+            no_power_va = np.zeros(len(rating_va), np.complex64)
+            screen = Screen(
+                get_solver(), no_power_va, METER_ERROR_PU, self._check.copy_fractions()[1]
             )
-            screen = Screen(get_solver(), no_power_va, METER_ERROR_PU, fractions[1].copy())
             may_return = yield from screen.find_returning(rating_va, was_off, may_return)
         safe_since_s = self._safe_since_s = {
             home: self._safe_since_s.get(home, now_s)
@@ -235,7 +234,7 @@ class CurveTracker:
             return idle, np.zeros_like(was_off)
         masks = can_switch, was_off, self._is_default_off
         self.is_off, is_uncontrolled = yield from select_lease_inverters(
-            get_solver(), unread_w, rating_va, masks, self._screened_fractions
+            get_solver(), unread_w, rating_va, masks, self._check.copy_fractions()
         )
         self._was_unsafe_s |= dict.fromkeys(np.flatnonzero(self.is_off & ~was_off).tolist(), now_s)
         return idle, is_uncontrolled
