@@ -29,16 +29,14 @@ def mark_ambiguous_var(readings: Readings, planning: Planning, rating_va: Float3
     That is all that the curve does not give at the home's voltage, and the var that a load seems
     to export if its power factor is 1 instead of the planned one.
     """
-    if not readings.absorbed_var.any():
-        return
-    high_pu = readings.voltage_pu + np.float32(READING_ERROR_PU)
-    low_pu = high_pu - readings.phase_spread_pu - np.float32(2 * READING_ERROR_PU)
-    curve = Curve.from_points(planning.volt_var)
+    homes = slice(None if readings.absorbed_var.any() else 0)  # the warm-up still needs the calls
+    high_pu = readings.voltage_pu[homes] + np.float32(READING_ERROR_PU)
+    low_pu = high_pu - readings.phase_spread_pu[homes] - np.float32(2 * READING_ERROR_PU)
+    curve, ratio = Curve.from_points(planning.volt_var), np.float32(planning.reactive_ratio)
     fractions = evaluate_readings(curve, high_pu), evaluate_readings(curve, low_pu)
-    homes = readings.absorbed_var, readings.load_w, np.require(rating_va, np.float32, ["C", "W"])
-    _add_ambiguous_var(
-        homes, fractions, np.float32(planning.reactive_ratio), readings.ambiguous_var
-    )
+    rating_va = np.require(rating_va[homes], np.float32, ["C", "W"])
+    sample = readings.absorbed_var[homes], readings.load_w, rating_va
+    _add_ambiguous_var(sample, fractions, ratio, readings.ambiguous_var)
 
 
 @noalias_kernel
