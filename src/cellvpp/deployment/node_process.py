@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import uvloop
+from prometheus_client import Counter
 
 from cellvpp.consensus.migration import add_forced_terms, add_restore_decisions
 from cellvpp.consensus.rollback import RollbackError
@@ -46,6 +47,12 @@ ApiServer = Callable[[NodeRuntime, socket.socket, Tokens, ssl.SSLContext | None]
 
 
 _logger = logging.getLogger(__name__)
+_SERVICE_ERRORS = Counter(
+    "cellvpp_service_errors",
+    "Exceptions in settlement, final values, history and their series",
+    ["service"],
+    registry=None,
+)
 
 
 @dataclass(frozen=True)
@@ -115,6 +122,7 @@ async def _serve_node(
             environment.clock,
             environment.is_unreachable,
         )
+        runtime.registry.register(_SERVICE_ERRORS)
         del recovered  # its snapshots would stay in memory for the life of the process
         services = [
             runtime.transport.run(),
@@ -169,4 +177,10 @@ def _create_settings(
         head_sites=config.head_sites,
         simulated_gateway_ids={each.id for each in config.gateways if not each.is_external},
         report_read_error=lambda error: _logger.error("read failed", exc_info=error),
+        report_service_error=_report_service_error,
     )
+
+
+def _report_service_error(name: str, error: Exception) -> None:
+    _SERVICE_ERRORS.labels(name).inc()
+    _logger.error("service failed", exc_info=error, extra={"service": name})

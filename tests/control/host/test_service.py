@@ -28,7 +28,9 @@ def collect_errors(cluster):
     """Replace the simulation's handler, which raises, by one that records as a real node's does."""
     errors = []
     for context in (head.context for head in list_heads(cluster)):
-        context.settings = dataclasses.replace(context.settings, report_read_error=errors.append)
+        context.settings = dataclasses.replace(
+            context.settings, report_service_error=lambda name, _: errors.append(name)
+        )
     return errors
 
 
@@ -70,7 +72,7 @@ def test_history_continues_from_its_last_sample_after_an_exception():
         assert state.sample_time.time_s == time_s
     cluster.run_for(20)
 
-    assert errors and list_heads(cluster) == heads
+    assert set(errors) == {"history"} and list_heads(cluster) == heads
     assert state.sample_time.time_s > time_s
 
 

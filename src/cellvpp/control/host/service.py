@@ -33,7 +33,7 @@ def report_errors(
     except SafetyError:
         raise
     except Exception as error:
-        error.add_note(f"in {name} of group {context.group}")
+        error.add_note(f"in group {context.group}")
         context.settings.report_service_error(name, error)
         on_error()
 

@@ -46,9 +46,8 @@ class NodeSettings:
     simulated_gateway_ids: Collection[int] = ()  # only these gateways may read the model
     # Called when a head fails to build a view. By default that is fatal, so a simulation finds it.
     report_read_error: Callable[[Exception], None] = _raise_error
-
-    def report_service_error(self, _name: str, error: Exception) -> None:
-        self.report_read_error(error)
+    # Likewise, with the name of a `Service` that has raised an exception.
+    report_service_error: Callable[[str, Exception], None] = lambda _, error: _raise_error(error)
 
     @property
     def has_several_sites(self) -> bool:
