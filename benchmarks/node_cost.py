@@ -4,7 +4,8 @@ Three nodes replicate one uneven shard, which follows a regulation signal under 
 leaves out the transport and the disk. Equal digests show that two checkouts sent the same frames.
 
 `--real` selects three phases, standard curves and polled homes. Its start includes one poll
-interval, so that every polled home has replaced its first lease before the measurement.
+interval, so that every polled home has replaced its first lease before the measurement. With
+`--block`, the plant follows a scheduled net export of 0 instead, which needs the polled homes.
 """
 
 import argparse
@@ -29,17 +30,18 @@ def start_cluster(home_count, arguments):
     """Return a cluster that has run until the start of the measurement."""
     field, phase_count, start_s = {"model": arguments.field}, arguments.phases, START_S
     if arguments.real:
-        field = POLLED_FIELD | field
-        phase_count, start_s = 3, START_S + POLL_INTERVAL_S
+        field = POLLED_FIELD | field | {"poll_interval_s": arguments.poll_interval_s}
+        phase_count, start_s = 3, START_S + arguments.poll_interval_s
     start_s = arguments.start_s or start_s
     cloud = {"kind": "cloud_edge", "duration_s": 24, "ramp_s": 20, "irradiance": 0.2}
+    block = {"blocks": [{"at_s": 8, "duration_s": 900, "net_export_mw": 0.0}]}
     scenario = {
         "seed": arguments.seed,
         "start_time": "12:00",
         "duration_s": start_s + DURATION_S,
         "grid": {"homes": home_count, "phases": phase_count, "size_skew": 1.0},
         "field": field,
-        "desk": {"regulation_mw": home_count / 7500},
+        "desk": block if arguments.block else {"regulation_mw": home_count / 7500},
         "events": [cloud | {"at_s": start_s + 8, "solar_systems": home_count * 2 // 15}],
     }
     cluster = VirtualCluster(msgspec.convert(scenario, Scenario), shard_count=1)
@@ -80,6 +82,8 @@ def main():
     parser.add_argument("--field", default="realistic")
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--real", action="store_true")
+    parser.add_argument("--poll-interval-s", type=int, default=POLL_INTERVAL_S)
+    parser.add_argument("--block", action="store_true")
     parser.add_argument("--start-s", type=int, help="the virtual time before the measurement")
     parser.add_argument("--profile", action="store_true")
     arguments = parser.parse_args()
