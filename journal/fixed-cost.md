@@ -20,7 +20,7 @@ without its killed head and its tracing, and count the nodes' CPU time in 40 s.
 | the same with `--block --start-s 100` | 1,150, 1,108, 1,177 | 1,034, 1,013, 1,074 |
 
 Without a block, virtual time shows no gain above its noise. The frames kept their digest in all six virtual pairs. So did every
-message between nodes, log entry and history sample, in two runs without a block and one with. Of 30 new seeds with bounds checks,
+message between nodes, log entry and history sample, in two runs without a block, and the log entries in one with. Of 30 new seeds with bounds checks,
 four failed, and the same four fail at afa3ceb1.
 
 ## The limit
@@ -80,7 +80,7 @@ One live node of 250,000 homes afterwards. The first rows are sampled stacks, an
 | the event loop, reading sockets, and periodic services | 55 |
 | the log's thread, with 15 writes a second | 28 |
 | heartbeats, ticks and reviews | 36 |
-| the rest: 143 steps and about 100 other messages a second | about 100 |
+| the rest, by subtraction: 143 steps and about 100 other messages a second | about 100 |
 
 No line of Python but Zstandard's has over 4 ns. A factor of 2 needs fewer events, and each of these changes behaviour, so none was built:
 
