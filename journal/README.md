@@ -51,7 +51,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Send quantities down, not a clearing price](quantities-or-price.md)
 - [The baseline](baseline.md)
 - [Lapses at the usual rate](usual-lapses.md)
-- [A baseline from the devices' undispatched energy](undispatched-energy.md). *Not in the product yet.*
+- [A baseline from the devices' undispatched energy](undispatched-energy.md).
 - [Closing the dispatch loop](closed-loop.md)
 - [Pulses, and the shape of a frame](pulses.md)
 - [The tail of a learnt response](response-tails.md)

@@ -11,12 +11,8 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, ScenarioBlock, Target
 from checks.twin.comparison import LEAD_S, ROW_S, Case
 
-# A device's baseline follows the energy that a dispatch has moved.
-EXPECTED_FAILURES = {
-    *("up-full", "up-full-2h", "up-full-with-zeros", "up-full-taper-60", "up-full-taper-900"),
-    *("up-full-polled", "up-full-failover", "up-chargers", "regulation-full"),
-    *("up-half-2h", "down-half-2h"),
-}
+# A vehicle's baseline follows the energy that a dispatch has moved.
+EXPECTED_FAILURES = {"up-chargers"}
 _UP_W, _DOWN_W = 170.0, -300.0
 _FAILOVERS = (
     KillNode(at_s=200, node="cell_head", duration_s=5),
@@ -76,6 +72,10 @@ def create_cases(home_count, seed=7):
         "up-full-taper-900": create_block(_UP_W, charge=1.0)._replace(taper_s=900),
         "up-full-polled": create_block(_UP_W, charge=1.0, **polled),
         "up-full-failover": create_block(_UP_W, charge=1.0, events=_FAILOVERS),
+        "up-nearly-full": create_block(_UP_W, charge=0.93),
+        "up-mixed": create_block(_UP_W, 3600, start="13:00"),
+        "churn-up-full": create_block(_UP_W, charge=1.0, model="realistic"),
+        "down-empty": create_block(_DOWN_W, charge=0.0, start="03:00"),
         "up-chargers": create_block(_UP_W, charge=0.0, start="20:00", events=[surge]),
         "down-chargers": create_block(_DOWN_W, charge=1.0, start="20:00"),
     }

@@ -5,7 +5,6 @@ import pytest
 from cellvpp.simulator.targets import DeskTable, Target
 from checks.twin.cases import create_scenario
 from checks.twin.comparison import LEAD_S, ROW_S, Case, compare_with_twin
-from tests.known_issues import mark_known_issue
 
 HOME_COUNT = 900
 
@@ -36,6 +35,7 @@ def test_half_full_batteries_deliver_what_is_settled(change_w):
     assert result.twin_w == pytest.approx(change_w * HOME_COUNT, rel=0.03)
 
 
-@mark_known_issue("a discharged battery's wish to recharge counts as its baseline")
 def test_full_batteries_deliver_the_increase_that_is_settled():
-    assert compare_with_twin(create_case(170, 1.0)).list_failures() == []
+    result = compare_with_twin(create_case(170, 1.0, row_count=3))
+    assert result.list_failures() == []
+    assert result.twin_w.mean() == pytest.approx(170 * HOME_COUNT, rel=0.03)

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import compute_true_baseline_w, sum_devices
 from cellvpp.numerics.compiler import kernel
 
@@ -15,6 +16,13 @@ def sum_true_powers_w(powers, state):
         net_export_w += total_w - powers.load_w[home]
         change_w += total_w - compute_true_baseline_w(powers, state, home)
     return net_export_w, change_w
+
+
+def create_meter(homes, has_rebound=True):
+    """Without the batteries' rebound, the change is exactly 0 once all setpoints have ended."""
+    powers = homes.equipment.powers
+    powers = powers._replace(undispatched_shift_w=powers.undispatched_shift_w * has_rebound)
+    return TrackingMeter(powers, homes.leases.state, homes.polled.is_polled)
 
 
 class TrueEnergy:

@@ -30,6 +30,9 @@ class HomePowers(NamedTuple):
     maximum_w: Int32Array
     actual_w: Int32Array
     rounding_w: Int32Array  # (2, homes) what an EV charger's current steps add to the baseline
+    # (homes,) its battery's preferred power at its undispatched energy, less that at its real one.
+    # No controller knows this.
+    undispatched_shift_w: Int32Array = np.zeros(0, np.int32)
 
 
 class ControllerState(NamedTuple):
@@ -58,7 +61,12 @@ def sum_devices(power_w: Int32Array, home: int) -> int:
 @inline_kernel
 def clamp_total(power_w: Int32Array, limits_w: Int32Array, load_w: Int32Array, home: int) -> int:
     """Return the sum of device powers nearest to that of `power_w` that `limits_w` allow."""
-    total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
+    return _clamp_power(sum_devices(power_w, home), limits_w, load_w, home)
+
+
+@inline_kernel
+def _clamp_power(total_w: int, limits_w: Int32Array, load_w: Int32Array, home: int) -> int:
+    total_w = max(total_w, narrow_int32(-limits_w[IMPORT, home]))
     return min(total_w, max(narrow_int32(limits_w[EXPORT, home] + load_w[home]), narrow_int32(0)))
 
 
@@ -72,7 +80,11 @@ def compute_baseline_w(powers: HomePowers, state: ControllerState, home: int) ->
 @inline_kernel
 def compute_true_baseline_w(powers: HomePowers, state: ControllerState, home: int) -> int:
     """Return the sum of device powers that the home would have without a dispatch or a fault."""
-    total_w = clamp_total(powers.preferred_w, state.applied_w, powers.load_w, home)
+    preferred_w = narrow_int32(
+        sum_devices(powers.preferred_w, home) + powers.undispatched_shift_w[home]
+    )
+    total_w = _clamp_power(preferred_w, state.applied_w, powers.load_w, home)
     lapsed_w = narrow_int32(total_w + powers.rounding_w[APPLIED, home])
-    baseline_w = compute_baseline_w(powers, state, home)
+    total_w = _clamp_power(preferred_w, state.remembered_w, powers.load_w, home)
+    baseline_w = narrow_int32(total_w + powers.rounding_w[REMEMBERED, home])
     return lapsed_w if state.has_usual_lapse[home] else baseline_w

@@ -216,6 +216,9 @@ def _sum_homes(
             products[COUNTED_COLUMNS] = energy.row_ws
             products[Column.IS_ESTIMATED] = duration_s * energy.is_estimated
             backfill_ws += energy.backfill_ws[:BACKFILLED_COUNT]
+        if sample.rebound_parts:
+            (rebound_w,) = decompress_values(sample.rebound_parts[part_index], 1)
+            products[Column.DISPATCHED_W] += rebound_w * products[Column.IS_OBSERVED]
         integrals += products
         _add_export_service(values, duration_s, network_j, service_s)
         homes = np.flatnonzero(values[Column.WITHHELD_W])

@@ -7,11 +7,11 @@ from numpy.typing import ArrayLike
 
 from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 from cellvpp.numerics.arrays import BATTERY, Float32Array, Float64Array, Int64Array
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel
 
 MAX_HORIZON_S: Final = HORIZONS_S[-1]
 BATTERY_EFFICIENCY: Final = 0.95  # assumed, in each direction
-TAPER_H: Final = 300 / 3600  # a battery is assumed to offer no more than it could hold for so long
+TAPER_H: Final = 300 / 3600  # until it is learnt: a battery offers what it could hold for so long
 # Telemetry has no vehicle's energy. One that offers more charging is assumed to take it so long.
 EXTRA_CHARGING_H: Final = 0.5
 # Without it, the whole of an offer that declines at all, however slowly, would last for 0 s.
@@ -38,6 +38,8 @@ class OfferForecast(NamedTuple):
     charger_offer_w: Float64Array  # (leads,) as long as `charger_energy_wh` remains
     charger_energy_wh: Float64Array  # (leads,) of the vehicles that offer, before any hold
     solar_offer_w: Float64Array  # (leads,)
+    deficit_wh: Float32Array = np.zeros(0, np.float32)  # what `energy_wh` lacks through dispatches
+    taper_h: float = TAPER_H
 
 
 def compute_sustained_fractions(forecast: OfferForecast) -> Float64Array:
@@ -53,33 +55,59 @@ def compute_sustained_fractions(forecast: OfferForecast) -> Float64Array:
                 ends_w = trial_w, _find_lowest_offer_w(forecast, trial_w, lead_count)
                 low_w, high_w = max(low_w, min(ends_w)), min(high_w, max(ends_w))
         held_w.append(min(low_w, high_w))
-    return np.array([power_w / max(held_w[0], 1) for power_w in held_w[1:]])
+    return np.array([max(power_w, 0) / max(held_w[0], 1) for power_w in held_w[1:]])
 
 
 @kernel
 def _find_lowest_offer_w(forecast: OfferForecast, change_w: float, lead_count: int) -> float:
-    """Hold `change_w` in merit order, batteries first, and return the lowest total offer."""
+    """Hold the change that setpoints of `change_w` make now, and return the lowest total offer.
+
+    Batteries come first. The setpoints also offset the growth of their rebound, which therefore
+    counts against the offer.
+    """
     energy_wh, opposite_wh = forecast.energy_wh.copy(), forecast.opposite_wh.copy()
+    own_wh, own_opposite_wh = energy_wh + forecast.deficit_wh, opposite_wh - forecast.deficit_wh
     baseline_w, offer_w = np.empty_like(energy_wh), np.empty_like(energy_wh)
-    lowest_w, zero, taper_rate = np.inf, np.float32(0), np.float32(1 / TAPER_H)
-    charged_wh = 0.0
+    rebound_w, step_h = np.empty_like(energy_wh), np.float32(_STEP_S / 3600)
+    # A shorter taper than a step would take more energy than a battery has.
+    lowest_w, rate = np.inf, min(np.float32(1 / forecast.taper_h), 1 / step_h)
+    charged_wh = first_rebound_w = 0.0
     for lead in range(lead_count):
         for index in range(len(energy_wh)):
-            limit_w = min(forecast.limit_w[lead, index], max(energy_wh[index], zero) * taper_rate)
-            preferred_w = max(forecast.preferred_w[lead, index], -opposite_wh[index] * taper_rate)
-            baseline_w[index] = min(preferred_w, limit_w)
-            offer_w[index] = limit_w - baseline_w[index]
-        total_w = float(offer_w.sum())
+            powers_w = forecast.preferred_w[lead, index], forecast.limit_w[lead, index]
+            baseline_w[index], offer_w[index] = _limit_battery_w(
+                powers_w, energy_wh[index], opposite_wh[index], rate
+            )
+            own_w, _ = _limit_battery_w(powers_w, own_wh[index], own_opposite_wh[index], rate)
+            rebound_w[index] = baseline_w[index] - own_w
+            own_wh[index] -= step_h * own_w
+            own_opposite_wh[index] += step_h * own_w
+        first_rebound_w = first_rebound_w if lead else float(rebound_w.sum())
+        total_w, growth_w = float(offer_w.sum()), float(rebound_w.sum()) - first_rebound_w
+        setpoint_w = max(change_w - growth_w, 0.0)
         remaining_wh = max(forecast.charger_energy_wh[lead] - charged_wh, 0.0)
         charger_w = min(forecast.charger_offer_w[lead], remaining_wh / TAPER_H)
-        charged_wh += _STEP_S / 3600 * min(max(change_w - total_w, 0.0), charger_w)
-        lowest_w = min(lowest_w, total_w + charger_w + forecast.solar_offer_w[lead])
-        fraction = np.float32(min(change_w / max(total_w, 1.0), 1.0))
+        charged_wh += _STEP_S / 3600 * min(max(setpoint_w - total_w, 0.0), charger_w)
+        lowest_w = min(lowest_w, total_w + growth_w + charger_w + forecast.solar_offer_w[lead])
+        fraction = np.float32(min(setpoint_w / max(total_w, 1.0), 1.0))
         for index in range(len(energy_wh)):
-            used_wh = np.float32(_STEP_S / 3600) * (baseline_w[index] + fraction * offer_w[index])
+            used_wh = step_h * (baseline_w[index] + fraction * offer_w[index])
             energy_wh[index] -= used_wh
             opposite_wh[index] += used_wh
     return lowest_w
+
+
+@inline_kernel
+def _limit_battery_w(
+    powers_w: tuple[np.float32, np.float32],
+    energy_wh: np.float32,
+    opposite_wh: np.float32,
+    taper_rate: np.float32,
+) -> tuple[np.float32, np.float32]:
+    """Return a battery's baseline and its offer, from its preferred power and its limit."""
+    limit_w = np.minimum(powers_w[1], np.maximum(energy_wh, np.float32(0)) * taper_rate)
+    baseline_w = np.minimum(np.maximum(powers_w[0], -opposite_wh * taper_rate), limit_w)
+    return baseline_w, limit_w - baseline_w
 
 
 def limit_to_horizon(totals: Offers, horizon_s: float) -> Int64Array:
@@ -94,6 +122,15 @@ def limit_to_horizon(totals: Offers, horizon_s: float) -> Int64Array:
         band_w[:] = band_w * min(power_w / max(band_w.sum(), 1), 1)
         band_w[BATTERY] = power_w - band_w.sum()
     return sustained_w
+
+
+def add_rebound(available_w: Int64Array, rebound_w: int) -> Int64Array:
+    """Return the changes from the baseline that the setpoints `available_w` (2, KIND_COUNT) make.
+
+    Offsetting the rebound takes the offers in merit order.
+    """
+    totals_w = available_w.cumsum(axis=1) + np.array([[rebound_w], [-rebound_w]])
+    return np.asarray(np.diff(totals_w.clip(0), prepend=0))
 
 
 def compute_spare_energy_wh(offers: Offers, reserve_wh: float) -> float:

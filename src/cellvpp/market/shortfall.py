@@ -44,6 +44,7 @@ class PlanTerms(NamedTuple):
     surroundings: tuple[float, ...] | None = None
     home_count: int = 0  # of the resource in all shards; 0 for the whole plant
     battery_fraction: float = 1.0  # of the batteries' offers up, that the resource's reserve leaves
+    is_zero_target: bool = False  # it is a change of 0, which prolongs no undispatched state
 
 
 def compute_offset_w(target_w: int, fallback_w: int, low_w: int, high_w: int) -> int:

@@ -210,6 +210,7 @@ class Plan(Entry, frozen=True, tag=4):
     origin: PlanOrigin | None = None  # None if `request` is only a post
     sun_swing_w: int = 0  # of `OfferTrend`, which outlasts a head
     home_count: int = 0  # of its resource; 0.5.0 stored none
+    rebound_w: int = 0  # the change expected from batteries whose energy dispatches have moved
 
     def get_origin(self) -> PlanOrigin:
         return self.origin or PlanOrigin(self.request)
@@ -481,10 +482,21 @@ class CurtailmentDigest(Entry, frozen=True, tag=31):
 
 
 class EnergyDigest(Entry, frozen=True, tag=18):
-    """What a shard's capacity over a horizon and its recovery energy are computed from."""
+    """What a shard's capacity over a horizon is computed from."""
 
     daily_profile: Float32Array  # (slots, columns); see `DailyProfile`
-    deficits_wh: Float32Array  # (sampled batteries,) the energy that dispatches have taken
+    retired_deficits_wh: Float32Array | None = None  # stored by 0.6.0 and earlier
+
+
+class UndispatchedEnergy(Entry, frozen=True, tag=19):
+    """Replaces the state of a shard's batteries; see `ReboundEstimator`."""
+
+    logged_at: LogTime
+    age_s: float  # of the state, at that time
+    home_ids: Int32Array  # of all batteries; empty if no dispatch has left any trace
+    columns: bytes  # the first fields of `States`, from `pack_columns`
+    taper_h: float
+    room_factor: float
 
 
 class ModelState(NamedTuple):
@@ -507,6 +519,7 @@ CellEntry = (
     | SampleTime
     | CurtailmentDigest
     | EnergyDigest
+    | UndispatchedEnergy
     | LeaseRound
     | AcceptedShares
     | TrackingEntry
@@ -570,6 +583,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     blocks: AcceptedBlocks | None = None
     dispatch_logs: dict[str, DispatchLog] | None = None  # by resource
     history_resources: list[str] = []  # of the newest elements of `history`
+    undispatched: UndispatchedEnergy | None = None
+    target_times: list[tuple[LogTime, BoolArray]] = []  # see `TargetTimes`
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

@@ -31,7 +31,8 @@ class Estimate(NamedTuple):
     delivered_w: Float64Array  # the part from the setpoints of reachable homes
     polled_w: Float64Array  # the part from the blocks of reachable polled homes
     unsent_w: Float64Array  # the part of that from terms that only the next round will send
-    fallback_w: Float64Array  # the part from certain lapses
+    fallback_w: Float64Array  # the part from certain lapses, and the rebound of offline homes
+    rebound_w: Float64Array  # the part from the rebound of online homes
     squared_spans_w2: Float64Array  # of the homes in `independent_w`
     saturation_w2: Float64Array  # the same of reachable devices, which a step of load may clip
     closed_loop_count: Float64Array  # of the cells whose `delivered_w` is from a learnt response
@@ -53,10 +54,13 @@ class Forecast(NamedTuple):
     high_w: Float32Array
     expired_w: Float32Array  # the baseline's known movement: old lapses, and polled homes' limits
     polled_w: Float32Array  # from blocks
+    rebound_w: (
+        Float32Array  # the part of `Offers.baseline_w` that is a change; see `ReboundEstimator`
+    )
 
 
 def create_estimate(row_count: int) -> Estimate:
-    return Estimate(*np.zeros((8, row_count)), *np.zeros((8, row_count, 2)))
+    return Estimate(*np.zeros((9, row_count)), *np.zeros((8, row_count, 2)))
 
 
 def create_delivery(row_count: int) -> Delivery:

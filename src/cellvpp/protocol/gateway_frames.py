@@ -128,7 +128,7 @@ class HomeRegister(GatewayFrame, frozen=True):
 class Poll(GatewayFrame, frozen=True):
     """Asks for `Telemetry`, and says which of its optional arrays the head will use."""
 
-    needs_device_readings: bool = False  # `measured_w`, `battery_energy_wh`, `reading_age_ms`
+    needs_device_readings: bool = False  # `measured_w`, `battery_*_wh`, `reading_age_ms`
     needs_home_readings: bool = False  # `net_export_*`, `capabilities`, `reading_age_ms`
     meter_period_s: float = 0.0  # of periodic `MeterReading`; 0 for none
     is_urgent: bool = False  # a new head has no telemetry, and can start from the stored answers
@@ -160,6 +160,7 @@ class Telemetry(GatewayFrame, frozen=True):
     reading_age_ms: OptionalPerHome = None  # of all the home's measurements, at `token.time_s`
     measured_w: OptionalPerDevice = None
     battery_energy_wh: OptionalPerDevice = None  # above the owner's reserve; 0 for other kinds
+    battery_storable_wh: OptionalPerDevice = None  # what it can still take; 0 for other kinds
     net_export_w: OptionalPerHome = None  # measured at the connection
     net_export_var: OptionalPerHome = None
     capabilities: Annotated[UInt8Array | None, "homes"] = None
@@ -253,6 +254,9 @@ class Setpoints(GatewayFrame, frozen=True):
     # A home follows `pulse_w` for `pulse_s` from its first receipt, and only then `change_w`.
     pulse_w: OptionalPerDevice = None
     pulse_s: float = 0.0
+    is_zero_target: bool = (
+        False  # so `change_w` only offsets lapses and rebound; it needs no action
+    )
 
 
 class Acknowledgement(GatewayFrame, frozen=True):

@@ -81,6 +81,9 @@ class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
     read_at_s: float = 0.0  # Unix time
     model_since_s: int | None = None  # when `model_version` was decided; equal in all shards
     offline_change_w: Float64Array | None = None  # (cells,) estimated, from the baseline
+    rebound_parts: list[
+        bytes
+    ] = []  # as `parts`, the change that the counters lack; none if it is 0
 
 
 def compress_values(values: Int32Array) -> bytes:

@@ -76,6 +76,9 @@ class Report(View, frozen=True):
     posted_change_mw: float | None = None  # the posted change that was added to that block
     committed_until: datetime | None = None  # polled homes may hold a block that this target omits
     final_end_mw: float | None = None  # the change at the interval's end; null if not measured
+    # The part of `delivered_mw` that batteries prefer only because dispatches have moved their
+    # energy. Null in reports stored by 0.6.0 or earlier.
+    rebound_mw: float | None = None
 
 
 # The fields of a `Report` that are added after its interval.

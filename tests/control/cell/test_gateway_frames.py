@@ -137,7 +137,15 @@ def test_optional_readings_arrive_only_while_they_are_requested(cluster):
 
 
 @pytest.mark.parametrize(
-    "name", ["measured_w", "battery_energy_wh", "net_export_w", "net_export_var", "reading_age_ms"]
+    "name",
+    [
+        "measured_w",
+        "battery_energy_wh",
+        "battery_storable_wh",
+        "net_export_w",
+        "net_export_var",
+        "reading_age_ms",
+    ],
 )
 def test_optional_reading_beyond_its_rating_is_unknown(cluster, name):
     request_readings(cluster)

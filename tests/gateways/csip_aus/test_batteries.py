@@ -101,6 +101,7 @@ def test_battery_offers_its_range_and_its_energy_above_the_reserve(tmp_path):
     )
     assert (telemetry.stored_wh[0], telemetry.storable_wh[0]) == (5000, 4000)
     assert telemetry.battery_energy_wh.tolist() == [5000, 0]
+    assert telemetry.battery_storable_wh.tolist() == [telemetry.storable_wh[0], 0]
 
 
 @pytest.mark.parametrize(

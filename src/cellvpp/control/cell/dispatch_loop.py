@@ -510,6 +510,7 @@ class DispatchLoop:
                     revision,
                     pulse_w=None if pulse_w is None else pulse_w[gateway.devices],
                     pulse_s=active.pulse_s,
+                    is_zero_target=active.shares.terms.is_zero_target,
                 )
                 context.send_to_gateway(gateway.id, frame)
                 if retry_count == 2 and not context.is_shed(Priority.REPLANNING):
@@ -558,6 +559,7 @@ class DispatchLoop:
         self.tracker.add_prediction(estimate, answers, end_s, moving_goal_w)
         if offering.polled:
             offering.polled.add_estimate(estimate, end_s)
+        offering.rebounds.add_estimate(estimate, end_s, self.scope.cells)
         has_failed = (answers.reachable_count == 0) & (self._telemetry.home_counts > 0)
         delivery = create_delivery(len(has_failed))._replace(
             accepted_w=active.shares.share_w.astype(np.int64),

@@ -41,6 +41,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 from cellvpp.protocol.messages import (
+    METERED_CHANGE,
     METERED_COLUMN_COUNT,
     METERED_ESTIMATED_COUNT,
     METERED_HOME_COUNT,
@@ -292,6 +293,7 @@ class CellHead:
     def _handle_offers(self) -> None:
         self.dispatches.handle_new_offers()
         self.envelopes.demand.solar_margin = self.dispatches.compute_solar_margin()
+        self.envelopes.planner.need_shift_w = self.envelopes.offering.rebounds.list_need_shifts_w()
         self._history.call_instance(HistoryRecorder.record_round)
         with report_errors(self.context, "series"):  # the next series repeats this one
             self._changes.send_series()
@@ -312,6 +314,9 @@ class CellHead:
             )
             if (counts := reading.estimated_home_count) is not None:
                 power_w[cells, METERED_ESTIMATED_COUNT] += counts
+        rebound_w = self.envelopes.offering.rebounds.predict_rebounds_w(self.context.now_s)
+        rebound_w *= power_w[:, METERED_HOME_COUNT] / self.telemetry.home_counts.clip(1)
+        power_w[:, METERED_CHANGE] += rebound_w.astype(np.int64)
         power_w[:, METERED_OFFLINE_LEASED] = self.envelopes.offering.estimator.estimate_leased_w(
             is_unmetered & scope.homes,
             self.telemetry.home_counts - power_w[:, METERED_HOME_COUNT],

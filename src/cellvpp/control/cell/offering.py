@@ -14,6 +14,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.division import Command, divide_pulse
+from cellvpp.control.cell.undispatched.estimator import ReboundEstimator
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.shard_model import ShardModel
@@ -53,6 +54,7 @@ class CellOffering:
         self.record = EvidenceRecord(context, model, telemetry)
         self.memory = EvidenceMemory(context, state, model, self.record)
         self.estimator = HomeEstimator(self.record, telemetry, register.is_polled, context.timing)
+        self.rebounds = ReboundEstimator(context, state, model, telemetry, self.record)
         self._baseline_steps = BaselineSteps(context, state, model.shard, telemetry, self.record)
         self.polled: PolledEstimator | None = None
         self.blocks: BlockIssuer | None = None
@@ -62,7 +64,9 @@ class CellOffering:
             self.blocks = BlockIssuer(context, state, model, telemetry, self.polled)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.limits: HomeLimits | None = None  # that the homes hold, as of `offers`
-        self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
+        self._endurance = EnduranceEstimator(
+            context, telemetry, register, self.rebounds, state.energy
+        )
         self.flexibility = create_flexibility(telemetry.table)
         self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
         # (cells, 2) by direction: the part of each device's range that the voltages let it offer.
@@ -107,9 +111,6 @@ class CellOffering:
         self.compliance.choose_test_setpoints(flexibility, now_s)
         self.offers, self.limits, self.offered_s = offers, limits, now_s
         self.withdraw_unresponsive()
-        self._endurance.update_offers(
-            self.offers, flexibility, limits.is_offering, self.setpoints_w
-        )
         for gateway, _ in telemetry.list_requests():
             if gateway.is_responsive:
                 offers.stored_wh[gateway.cells] += gateway.stored_wh
@@ -120,6 +121,9 @@ class CellOffering:
             self.polled.update_offers(limits, flexibility, self.compliance.counts.sum(), offers)
             self.blocks.update_offers(leases.limits_w, limits.is_offering, is_reduced, offers)
         self.forecast = self.estimator.complete_offers(offers, now_s)
+        self.rebounds.record_round(self.list_changes_w())
+        self.forecast.rebound_w[:] = self.rebounds.forecast_rebounds_w()
+        self._endurance.update_offers(self.offers, flexibility, limits.is_offering)
         self._baseline_steps.add_bounds(offers, flexibility.baseline_w)
         if self.polled:
             self.polled.add_blocks(offers, self.forecast)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.cell.dispatch_logs import claim_cells, count_shared_cells, remap_log
 from cellvpp.control.cell.logged_evidence import HomeTable, LoggedCommands, append_command
+from cellvpp.control.cell.undispatched.target_times import TargetTimes, add_target, remap_targets
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
@@ -54,6 +55,7 @@ from cellvpp.protocol.entries import (
     SampleTime,
     TrackingEntry,
     TrackingState,
+    UndispatchedEnergy,
     UnmeteredRound,
     UnresponsiveDevices,
 )
@@ -82,6 +84,8 @@ class CellState:
         self.frozen_readings: FrozenReadings | None = None
         self.curtailment: CurtailmentDigest | None = None
         self.energy: EnergyDigest | None = None
+        self.undispatched: UndispatchedEnergy | None = None
+        self.target_times: TargetTimes = []
         self.unresponsive: UnresponsiveDevices | None = None
         self.sample_time: SampleTime | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
@@ -106,7 +110,7 @@ class CellState:
                 self._apply_digest(digest)
             case LimitTable() as table:
                 self.limit_table = table
-            case OfflineLoads() | FrozenReadings() as record:
+            case OfflineLoads() | FrozenReadings() | UndispatchedEnergy() as record:
                 self._apply_telemetry_record(record)
             case UnmeteredRound() as newest:
                 self.unmetered_rounds = [*self.unmetered_rounds, newest][-_UNMETERED_ROUND_COUNT:]
@@ -142,6 +146,8 @@ class CellState:
             sample_time=self.sample_time,
             frozen_readings=self.frozen_readings,
             blocks=self.blocks,
+            undispatched=self.undispatched,
+            target_times=self.target_times,
         )
         return [ENCODER.encode(snapshot)]
 
@@ -156,6 +162,7 @@ class CellState:
         self.sent_id, self.sample_time = snapshot.sent_id, snapshot.sample_time
         self.frozen_readings = snapshot.frozen_readings
         self.blocks = snapshot.blocks
+        self.undispatched, self.target_times = snapshot.undispatched, snapshot.target_times
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
         self.history_resources = deque(snapshot.history_resources, maxlen=HISTORY_LENGTH)
         log = DispatchLog(
@@ -168,7 +175,9 @@ class CellState:
         if snapshot.homes:
             self.homes.apply_entry(snapshot.homes)
 
-    def _apply_telemetry_record(self, record: OfflineLoads | FrozenReadings) -> None:
+    def _apply_telemetry_record(
+        self, record: OfflineLoads | FrozenReadings | UndispatchedEnergy
+    ) -> None:
         match record:
             case OfflineLoads(ids, load_w, True) if old := self.offline_loads:
                 is_kept, is_known = ~np.isin(old.ids, ids), load_w != UNKNOWN
@@ -180,6 +189,8 @@ class CellState:
                 self.offline_loads = record
             case FrozenReadings():
                 self.frozen_readings = record
+            case UndispatchedEnergy():
+                self.undispatched = record
 
     def _apply_digest(
         self, digest: HomeEvidence | CurtailmentDigest | EnergyDigest | AcceptedBlocks
@@ -206,6 +217,7 @@ class CellState:
         log.sequence, log.shares = sequence, shares
         self.shares = shares if sequence > self.last_sequence else self.shares
         append_command(log.commands, shares)
+        self.target_times = add_target(self.target_times, shares)
         self.history.append((sequence, int(shares.share_w.sum())))
         self.history_resources.append(resource)
 
@@ -236,6 +248,7 @@ class CellState:
         if assumed := entry.assumed_charges:
             held_w = scatter_limits(assumed.homes, entry.ids.homes, fill=-NO_CEILING)
             self.ledger = raise_charges(self.ledger, held_w, assumed.may_be_slow)
+        self.target_times = remap_targets(self.target_times, cells)
         if self.curtailment:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:

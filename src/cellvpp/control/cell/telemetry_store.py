@@ -41,6 +41,7 @@ _ABSENT_VALUES: Final = {
     "reading_age_ms": UNKNOWN,
     "measured_w": UNKNOWN,
     "battery_energy_wh": UNKNOWN,
+    "battery_storable_wh": UNKNOWN,
     "net_export_w": UNKNOWN,
     "net_export_var": UNKNOWN,
     "capabilities": 0,
@@ -97,7 +98,9 @@ class TelemetryStore:
         self.reading_age_ms, self.net_export_w, self.net_export_var = np.full(
             (3, home_count), UNKNOWN, np.int32
         )
-        self.measured_w, self.battery_energy_wh = np.full((2, device_count), UNKNOWN, np.int32)
+        self.measured_w, self.battery_energy_wh, self.battery_storable_wh = np.full(
+            (3, device_count), UNKNOWN, np.int32
+        )
         self.capabilities = np.zeros(home_count, np.uint8)
         self.counters = np.full((len(COUNTER_FIELDS) + 1, home_count), UNKNOWN, np.int32)
         self.net_export_ws, self.change_ws, self.curtailed_dispatch_ws = self.counters[:-1]

@@ -295,6 +295,7 @@ class FrameValidator:
             "reading_age_ms": _AGE_MS,
             "measured_w": self._ranges.device_w,
             "battery_energy_wh": self._ranges.device_energy_wh,
+            "battery_storable_wh": self._ranges.device_energy_wh,
             "net_export_w": self._ranges.home_net_export_w,
             "net_export_var": self._ranges.home_net_export_var,
             "opposite_voltage_mpu": _VOLTAGE_MPU,

@@ -13,7 +13,7 @@ from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clear_offers
-from cellvpp.market.endurance import limit_to_horizon
+from cellvpp.market.endurance import add_rebound, limit_to_horizon
 from cellvpp.market.offers import (
     BAND_NAMES,
     DOWN,
@@ -40,6 +40,7 @@ class Clearing(NamedTuple):
     share_w: Int64Array  # (feeders,)
     offset_w: int  # assumed of unreachable homes
     polled_w: int  # expected from blocks
+    rebound_w: int  # and from batteries whose energy dispatches have moved
 
 
 class Market:
@@ -106,11 +107,13 @@ class Market:
         now_s, baselines = self._context.now_s, self._list_metered_baselines()
         offers = self.offers.get_offers(now_s)
         times_s = np.array([self.compute_effect_time_s(now_s) if time_s is None else time_s])
-        fallback_w, low_w, high_w, expired_w, polled_w = (
+        fallback_w, low_w, high_w, expired_w, polled_w, rebound_w = (
             round(float(steps_w.sum()))
             for steps_w in self.offers.compute_forecast(now_s, times_s, is_prediction)
         )
-        baseline_w = int(estimate_baselines_w(offers, self.home_count).sum()) + expired_w
+        baseline_w = (
+            int(estimate_baselines_w(offers, self.home_count).sum()) + expired_w - rebound_w
+        )
         for baseline, age_s in baselines:
             baseline_w += baseline.baseline_w - int(
                 offers.baseline_w[self.feeders[baseline.shard]].sum()
@@ -120,10 +123,11 @@ class Market:
             target_w = round(1e6 * (request.export_change_mw or 0))
         else:
             target_w = round(1e6 * request.net_export_mw) - baseline_w
-        offset_w = compute_offset_w(target_w - polled_w, fallback_w, low_w, high_w)
-        change_w = np.array([target_w - polled_w - offset_w])
+        direct_w = target_w - polled_w - rebound_w
+        offset_w = compute_offset_w(direct_w, fallback_w, low_w, high_w)
+        change_w = np.array([direct_w - offset_w])
         share_w = clear_offers(change_w, offers.available_w, self._feeder_bounds)
-        return Clearing(target_w, baseline_w, share_w, offset_w, polled_w)
+        return Clearing(target_w, baseline_w, share_w, offset_w, polled_w, rebound_w)
 
     def compute_effect_time_s(self, sent_s: float) -> float:
         """Return the middle of the period in which homes deliver the shares sent at `sent_s`."""
@@ -148,12 +152,13 @@ class Market:
 
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         now_s = self._context.now_s
-        target_w, _, share_w, offset_w, polled_w = self.clear_target(request, now_s)
+        target_w, _, share_w, offset_w, polled_w, rebound_w = self.clear_target(request, now_s)
         narrow_w = share_w.astype(np.int32)  # which halves the entry
         return Plan(
             *(sequence, request, target_w, narrow_w if (narrow_w == share_w).all() else share_w),
             polled_w=polled_w,
             offset_w=offset_w,
+            rebound_w=rebound_w,
             resource=self.region.name,
             sun_swing_w=round(self.trend.compute_swings_w(now_s)[SUN]),
             home_count=self.home_count,
@@ -170,6 +175,7 @@ class Market:
         self.offers.record_shares(feeders, share_w[feeders], deadlines.expiry_s, context.now_s)
         terms = PlanTerms(
             is_absolute=plan.request.net_export_mw is not None,
+            is_zero_target=plan.request.net_export_mw is None and not plan.request.export_change_mw,
             correction=correction,
             surroundings=self.plant.offers.describe_surroundings(plant_feeders, context.now_s),
             home_count=self.home_count,
@@ -183,12 +189,12 @@ class Market:
 
     def estimate_baseline_w(self) -> int:
         offers = self.offers.get_offers(self._context.now_s)
-        return int(estimate_baselines_w(offers, self.home_count).sum())
+        return int(estimate_baselines_w(offers, self.home_count).sum()) - self._estimate_rebound_w()
 
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:
         now_s = self._context.now_s
         totals = sum_rows(self.offers.get_offers(now_s))
-        available_w = limit_to_horizon(totals, horizon_s)
+        available_w = add_rebound(limit_to_horizon(totals, horizon_s), self._estimate_rebound_w())
         forecast = self.offers.compute_forecast(now_s, np.array([now_s]))
         health, polled = self.plant.health.get_health(now_s), self._context.timing.polled
         rows = self.region.rows
@@ -217,6 +223,10 @@ class Market:
             polled_down_mw=convert_to_mega(totals.polled_w[DOWN]),
             polled_delay_s=polled.renewal_s if polled else 0.0,
         )
+
+    def _estimate_rebound_w(self) -> int:
+        now_s = self._context.now_s
+        return round(float(self.offers.compute_forecast(now_s, np.array([now_s])).rebound_w.sum()))
 
     def _list_metered_baselines(self) -> list[tuple[MeteredBaseline, float]]:
         """Return the valid ones of available shards, each with its age."""

@@ -58,13 +58,15 @@ def build_report(
     affected_feeders = market.region.feeder_ids[unavailable_count > 0]
 
     # Corrections for unreachable homes are due at known times, and exact devices follow at once.
-    pending_w -= (timed_w := sorted([0, pending_w, plan.offset_w - final.offset_w])[1] * is_exact)
+    moved_w = plan.offset_w + plan.rebound_w - final.offset_w - final.rebound_w
+    pending_w -= (timed_w := sorted([0, pending_w, moved_w])[1] * is_exact)
     prediction = Prediction(target_w, expected_w, direct_w, pending_w, is_absolute, execution.end_s)
     doubts = compute_doubts(market, offers, estimate, prediction, unavailable_count)
     if timed_w:  # a newer target may end the interval before they are due
         times_s = np.array([context.now_s + CORRECTION_PERIOD_S / 2])  # the period that starts now
         present = sum_rows(market.offers.compute_forecast(context.now_s, times_s))
         excess_w = estimate.delivered_w + polled_w - expected_w
+        excess_w += present.rebound_w
         ends_w = excess_w + np.r_[present.low_w, present.high_w, fallback_w]
         np.maximum(doubts.change_w, split_by_side(ends_w).max(axis=0), out=doubts.change_w)
     discounts_w = compute_discounts_w(expected_w, doubts.target_w, market.home_count)
@@ -88,6 +90,7 @@ def build_report(
     delivered_w = polled_w + compute_delivered_w(
         target_w, direct_w, direct_discounts_w, estimate.late_w, is_exact
     )
+    delivered_w += (rebound_w := round(float(estimate.rebound_w)))
     deviation = compute_deviation(
         target_w, delivered_w + fallback_w, expected_w, discounts_w, is_absolute
     )
@@ -129,6 +132,7 @@ def build_report(
         exhaustion_s=compute_exhaustion_s(market.offers.sum_offers(offers), int(kind_w.sum())),
         recovery_mwh=convert_to_mega(offers.recovery_wh.sum()),
         polled_mw=convert_to_mega(polled_w),
+        rebound_mw=convert_to_mega(rebound_w),
         capped_mw=convert_to_mega(offers.committed_w.sum()),
     )
 
@@ -148,7 +152,7 @@ def _find_causes(
     """Attribute the shares that failed, then what could not be cleared; the rest is doubt."""
     plan, has_answered = execution.plan, execution.has_answered
     sign, side = (1, UP) if plan.target_w > 0 else (-1, DOWN)
-    cleared_w = plan.offset_w + plan.polled_w + int(execution.share_w.sum())
+    cleared_w = plan.offset_w + plan.polled_w + plan.rebound_w + int(execution.share_w.sum())
     uncleared_w = max(sign * (plan.target_w - cleared_w), 0)
     # What unreachable homes, cells and shards would have offered.
     lost_w = offers.lost_w[:, side] - sign * execution.share_w * ~has_answered

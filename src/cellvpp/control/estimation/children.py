@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from cellvpp.control.estimation.offline_homes import MAX_COHORT_COUNT, Cohort, OfflineHomes
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
 from cellvpp.control.host.log_clock import Instant
+from cellvpp.market.endurance import TAPER_H
 from cellvpp.market.offers import (
     DOWN,
     EXPIRY_BIN_COUNT,
@@ -49,6 +50,9 @@ from cellvpp.protocol.messages import Summary
 
 TIME_COLUMN_COUNT: Final = 5 + 2 * MAX_COHORT_COUNT  # the first of `describe_columns`
 _ALL_ROWS: Final = slice(None)
+# An unreachable child's rebound is in doubt by this fraction, and by all of it after that time.
+_REBOUND_ERROR: Final = 0.1
+_REBOUND_DOUBT_S: Final = 90.0
 
 
 class OfferTable:
@@ -162,14 +166,18 @@ class OfferTable:
         """Store the `estimate` of the children `rows`, and fill in those that gave no outcome."""
         if not has_answered.all():
             is_silent = ~has_answered
-            holders = self._list_holders(self._mark_rows(rows, is_silent))
+            holders = self._list_holders(is_listed := self._mark_rows(rows, is_silent))
             count = int(is_silent.sum())
             copy_rows(estimate, is_silent, estimate_holders(holders, count, self._timing, end_s))
+            rebound_w, error_w = self._estimate_rebounds_w(is_listed, np.array([end_s]))
+            estimate.expected_w[is_silent] += rebound_w[:, 0]
+            estimate.hidden_w[is_silent] += error_w
             is_late = is_silent & (self._setpoint_expiry_s[rows] > end_s)
             estimate.late_w[is_late] = self._late_w[rows][is_late]
             rows = self._indices[rows][has_answered]
             estimate = map_fields(lambda values: values[has_answered], estimate)
         setpoint_w = estimate.expected_w - estimate.fallback_w - estimate.polled_w
+        setpoint_w -= estimate.rebound_w
         # Of the earlier shares, only what the child's unreachable homes may hold stays in doubt.
         spans_w, share_w = estimate.common_w + estimate.independent_w, self._share_w[rows]
         low_w = np.maximum(self._low_w[rows], setpoint_w - spans_w[:, DOWN])
@@ -275,11 +283,16 @@ class OfferTable:
             values.take(steps, axis=1) * (1 - weights) + values.take(steps + 1, axis=1) * weights
         )
         if (is_unreachable := ~self.find_reachable(now_s, rows)).any():
-            holders = self._list_holders(self._mark_rows(rows, is_unreachable), is_prediction)
+            is_listed = self._mark_rows(rows, is_unreachable)
+            holders = self._list_holders(is_listed, is_prediction)
             count = int(is_unreachable.sum())
             estimate = forecast_holders(holders, count, self._timing, np.append(times_s, now_s))
             estimate.expired_w[:] -= estimate.expired_w[:, -1:]
-            copy_rows(forecast, is_unreachable, map_fields(lambda rows: rows[:, :-1], estimate))
+            estimate = map_fields(lambda rows: rows[:, :-1], estimate)
+            estimate.rebound_w[:], error_w = self._estimate_rebounds_w(is_listed, times_s)
+            estimate.low_w[:] -= error_w
+            estimate.high_w[:] += error_w
+            copy_rows(forecast, is_unreachable, estimate)
         if now_s < self.resuming_until_s:
             forecast.low_w.clip(max=0, out=forecast.low_w)
             forecast.high_w.clip(min=0, out=forecast.high_w)
@@ -329,6 +342,7 @@ class OfferTable:
             self._forecast.polled_w[:, -1],
             *(self._returned_fractions, *self._cohort_fractions.T),
             *self._offered_error_s,
+            self._forecast.rebound_w[:, -1],
         ]
 
     def _mark_rows(self, rows: Selection, is_marked: BoolArray) -> BoolArray:
@@ -336,6 +350,21 @@ class OfferTable:
         mask = np.zeros(len(self._indices), np.bool_)
         mask[rows] = is_marked
         return mask
+
+    def _estimate_rebounds_w(
+        self, is_listed: BoolArray, times_s: Float64Array
+    ) -> tuple[Float64Array, Float64Array]:
+        """Return the rebound of unreachable children and its error, in shape (children, times).
+
+        Their batteries recover once their setpoints expire, and no later target reaches them.
+        """
+        timing, last_w = self._timing, self._forecast.rebound_w[is_listed, -1:]
+        ages_s = (times_s - self.offered_s[is_listed, None]).clip(0, 2 * timing.baseline_memory_s)
+        recovery_s = (ages_s - timing.target_validity_s).clip(0)
+        rebound_w = last_w * np.exp(-recovery_s / (3600 * TAPER_H))
+        errors = (_REBOUND_ERROR + ages_s / _REBOUND_DOUBT_S).clip(max=1)
+        errors *= ages_s < timing.baseline_memory_s + timing.grant_lease_s
+        return rebound_w * (ages_s < timing.baseline_memory_s), np.abs(last_w) * errors
 
     def _compute_block_expiries_s(self) -> Float64Array:
         """A home that cannot poll keeps its block until its lease ends."""

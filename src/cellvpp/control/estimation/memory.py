@@ -33,7 +33,9 @@ class TableMemory:
             children = self._ids.find_positions(entry.ids)
             is_kept, logged = children != ABSENT, self._context.convert_log_time(entry.logged_at)
             self._detect_outage(logged.expected_s)
-            columns[:, children[is_kept]] = unpack_columns(entry.columns, len(columns))[:, is_kept]
+            # An entry of an earlier version lacks the last columns.
+            stored = unpack_columns(entry.columns, 1).reshape(-1, len(entry.ids))
+            columns[: len(stored), children[is_kept]] = stored[:, is_kept]
         elif baselines_w is not None:
             columns[TIME_COLUMN_COUNT:][: baselines_w.shape[1]] = baselines_w.T
             is_known = baselines_w.any(axis=1)

@@ -37,14 +37,17 @@ class Requests(NamedTuple):
 
     lowest_w: Int32Array  # the limit that a round cannot go below
     defaults_w: Int32Array  # at least `lowest_w`
-    need_w: Int32Array  # the device power that is expected without a dispatch
+    need_w: Int32Array  # the device power that is expected without setpoints
     request_w: Int32Array  # the largest limit that is of use
     minimum_w: Int32Array  # the least limit above the default that is of use
     weights: Float32Array
     priorities: Priorities = Priorities()
+    # The need that has priority in the allocation, if not `need_w`. No row or reserve uses it.
+    claimed_w: Int32Array | None = None
 
     def select_homes(self, homes: Spans) -> "Requests":
-        return Requests._make((*map(homes.gather, self[:-1]), self.priorities))
+        claimed_w = None if self.claimed_w is None else homes.gather(self.claimed_w)
+        return Requests._make((*map(homes.gather, self[:-2]), self.priorities, claimed_w))
 
     def stack_demand(self) -> Int32Array:
         """Return what `measure_demand_change` compares later requests with."""
@@ -58,7 +61,8 @@ class Requests(NamedTuple):
     def create_claims(self, reach: Reach, floors_w: Int32Array) -> Claims:
         """Return what homes ask for above the limits `floors_w`."""
         need_w, span_w, minimum_w, floor_w = np.empty((4, *floors_w.shape), np.float32)
-        demand_w = self.need_w, self.request_w, self.minimum_w
+        claimed_w = self.need_w if self.claimed_w is None else self.claimed_w
+        demand_w = claimed_w, self.request_w, self.minimum_w
         claims = Claims(need_w, span_w, minimum_w, *self.compute_weights(), floor_w)
         _fill_claims(reach, floors_w, demand_w, claims)
         return claims

@@ -167,6 +167,9 @@ class ShardReport:
             stored_wh=register.sum_by_cell(stored_wh),
             storable_wh=register.sum_by_cell(storable_wh),
             battery_energy_wh=encode_values(np.where(kinds == BATTERY, stored_wh[device_homes], 0)),
+            battery_storable_wh=encode_values(
+                np.where(kinds == BATTERY, storable_wh[device_homes], 0)
+            ),
             reading_age_ms=encode_values(self._age_ms),
             measured_w=encode_values(measured_w[register.devices]),
             net_export_w=encode_values(rows["site_export_w"]),

@@ -91,6 +91,7 @@ def build_telemetry(
         stored_wh=register.sum_by_cell(stored_wh),
         storable_wh=register.sum_by_cell(storable_wh),
         battery_energy_wh=encode_values(np.where(kinds == BATTERY, stored_wh[device_homes], 0)),
+        battery_storable_wh=encode_values(np.where(kinds == BATTERY, storable_wh[device_homes], 0)),
         reading_age_ms=encode_values(1000 * age_s),
         net_export_w=encode_values(net_export_w),
         net_export_ws=_encode_counter(net_export_ws),

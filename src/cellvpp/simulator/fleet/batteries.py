@@ -7,7 +7,7 @@ import numpy as np
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.grid.model import Homes
 from cellvpp.numerics.arrays import BATTERY, SOLAR, Float32Array, Float64Array, Int32Array
-from cellvpp.numerics.compiler import kernel
+from cellvpp.numerics.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S, interpolate_daily
 
 EFFICIENCY: Final = 0.95  # in each direction
@@ -47,29 +47,73 @@ def create_batteries(
     return Batteries(home, rating_w, capacity_wh, reserve_wh, tariff_charge_w, energy_wh)
 
 
+@inline_kernel
+def check_low_tariff(solar_time_s: float) -> bool:
+    return _LOW_TARIFF_HOURS[0] <= solar_time_s % DAY_S / HOUR_S < _LOW_TARIFF_HOURS[1]
+
+
+@inline_kernel
+def compute_drained_wh(power_w: int, elapsed_s: float) -> float:
+    drain_w = max(power_w * (1 / EFFICIENCY), power_w * EFFICIENCY)
+    return drain_w * (min(elapsed_s, TAPER_S) / HOUR_S)
+
+
+@inline_kernel
+def compute_battery_powers_w(
+    batteries: Batteries, powers: HomePowers, battery: int, energy_wh: float, is_low_tariff: bool
+) -> tuple[int, int, int]:
+    """Return the minimum, the preferred and the maximum power of `battery` at `energy_wh`."""
+    home, taper_rate = np.uint32(batteries.home[battery]), HOUR_S / batteries.taper_s
+    storable_wh = max(batteries.capacity_wh[battery] - energy_wh, 0.0)
+    usable_wh = max(energy_wh - batteries.reserve_wh[battery], 0.0) * EFFICIENCY
+    minimum_w = -int(min(batteries.rating_w[battery], storable_wh * taper_rate))
+    maximum_w = int(min(batteries.rating_w[battery], usable_wh * taper_rate))
+    deficit_w = powers.load_w[home] - powers.preferred_w[SOLAR, home]
+    if is_low_tariff and batteries.tariff_charge_w[battery]:
+        deficit_w = -batteries.tariff_charge_w[battery]
+    return minimum_w, min(max(deficit_w, minimum_w), maximum_w), maximum_w
+
+
+@inline_kernel
+def limit_shared_power_w(
+    powers_w: tuple[int, int, int], inverter_kw: float, solar_w: int
+) -> tuple[int, int, int]:
+    """Return a battery's `powers_w` inside an inverter that also carries `solar_w`."""
+    rating_w = round(1000 * inverter_kw)
+    return (
+        min(max(powers_w[0], -rating_w), rating_w - solar_w),
+        min(max(powers_w[1], -rating_w), rating_w - solar_w),
+        min(max(powers_w[2], -rating_w), rating_w - solar_w),
+    )
+
+
 @kernel
 def step_batteries(
     batteries: Batteries, powers: HomePowers, solar_time_s: float, elapsed_s: float
 ) -> None:
     """Integrate the power over `elapsed_s`, then set each battery's range and preferred power."""
-    is_low_tariff = _LOW_TARIFF_HOURS[0] <= solar_time_s % DAY_S / HOUR_S < _LOW_TARIFF_HOURS[1]
-    taper_rate = HOUR_S / batteries.taper_s
+    is_low_tariff = check_low_tariff(solar_time_s)
     for battery in range(len(batteries.home)):
         home = np.uint32(batteries.home[battery])
-        power_w = powers.actual_w[BATTERY, home]
-        drain_w = max(power_w * (1 / EFFICIENCY), power_w * EFFICIENCY)
-        energy_wh = batteries.energy_wh[battery] - drain_w * (min(elapsed_s, TAPER_S) / HOUR_S)
-        batteries.energy_wh[battery] = energy_wh
-        storable_wh = max(batteries.capacity_wh[battery] - energy_wh, 0.0)
-        usable_wh = max(energy_wh - batteries.reserve_wh[battery], 0.0) * EFFICIENCY
-        minimum_w = -int(min(batteries.rating_w[battery], storable_wh * taper_rate))
-        maximum_w = int(min(batteries.rating_w[battery], usable_wh * taper_rate))
-        deficit_w = powers.load_w[home] - powers.preferred_w[SOLAR, home]
-        if is_low_tariff and batteries.tariff_charge_w[battery]:
-            deficit_w = -batteries.tariff_charge_w[battery]
-        powers.minimum_w[BATTERY, home] = minimum_w
-        powers.maximum_w[BATTERY, home] = maximum_w
-        powers.preferred_w[BATTERY, home] = min(max(deficit_w, minimum_w), maximum_w)
+        batteries.energy_wh[battery] -= compute_drained_wh(
+            powers.actual_w[BATTERY, home], elapsed_s
+        )
+        store_battery_powers(
+            powers,
+            home,
+            compute_battery_powers_w(
+                batteries, powers, battery, batteries.energy_wh[battery], is_low_tariff
+            ),
+        )
+
+
+@inline_kernel
+def store_battery_powers(
+    powers: HomePowers, home: np.uint32, powers_w: tuple[int, int, int]
+) -> None:
+    powers.minimum_w[BATTERY, home] = powers_w[0]
+    powers.preferred_w[BATTERY, home] = powers_w[1]
+    powers.maximum_w[BATTERY, home] = powers_w[2]
 
 
 @kernel

@@ -39,7 +39,7 @@ _UPPER_BOUND: Final = re.compile("last_boot_s|is_settling|has_terms")
 _PER_CELL: Final = frozenset(
     {
         *("minimum_pu", "maximum_pu", "wave_phase", "is_addressed"),
-        *("exit_s", "relief_pu", "next_probe_s"),
+        *("exit_s", "relief_pu", "next_probe_s", "target_end_s", "target_sequence"),
     }
 )
 _MAX_RUN_COUNT: Final = 256  # up to which copying slices beats an index array

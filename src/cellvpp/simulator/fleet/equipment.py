@@ -21,7 +21,13 @@ from cellvpp.numerics.arrays import (
 from cellvpp.numerics.compiler import kernel
 from cellvpp.numerics.sparse_arrays import create_sparse_zeros
 from cellvpp.simulator.field_settings import FieldModel, FieldSettings
-from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
+from cellvpp.simulator.fleet.batteries import (
+    TAPER_S,
+    create_batteries,
+    limit_shared_power_w,
+    step_batteries,
+    store_battery_powers,
+)
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
@@ -52,7 +58,10 @@ class Equipment:
         preferred_w, minimum_w, maximum_w, actual_w = devices_w
         load_w = np.zeros(grid.home_count, np.int32)
         rounding_w = create_sparse_zeros((2, grid.home_count), devices_w.dtype)
-        self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
+        shift_w = create_sparse_zeros((grid.home_count,), np.int32)
+        self.powers = HomePowers(
+            load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w, shift_w
+        )
         self.export_var = np.zeros(grid.home_count, np.float32)  # net, at the last physics step
         self.solar_time_s = float(solar_time_s)
         load_player = ProfilePlayer(profiles.load, grid)
@@ -159,11 +168,13 @@ def _compute_power_bound_w(homes: Homes, model: FieldModel) -> float:
 def _limit_shared_inverters(powers: HomePowers, inverter_kw: Float32Array) -> None:
     """Make any solar and battery powers in their ranges fit the inverter. Solar comes first."""
     for home in np.flatnonzero(inverter_kw):
-        rating_w = round(1000 * inverter_kw[home])
-        solar_w = min(powers.maximum_w[SOLAR, home], rating_w)
+        solar_w = min(powers.maximum_w[SOLAR, home], round(1000 * inverter_kw[home]))
         powers.preferred_w[SOLAR, home] = powers.maximum_w[SOLAR, home] = solar_w
-        for power_w in powers.minimum_w, powers.preferred_w, powers.maximum_w:
-            power_w[BATTERY, home] = min(max(power_w[BATTERY, home], -rating_w), rating_w - solar_w)
+        minimum_w, maximum_w = powers.minimum_w[BATTERY, home], powers.maximum_w[BATTERY, home]
+        powers_w = minimum_w, powers.preferred_w[BATTERY, home], maximum_w
+        store_battery_powers(
+            powers, np.uint32(home), limit_shared_power_w(powers_w, inverter_kw[home], solar_w)
+        )
 
 
 @kernel

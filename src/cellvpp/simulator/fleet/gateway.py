@@ -205,6 +205,7 @@ class ShardGateway:
         if any(each.is_delivering(node_id, frame) for each in self._dispatches):
             return
         self.telemetry.observe_setpoints(frame)
+        self._homes.undispatched.record_target(frame, self._scheduler.now_s)
         if not frame.revision:
             self._scheduler.pause_tasks()
         is_addressed = self._every_home

@@ -24,6 +24,7 @@ from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.polled_homes import PolledHomes
 from cellvpp.simulator.fleet.scheduler import FleetPriority, ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
+from cellvpp.simulator.fleet.undispatched import UndispatchedBatteries
 
 # The longest that a lapse goes unrecorded, whatever the physics step.
 _LAPSE_RESOLUTION_S: Final = 0.25
@@ -48,6 +49,7 @@ class SimulatedHomes:
         self.actuators, self.sensors, self.churn = actuators, sensors, churn
         self.polled = polled
         self.inverters = inverters
+        self.undispatched = UndispatchedBatteries(equipment)
         self._scheduler = scheduler
         has_lag = bool(actuators.decay_s) or sensors.powers is not equipment.powers
         self.counters = EnergyCounters(len(leases.state.is_leased), has_lag, scheduler.now_s)

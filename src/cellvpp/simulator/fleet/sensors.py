@@ -65,10 +65,12 @@ class Sensors:
             batteries, self._battery_gain * is_counted.take(batteries.home), table.home_start
         )
 
-    def measure_usable_energy_wh(self, is_read: BoolArray, flat_indices: Int64Array) -> Int32Array:
-        """Return the energy above the owner's reserve for the results of `find_devices`."""
+    def measure_device_energies_wh(
+        self, is_read: BoolArray, flat_indices: Int64Array
+    ) -> Int32Array:
+        """Return the stored and the storable energy for the results of `find_devices`."""
         batteries = self._equipment.batteries
-        return _measure_usable_energy_wh(batteries, self._battery_gain, is_read, flat_indices)
+        return _measure_device_energies_wh(batteries, self._battery_gain, is_read, flat_indices)
 
     def record_solution(self, injections: Injections, feeders: range) -> None:
         """A meter samples its power together with its voltage, which `feeders` have just got."""
@@ -93,19 +95,22 @@ class Sensors:
 
 
 @kernel
-def _measure_usable_energy_wh(
+def _measure_device_energies_wh(
     batteries: Batteries, gains: Float32Array, is_read: BoolArray, flat_indices: Int64Array
 ) -> Int32Array:
     """Batteries are the first row of (KIND_COUNT, homes), and the other devices have no energy."""
-    by_battery_wh, count = np.zeros(len(gains) + 1, np.int32), np.uint64(0)
+    by_battery_wh, count = np.zeros((2, len(gains) + 1), np.int32), np.uint64(0)
     for battery in range(len(gains)):
         true_wh = max(batteries.energy_wh[battery] - batteries.reserve_wh[battery], 0.0)
-        by_battery_wh[count] = gains[battery] * true_wh
+        by_battery_wh[0, count] = gains[battery] * true_wh
+        true_wh = max(batteries.capacity_wh[battery] - batteries.energy_wh[battery], 0.0)
+        by_battery_wh[1, count] = gains[battery] * true_wh
         count += np.uint64(is_read[np.uint32(batteries.home[battery])])
-    energy_wh, count = np.empty(len(flat_indices), np.int32), np.uint64(0)
-    for device in range(len(energy_wh)):
+    energy_wh, count = np.empty((2, len(flat_indices)), np.int32), np.uint64(0)
+    for device in range(len(flat_indices)):
         is_battery = flat_indices[device] < len(is_read)
-        energy_wh[device] = by_battery_wh[count] * is_battery
+        energy_wh[0, device] = by_battery_wh[0, count] * is_battery
+        energy_wh[1, device] = by_battery_wh[1, count] * is_battery
         count += np.uint64(is_battery)
     return energy_wh
 

@@ -228,7 +228,8 @@ class TelemetryCollector:
         }
         if self._needs_device_readings:
             arrays["measured_w"] = gather_values(sensors.powers.actual_w.ravel(), flat_indices)
-            arrays["battery_energy_wh"] = sensors.measure_usable_energy_wh(is_read, flat_indices)
+            energies_wh = sensors.measure_device_energies_wh(is_read, flat_indices)
+            arrays["battery_energy_wh"], arrays["battery_storable_wh"] = energies_wh
         if self._needs_home_readings:
             arrays["net_export_w"], arrays["net_export_var"] = sensors.measure_net_export(indices)
             for name, energy_ws in zip(COUNTER_FIELDS, homes.counters.read_ws, strict=True):

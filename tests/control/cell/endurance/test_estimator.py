@@ -67,7 +67,7 @@ def test_recovery_energy_matches_an_undispatched_twin_through_a_failover():
     hold_target(cluster, 0.2, 300)
     cluster.kill_node(cluster.find_head_node(cluster.topology.shards[0].cell_group))
     hold_target(cluster, 0.2, 300)
-    report = hold_target(cluster, 0, 400)
+    report = hold_target(cluster, 0, 700)  # recovery starts after 300 s
     twin.loop.run_until(cluster.loop.now_s)
     missing_mwh = sum_stored_mwh(twin) - sum_stored_mwh(cluster)
     assert missing_mwh < 0.7 * 0.2 * 600 / 3600  # many of the twin's batteries are full

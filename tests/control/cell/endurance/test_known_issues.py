@@ -99,7 +99,6 @@ def test_recovery_energy_of_a_resource_omits_the_charging_of_another(tmp_path):
     assert report.recovery_mwh == pytest.approx(sold_mwh, rel=0.3)
 
 
-@mark_known_issue("the deficits integrate setpoints, and polled batteries follow block terms")
 def test_recovery_energy_includes_what_a_block_takes_from_polled_batteries():
     field = {"battery_state_of_charge": 0.5, "polled_battery_fraction": 0.9, "poll_interval_s": 20}
     cluster, twin = (start_cluster("03:00", **field) for _ in range(2))

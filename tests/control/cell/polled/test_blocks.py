@@ -133,7 +133,8 @@ def test_block_beyond_the_direct_homes_is_met_from_its_start_to_its_end():
 
     assert not outcomes.select_period(0, START_S).change_mw.any()
     assert_on_target(outcomes, START_S, BLOCK.end_s - 4)
-    assert not outcomes.select_period(BLOCK.end_s).change_mw.any()
+    # The rebound of the few batteries that the block has taken into their taper remains.
+    assert outcomes.select_period(BLOCK.end_s).change_mw == pytest.approx(0, abs=1e-4)
     assert outcomes.list_uncovered_times_s() == []
     steady = outcomes.select_period(START_S + 2 * POLL_INTERVAL_S, BLOCK.end_s - 8)
     assert (steady.list_field("polled_mw") < -0.4).all()

@@ -6,7 +6,6 @@ import numpy as np
 from msgspec import json
 from msgspec.structs import replace
 
-from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.requests import (
     DeleteResource,
@@ -21,6 +20,7 @@ from cellvpp.protocol.requests import (
 from cellvpp.protocol.resources import ResourceList, ResourceView
 from cellvpp.protocol.views import Report, ReportPage, ScheduleView
 from tests.control.model_change import support
+from tests.control.true_energy import create_meter
 
 GRID = GridSpec(homes=1200, cells=12, feeders=6)  # feeders 0 and 1 are in shard 0
 
@@ -85,7 +85,7 @@ def hold_targets(cluster, interval_count, gap_s=0.0, **changes_mw):
     return reports
 
 
-def measure_change_mw(cluster, name):
+def measure_change_mw(cluster, name, has_rebound=True):
     feeder_ids, total_w = cluster.send_request(GetResource(name), ResourceView).feeders, 0
     for simulation in cluster.fleet.machine.simulations.values():
         homes, shard = simulation.homes, simulation.shard
@@ -93,7 +93,7 @@ def measure_change_mw(cluster, name):
         home_counts = np.diff(index.layout.home_start[index.layout.cell_start])
         is_member = np.isin(np.asarray(shard.feeders), feeder_ids)
         homes.actuate_devices()
-        meter = TrackingMeter(homes.equipment.powers, homes.leases.state, homes.polled.is_polled)
+        meter = create_meter(homes, has_rebound)
         meter.set_cut_off_homes(
             ~is_member.repeat(home_counts[index.get_positions(shard, "feeders")])
         )

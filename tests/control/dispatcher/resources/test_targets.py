@@ -83,7 +83,7 @@ def test_each_target_expires_by_itself():
     reports = hold_targets(cluster, 2, default=-0.3)
     assert measure_change_mw(cluster, "north") == pytest.approx(0.08, abs=0.004)
     reports = hold_targets(cluster, 2, default=-0.3)
-    assert measure_change_mw(cluster, "north") == 0
+    assert measure_change_mw(cluster, "north", has_rebound=False) == 0
     check_targets(cluster, reports)
 
 
@@ -107,7 +107,8 @@ def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
         reports = hold_targets(cluster, 1, default=-0.3, north=0.08)
         assert reports["default"].affected_feeders == [2, 3, 4, 5]
         report = reports.pop("north")
-        assert (report.shortfall_mw, report.affected_feeders) == (0, [])
+        assert report.affected_feeders == []
+        assert report.shortfall_mw <= abs(report.rebound_mw)  # which grows after the plan
         assert report.latency_ms < 2 * healthy.latency_ms
         check_targets(cluster, {"north": report})
 

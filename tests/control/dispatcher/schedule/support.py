@@ -4,7 +4,6 @@ import dataclasses
 from datetime import timedelta
 from uuid import uuid4
 
-from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.protocol.requests import (
     CancelBlock,
     GetSchedule,
@@ -14,6 +13,7 @@ from cellvpp.protocol.requests import (
 from cellvpp.protocol.schedule import Block
 from cellvpp.protocol.views import ReportPage, ScheduleView
 from tests.control.support import restart_every_node
+from tests.control.true_energy import create_meter
 
 
 def create_block(cluster, start_s, duration_s=300, **terms):
@@ -51,21 +51,19 @@ def list_reports(cluster):
     return cluster.send_request(ListReports(1000), ReportPage).dispatches
 
 
-def measure_power_mw(cluster):
+def measure_power_mw(cluster, has_rebound=True):
     """Return the true change and the true net export."""
     change_w = net_export_w = 0
     for shard in cluster.fleet.machine.simulations.values():
-        homes = shard.homes
-        meter = TrackingMeter(homes.equipment.powers, homes.leases.state, homes.polled.is_polled)
-        shard_change_w, shard_export_w = meter.measure_step()
+        shard_change_w, shard_export_w = create_meter(shard.homes, has_rebound).measure_step()
         change_w, net_export_w = change_w + shard_change_w, net_export_w + shard_export_w
     return change_w / 1e6, net_export_w / 1e6
 
 
-def sample_changes_mw(cluster, duration_s):
+def sample_changes_mw(cluster, duration_s, has_rebound=True):
     """Return the true change after each second."""
     changes_mw = []
     for _ in range(duration_s):
         cluster.run_for(1)
-        changes_mw.append(measure_power_mw(cluster)[0])
+        changes_mw.append(measure_power_mw(cluster, has_rebound)[0])
     return changes_mw

@@ -26,6 +26,7 @@ from tests.control.limits.test_recovery import lose_dispatcher_table
 from tests.control.support import restart_every_node
 
 TOLERANCE_MW = 0.005
+MAX_REBOUND_MW = 1e-4  # of the few batteries that a block takes into their taper
 
 
 @pytest.fixture
@@ -53,11 +54,12 @@ def test_block_runs_from_its_start_to_its_end_with_a_report_in_every_interval(cl
     block = create_block(cluster, 10.2, export_change_mw=-0.1)
     set_schedule(cluster, block)
 
-    changes_mw = sample_changes_mw(cluster, 340)
+    changes_mw = sample_changes_mw(cluster, 325)
 
     assert changes_mw[:10] == [0] * 10
     assert changes_mw[10:310] == approx_mw([-0.1] * 300)
-    assert changes_mw[310:] == [0] * 30
+    assert changes_mw[310:] == pytest.approx([0] * 15, abs=MAX_REBOUND_MW)
+    assert sample_changes_mw(cluster, 15, has_rebound=False) == [0] * 15
     *reports, last = list_reports(cluster)
     assert {(each.target_mw, each.is_scheduled, each.block_starts_at) for each in reports} == {
         (-0.1, True, block.starts_at)

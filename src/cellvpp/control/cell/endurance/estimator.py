@@ -12,6 +12,7 @@ from cellvpp.control.cell.endurance.daily_profile import (
     DailyProfile,
 )
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.cell.undispatched.estimator import ReboundEstimator
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.endurance import (
     EXTRA_CHARGING_H,
@@ -28,15 +29,12 @@ from cellvpp.numerics.arrays import (
     SOLAR,
     BoolArray,
     Float64Array,
-    Int32Array,
 )
 from cellvpp.protocol.entries import EnergyDigest
 
 _UPDATE_PERIOD_S: Final = 15.0
 # Until a profile shows when vehicles finish, leave and arrive, their offers decay in about an hour.
 _CHARGER_DECAY_S: Final = 3600.0
-# A digest is logged once per slot of the profile, and sooner if the mean deficit has moved so far.
-_MATERIAL_DEFICIT_WH: Final = 5.0
 
 
 class EnduranceEstimator:
@@ -47,6 +45,7 @@ class EnduranceEstimator:
         context: HeadContext,
         telemetry: TelemetryStore,
         register: Register,
+        rebounds: ReboundEstimator,
         digest: EnergyDigest | None,
     ) -> None:
         table, self._context, self._telemetry = telemetry.table, context, telemetry
@@ -57,41 +56,29 @@ class EnduranceEstimator:
         self._solar_devices = solar[:: len(solar) // MAX_SAMPLE_COUNT + 1].copy()
         self._solar_homes = table.home[self._solar_devices]
         self._solar_rating_w = register.solar_w[self._solar_homes].astype(np.float64)
-        self._batteries, self._profile = BatterySample(telemetry, register), DailyProfile()
+        self._batteries, self._profile = (
+            BatterySample(telemetry, register, rebounds),
+            DailyProfile(),
+        )
         self._fractions = np.zeros((2, len(HORIZONS_S)))
-        deficits_wh = self._batteries.deficits_wh
         if digest:
             self._profile.values = digest.daily_profile.copy()
-            # A model change can alter the sample, which then keeps about the mean deficit.
-            deficits_wh[:] = np.resize(digest.deficits_wh, len(deficits_wh))
-        self._logged_s, self._logged_deficit_wh = context.now_s, deficits_wh.sum()
-        self._updated_s, self._integrated_s = -np.inf, np.inf
+        self._rebounds, self._logged_s, self._updated_s = rebounds, context.now_s, -np.inf
 
     def update_offers(
-        self,
-        offers: Offers,
-        flexibility: Flexibility,
-        is_offering: BoolArray,
-        setpoints_w: Int32Array,
+        self, offers: Offers, flexibility: Flexibility, is_offering: BoolArray
     ) -> None:
-        """Fill `sustained_w` and `recovery_wh`. `setpoints_w` were in force since the last call."""
-        batteries, deficits_wh, now_s = (
-            self._batteries,
-            self._batteries.deficits_wh,
-            self._context.now_s,
-        )
-        batteries.record_telemetry(flexibility, is_offering)
+        """Fill `sustained_w` and `recovery_wh`, after the round of the `ReboundEstimator`."""
+        now_s = self._context.now_s
         if now_s >= self._updated_s + _UPDATE_PERIOD_S and is_offering.any():
             self._updated_s = now_s
+            self._batteries.record_telemetry(flexibility, is_offering)
             self._update_fractions(offers, flexibility, is_offering)
         offers.sustained_w[:] = offers.available_w.sum(axis=2)[:, :, None] * self._fractions
-        offers.recovery_wh[:] = batteries.cell_scales * deficits_wh.sum()
-        batteries.integrate_powers(setpoints_w, max(now_s - self._integrated_s, 0))
-        self._integrated_s, change_wh = now_s, abs(deficits_wh.sum() - self._logged_deficit_wh)
-        if change_wh > _MATERIAL_DEFICIT_WH * len(deficits_wh) or now_s >= self._logged_s + SLOT_S:
-            self._logged_s, self._logged_deficit_wh = now_s, deficits_wh.sum()
-            digest = EnergyDigest(self._profile.values.copy(), deficits_wh.astype(np.float32))
-            self._context.commit(digest, lambda: None)
+        offers.recovery_wh[:] = self._rebounds.sums.deficit_wh
+        if now_s >= self._logged_s + SLOT_S:
+            self._logged_s = now_s
+            self._context.commit(EnergyDigest(self._profile.values.copy()), lambda: None)
 
     def _update_fractions(
         self, offers: Offers, flexibility: Flexibility, is_offering: BoolArray
@@ -126,12 +113,20 @@ class EnduranceEstimator:
             arrays = batteries.forecast_offers(
                 direction, forecast, home_solar_w - batteries.solar_w
             )
-            preferred_w, limit_w, energy_wh, opposite_wh = (
+            preferred_w, limit_w, energy_wh, opposite_wh, deficit_wh = (
                 array.astype(np.float32) for array in arrays
             )
             others = charger_w[direction], charger_wh[direction], solar_offer_w[direction]
             self._fractions[direction] = compute_sustained_fractions(
-                OfferForecast(preferred_w, limit_w, energy_wh, opposite_wh, *others)
+                OfferForecast(
+                    preferred_w,
+                    limit_w,
+                    energy_wh,
+                    opposite_wh,
+                    *others,
+                    deficit_wh,
+                    self._rebounds.taper_h,
+                )
             )
 
 

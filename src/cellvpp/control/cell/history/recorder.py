@@ -135,7 +135,9 @@ class HistoryRecorder:
         status = self._telemetry.status
         offline = self._offering.estimator.estimate_homes(status == OFFLINE, started_s)
         returned_homes = np.flatnonzero(self._had_usual_lapse & (status == LEASED))
-        parts, counter_parts = [], []
+        rebounds = self._offering.rebounds
+        rebounds_w, offline_w = rebounds.list_home_rebounds_w(), rebounds.sums.offline_w
+        parts, counter_parts, rebound_parts = [], [], []
         limit_names: dict[int, str] = {}
         for cell in range(0, grid.cell_count, _CELLS_PER_SLICE):
             cells = range(cell, min(cell + _CELLS_PER_SLICE, grid.cell_count))
@@ -144,6 +146,8 @@ class HistoryRecorder:
             parts.append(compress_planes(split_bytes(values.ravel())))
             counters = self._read_counters(homes, values[Column.IS_OBSERVED], started_s)
             counter_parts.append(compress_planes(split_bytes(counters.ravel())))
+            if rebounds_w is not None:
+                rebound_parts.append(compress_planes(split_bytes(rebounds_w[homes])))
             limit_names |= self._limits.limit_names  # a round before the next slice may drop some
             yield
         previous, due_s = self._state.sample_time, context.now_s + MIN_SAMPLE_INTERVAL_S
@@ -165,7 +169,8 @@ class HistoryRecorder:
             counter_parts=counter_parts,
             read_at_s=self._clock.convert_time(started_s, entry),
             model_since_s=context.catalog.decided_s.get(self._state.model.active),
-            offline_change_w=offline.expected_w,
+            offline_change_w=offline.expected_w + offline_w,
+            rebound_parts=rebound_parts,
         )
         sent = _SentSample(entry, due_s, set(), returned_homes)
         context.confirm_leadership(lambda: self._send_sample(sample, sent))

@@ -54,6 +54,7 @@ class EnvelopePlanner:
         is_leased = issuer.ledger.compute_charges(context.now_s) > issuer.ledger.default_charges
         self.cells.assume_earlier_tolerances(telemetry.count_homes(np.logical_or(*is_leased)) > 0)
         self.planned_s = -math.inf
+        self.need_shift_w: Int32Array | None = None  # see `ReboundEstimator.list_need_shifts_w`
 
     @property
     def desired_w(self) -> Int32Array:
@@ -65,12 +66,17 @@ class EnvelopePlanner:
         """A home that no round reaches keeps its charges. One with a lone reading does not grow.
 
         Covering a home's own load comes first, like a default, even if its default is negative.
+        Room is shared as without a dispatch, or neighbours would gain what a discharge frees.
         """
         is_reachable = self._issuer.find_reachable_homes()
         need_w, request_w = (power_w * (is_reachable & ~is_outlier) for power_w in demand)
         # The home's own solar and battery can supply part of a charger's least current.
         minimum_w = np.zeros_like(need_w)
         minimum_w[IMPORT] = (self._least_w - request_w[EXPORT]) * (need_w[IMPORT] >= self._least_w)
+        claimed_w = need_w
+        if self.need_shift_w is not None:
+            claimed_w = need_w.copy()
+            claimed_w[EXPORT] = (need_w[EXPORT] + self.need_shift_w).clip(0, request_w[EXPORT])
         return Requests(
             select_limits(is_reachable, NO_POWER_W, charges_w),
             select_limits(is_reachable, np.maximum(self._issuer.target_defaults_w, 0), charges_w),
@@ -79,6 +85,7 @@ class EnvelopePlanner:
             minimum_w,
             self._curtailment.weights,
             self._priorities,
+            claimed_w,
         )
 
     def plan_cells(self, rows: CellRows, requests: Requests) -> Task:
@@ -94,7 +101,8 @@ class EnvelopePlanner:
         self.planned_s = context.now_s
         self.cells.is_generation_withheld = self._issuer.target_defaults_w[EXPORT] < 0
         yield from self.cells.plan_cells(rows, requests, self._issuer.ledger.limits)
-        if entry := self._curtailment.record_plan(requests.need_w, self.desired_w, context.now_s):
+        claimed_w = requests.need_w if requests.claimed_w is None else requests.claimed_w
+        if entry := self._curtailment.record_plan(claimed_w, self.desired_w, context.now_s):
             context.commit(entry, lambda: None)
             self.cells.discard_plans(rows.trees.list_trees())
 

@@ -61,7 +61,7 @@ def find_false_claims(
     """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints.
 
     `requested` is None in closed loop, where `delivered_mw` includes the effect of older setpoints.
-    `polled` is from `SentTerms`.
+    `polled` is from `SentTerms`. No frame shows `rebound_mw`; the audit compares with true power.
     """
     claims = [
         ("confirmed_mw", report.confirmed_mw, "confirmed", confirmed),
@@ -69,7 +69,7 @@ def find_false_claims(
     ]
     if requested is not None:
         sent = [*confirmed, *requested]
-        direct_mw = report.delivered_mw - (report.polled_mw or 0)
+        direct_mw = report.delivered_mw - (report.polled_mw or 0) - (report.rebound_mw or 0)
         claims.append(("delivered_mw", direct_mw, "confirmed or been sent", sent))
     for name, claim_mw, source, powers_w in claims:
         minimum_mw, maximum_mw = compute_sum_range_mw(powers_w)

@@ -1,0 +1,1 @@
+"""What a shard's batteries would store and do without a dispatch."""
