@@ -4,7 +4,6 @@ import pytest
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans import joint_rows
 from cellvpp.envelopes.plans.joint_rows import JointRows
-from cellvpp.envelopes.plans.joint_sweeps import DISPATCHED, STEP
 from cellvpp.envelopes.plans.offline import estimate_state
 from cellvpp.envelopes.plans.planner import CellPlanner
 from cellvpp.envelopes.plans.requests import Requests
@@ -178,18 +177,6 @@ def test_sweep_that_reuses_unchanged_cells_equals_a_first_sweep(phase_count):
 
         expected = JointRows.from_cells(cells, requests.need_w).compute_usage(limits_w)
         np.testing.assert_equal(usage, expected)
-
-
-@pytest.mark.parametrize("phase_count", [1, 3])
-def test_own_usage_of_selected_cells_equals_that_of_a_whole_sweep(phase_count):
-    cells, requests = create_uneven_inputs(phase_count)
-    rows, selected = JointRows.from_cells(cells, requests.need_w), np.int32([1, 2, 7, 11])
-    buses = np.flatnonzero(cells.trees.expand_to_buses(np.isin(np.arange(12), selected)))
-    for kind in STEP, DISPATCHED:
-        own_pu = rows.compute_own_pu(requests.request_w, selected, kind)
-
-        expected_pu = rows.compute_usage(requests.request_w).compute_own_pu(kind)[buses]
-        np.testing.assert_allclose(own_pu, expected_pu, atol=1e-6)
 
 
 @pytest.mark.parametrize("added_load_w", [0, 400])

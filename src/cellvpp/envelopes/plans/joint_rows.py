@@ -109,14 +109,6 @@ class JointRows:
         _sweep_trees(cells, feeders, homes, self.coupling, (self._space, self._cache), usage)
         return usage
 
-    def compute_own_pu(self, limits_w: Int32Array, selected: Int32Array, kind: int) -> Float32Array:
-        """Return `Usage.compute_own_pu` for the buses of the `selected` cells only."""
-        cells, homes = self.trees.cells, (self.reach, limits_w, self.need_w)
-        bus_count = (cells.bus_start[selected + 1] - cells.bus_start[selected]).sum()
-        own_pu = np.empty((bus_count, *self.coupling.shape[1:]), np.float32)
-        _sweep_cells(cells, selected, homes, kind, self._space, own_pu)
-        return own_pu
-
     @cached_property
     def _space(self) -> SweepSpace:
         return SweepSpace.from_trees(self.trees.cells, self.trees.feeders)
@@ -168,25 +160,6 @@ def _sweep_trees(
                 own = load_vector(space.usage, (bus, kind), zeros)
                 store_vector(usage.rows, (kind, bus + layout.mv_offset), own)
                 store_vector(usage.shared_pu, (kind, bus + layout.mv_offset), zeros)
-
-
-@borrowing_kernel
-def _sweep_cells(
-    cells: Trees,
-    selected: Int32Array,
-    homes: tuple[Reach, Int32Array, Int32Array],
-    kind: int,
-    space: SweepSpace,
-    own_pu: Float32Array,
-) -> None:
-    zeros, row = create_bus_zeros(cells), 0
-    for each in selected:
-        cell = each + 0
-        _sum_slots(cells, cell, homes, space.cell_w)
-        write_cell_usage(cells, cell, space, space.usage, space.port_w)
-        for bus in range(cells.bus_start[cell + 1] - cells.bus_start[cell]):
-            store_vector(own_pu, (row,), load_vector(space.usage, (bus, kind), zeros))
-            row += 1
 
 
 @inline_kernel
