@@ -24,11 +24,11 @@ from cellvpp.envelopes.curves.settling import CurveSolver, IdleSolution
 from cellvpp.envelopes.safety.estimation import Readings, State
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.leases.image import NO_CEILING
+from cellvpp.leases.selection import select_limits
 from cellvpp.leases.transition import Caps
 from cellvpp.numerics.arrays import (
     DE_ENERGISED_W,
     EXPORT,
-    IMPORT,
     NO_GENERATION_W,
     BoolArray,
     Float32Array,
@@ -36,6 +36,7 @@ from cellvpp.numerics.arrays import (
 )
 from cellvpp.protocol.gateway_frames import ENERGISATION_CONTROL, OFFLINE, VOLT_VAR_DISABLED
 
+_OFF_LIMITS_W: Final = np.array([[[DE_ENERGISED_W]], [[0]]], np.int32)  # by direction
 _MIN_OFF_S: Final = 60.0  # so that a load that comes and goes does not cycle an inverter
 _MIN_SAFE_S: Final = 10.0  # a curve's lag, in which it may still answer an earlier voltage
 
@@ -177,7 +178,7 @@ class CurveTracker:
         )
         return Caps(
             *(
-                np.where(has_curve, np.minimum(*pair), pair[0])
+                select_limits(has_curve, np.minimum(*pair), pair[0])
                 for pair in zip(target, ceilings, strict=True)
             )
         )
@@ -190,8 +191,9 @@ class CurveTracker:
         if not is_off.any():
             return limits_w
         limits_w = limits_w.copy()
-        limits_w[EXPORT, is_off] = DE_ENERGISED_W
-        limits_w[IMPORT, is_off & (self._model.register.battery_w > 0)] = 0
+        masks = is_off, is_off & (self._model.register.battery_w > 0)
+        for row_w, mask, off_w in zip(limits_w[:, None], masks, _OFF_LIMITS_W, strict=True):
+            row_w[:] = select_limits(mask, off_w, row_w)
         return limits_w
 
     def _screen_leases(
