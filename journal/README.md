@@ -168,6 +168,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [The cost of planning](planner-cost.md)
 - [The cost of a sample](estimate-cost.md)
 - [The cost of a round's check](check-cost.md)
+- [Reuse in the second half of a round](plan-and-check-reuse.md)
 - [The cost of frames, offers and dispatches](frames-cost.md)
 - [A node's cost outside the envelope loop](fixed-cost.md)
 - [Corners in SIMD lanes, and fewer passes over the homes](fleet-cost.md)
