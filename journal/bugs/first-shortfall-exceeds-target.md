@@ -5,7 +5,7 @@
 **Causes.** Until the link delay is measured, the range allows for commands that have not arrived. Until the response is learnt, it allows for devices that have not moved. Each
 reached down to 0, and they were added. Separately, a power that opposed the target took the whole discount, so +1 W gave 0 and -1 W gave -10 MW.
 
-**Fix.** The two doubts together stay within the range of the commands. An opposing power's discount is at most its own size, plus what earlier setpoints can make.
+**Fix.** The two doubts together stay within the range of the commands. An opposing direct power's discount is at most its own size, plus what earlier setpoints can make.
 
 | a first target of 0.1 MW on 600 homes, for a true 0.079 | before | after |
 | --- | --- | --- |

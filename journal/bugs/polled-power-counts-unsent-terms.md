@@ -19,6 +19,7 @@ planned terms repeat the sent ones, loses nothing.
 
 Seed 99310099 then showed an error of the checker. It bounded a battery's term by its rating, although a term of 7.6 kW had been sent to a charging battery of 5 kW. The bound is now the larger of the two.
 
-Seed 99320074 showed a second cause: terms that oppose the target took their doubt on top of their whole change, 15.3 kW for a term of 7.7. That now stops at `capped_mw`.
+Seed 99320074 showed a second cause: terms that oppose the target took their doubt on top of their whole change, 15.3 kW for a term of 7.7. That now stops at `capped_mw`, plus what limits may hide.
+A first attempt omitted the hidden part, and reported -3.0 kW for a true -8.3 under a block's export limits.
 
 **Tests.** `test_polled_power_comes_only_from_terms_that_were_sent`, `test_polled_power_that_opposes_the_target_stays_within_its_terms`.

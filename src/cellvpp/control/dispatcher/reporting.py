@@ -77,14 +77,9 @@ def build_report(
         least_w, doubts_w, market.home_count
     )
     polled_w -= round(float(estimate.unsent_w))
-    discounted_w = compute_delivered_w(
-        target_w, polled_w, reachable_discounts_w - direct_discounts_w, np.zeros(2), False
+    polled_w = _discount_polled_w(
+        target_w, polled_w, reachable_discounts_w - direct_discounts_w, offers, estimate.hidden_w
     )
-    if abs(discounted_w) > abs(polled_w):  # terms that oppose the target make at most their change
-        committed_w = int((np.sign(polled_w) * offers.committed_w).clip(0).sum())
-        largest_w = max(committed_w, abs(polled_w))
-        discounted_w = min(max(discounted_w, -largest_w), largest_w)
-    polled_w = discounted_w
     # A shard without an outcome delivers nothing, and may still hold its opposing setpoints.
     direct_discounts_w += execution.estimate.late_w[~execution.has_answered].sum(axis=0)
     delivered_w = polled_w + compute_delivered_w(
@@ -135,6 +130,17 @@ def build_report(
         rebound_mw=convert_to_mega(rebound_w),
         capped_mw=convert_to_mega(offers.committed_w.sum()),
     )
+
+
+def _discount_polled_w(
+    target_w: int, polled_w: int, discounts_w: Float64Array, offers: Offers, hidden_w: Float64Array
+) -> int:
+    """Terms that oppose the target make at most their whole change, plus what their limits hide."""
+    if target_w * polled_w >= 0:
+        return compute_delivered_w(target_w, polled_w, discounts_w, np.zeros(2), False)
+    sign, side = (1, UP) if polled_w > 0 else (-1, DOWN)
+    room_w = max((sign * offers.committed_w).clip(0).sum() - abs(polled_w), 0) + hidden_w[side]
+    return polled_w + sign * round(float(min(discounts_w[side], room_w)))
 
 
 def _create_range_mw(power_w: int, doubt_w: Float64Array) -> tuple[float, float]:
