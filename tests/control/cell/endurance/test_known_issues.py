@@ -90,7 +90,6 @@ def test_capacity_of_a_resource_for_an_hour_fits_into_its_stored_energy(tmp_path
     assert capacity.up_mw <= capacity.stored_mwh
 
 
-@mark_known_issue("one sum of deficits covers every resource of a shard")
 def test_recovery_energy_of_a_resource_omits_the_charging_of_another(tmp_path):
     cluster = start_unequal_resources(tmp_path)
     report = hold_targets(cluster, 10, north=0.03, default=-0.06)["north"]

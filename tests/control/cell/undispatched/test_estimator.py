@@ -186,6 +186,25 @@ def test_range_holds_the_rebound_of_batteries_that_move_to_another_shard():
     assert true_mw == pytest.approx(TARGET_MW, abs=2 * TOLERANCE_MW)
 
 
+def test_recovery_energy_follows_the_batteries_between_readings_of_their_energy():
+    cluster = start_plant(charge=0.3)
+    hold_targets(cluster, 5, default=TARGET_MW)
+
+    for _ in range(8):
+        report = hold_targets(cluster, 1, default=TARGET_MW)["default"]
+        true_mwh = (
+            sum(
+                np.nansum(
+                    each.homes.undispatched.energy_wh - each.homes.equipment.batteries.energy_wh
+                )
+                for each in cluster.fleet.machine.simulations.values()
+            )
+            / 1e6
+        )
+        # The report is from a round that is up to two intervals earlier.
+        assert report.recovery_mwh == pytest.approx(true_mwh, abs=12 * TARGET_MW / 3600)
+
+
 def test_capacity_is_a_change_from_the_undispatched_baseline():
     cluster = start_plant()
     hold_targets(cluster, 25, default=TARGET_MW)

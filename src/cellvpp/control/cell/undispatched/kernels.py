@@ -40,6 +40,7 @@ _FULL_SPREAD: Final = 0.15
 _MIN_FULL_SPAN: Final = 0.05
 _MIN_DEFICIT_WH: Final = 1.0
 _ROUNDING_WH: Final = 2.0
+_UNLIMITED_WH: Final = 1e9
 _SPREAD_ERROR: Final = 0.4  # of the smaller of the probabilities that it is full, and not full
 # Errors that batteries may have in common, as fractions of their rebound.
 _DIRECT_ERROR: Final = 0.03
@@ -137,6 +138,12 @@ class _Home(NamedTuple):
     taper_rate: float  # per hour
 
 
+class _Course(NamedTuple):
+    envelope_w: tuple[float, float]
+    change_w: float
+    duration_s: float
+
+
 @noalias_kernel
 def advance_batteries(
     batteries: Batteries, states: States, inputs: Inputs, terms: Terms, sums: Sums
@@ -156,15 +163,21 @@ def advance_batteries(
         )
         states.need_shift_w[index] = 0
         if not inputs.has_reading[home] or not (is_online or states.energy_wh[index] >= 0):
+            _advance_unread_battery(batteries, states, terms, index)
             states.rebound_w[index] *= is_moved * (1 - step_fraction)
             _add_rebound(sums, cell, states.rebound_w[index], False, 1.0)
             continue
         model = _describe_home(batteries, states, inputs.readings, terms, index)
+        expiry_s = inputs.leases.expected_expiry_s[home]
+        applied_w = _get_envelope_w(inputs, home, expiry_s > terms.now_s)
         read_s = terms.now_s if np.isnan(inputs.read_s[home]) else inputs.read_s[home]
         age_s, age_fraction = terms.elapsed_s, step_fraction
         if is_online and read_s > states.read_s[index] + _READING_JITTER_S:
             states.read_s[index], age_s = read_s, max(terms.now_s - read_s, 0.0)
             age_fraction = _compute_fraction(age_s, terms)
+            # Most readings of an exact field lack the energy.
+            course = _Course(applied_w, change_w, max(terms.elapsed_s - age_s, 0.0))
+            _advance_energy(states.energy_wh, states, terms, model, course, index)
             pair = _store_reading(batteries, states, inputs, terms, model, index)
             taper_wh, taper_w = taper_wh + pair[0], taper_w + pair[1]
         least_wh, low_wh, high_wh = _bound_full_wh(batteries, states, terms, model, index)
@@ -177,8 +190,6 @@ def advance_batteries(
             states.vacancy_wh[index] = max(states.full_wh[index] - states.energy_wh[index], 0.0)
             states.usable_wh[index] = states.energy_wh[index]
 
-        expiry_s = inputs.leases.expected_expiry_s[home]
-        applied_w = _get_envelope_w(inputs, home, expiry_s > terms.now_s)
         real = float(states.usable_wh[index]), float(states.vacancy_wh[index])
         real_w = _compute_power_w(model, real, applied_w, change_w)
         drained_wh = _compute_drained_wh(real, real_w, age_s, age_fraction)
@@ -223,6 +234,29 @@ def advance_batteries(
         sums.doubt_w[cell] += _SPREAD_ERROR * stop_w * min(probability, 1 - probability)
         sums.squared_spans_w2[cell] += 4 * probability * (1 - probability) * stop_w**2
     return Totals(taper_wh, taper_w, least_vacancy_wh, room_wh)
+
+
+@inline_kernel
+def _advance_unread_battery(batteries: Batteries, states: States, terms: Terms, index: int) -> None:
+    """This head has no reading of its home, so it keeps the logged wish, in any envelope."""
+    rating_w = float(batteries.rating_w[index])
+    model = _Home(float(states.wish_w[index]), rating_w, rating_w, 0.0, 1 / terms.taper_h)
+    course = _Course((-np.inf, np.inf), 0.0, terms.elapsed_s)
+    _advance_energy(states.energy_wh, states, terms, model, course, index)
+    _advance_energy(states.undispatched_wh, states, terms, model, course, index)
+
+
+@inline_kernel
+def _advance_energy(
+    energy_wh: Float32Array, states: States, terms: Terms, model: _Home, course: _Course, index: int
+) -> None:
+    if energy_wh[index] >= 0:
+        full_wh = states.nearest_wh[index] + states.nearest_w[index] * terms.taper_h
+        vacancy_wh = _UNLIMITED_WH if np.isnan(full_wh) else max(full_wh - energy_wh[index], 0.0)
+        rooms_wh = float(energy_wh[index]), float(vacancy_wh)
+        power_w = _compute_power_w(model, rooms_wh, course.envelope_w, course.change_w)
+        fraction = _compute_fraction(course.duration_s, terms)
+        energy_wh[index] -= _compute_drained_wh(rooms_wh, power_w, course.duration_s, fraction)
 
 
 @inline_kernel
