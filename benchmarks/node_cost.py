@@ -18,6 +18,7 @@ import xxhash
 
 from benchmarks.scorecard.real_condition_rows import POLLED_FIELD
 from cellvpp.control.node import ControlNode
+from cellvpp.control.warm_up import compile_kernels
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -87,6 +88,7 @@ def main():
     parser.add_argument("--start-s", type=int, help="the virtual time before the measurement")
     parser.add_argument("--profile", action="store_true")
     arguments = parser.parse_args()
+    compile_kernels(3 if arguments.real else arguments.phases)  # those that only some rounds need
     start_cluster(1500, arguments).run_for(DURATION_S)  # loads the kernels
     cluster = start_cluster(arguments.homes, arguments)
     profile = cProfile.Profile() if arguments.profile else None
