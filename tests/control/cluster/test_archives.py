@@ -41,7 +41,10 @@ from tests.backup.test_later_changes import Backup
 from tests.control.cluster.test_recovery import isolate_nodes, lose_disks, start_all_nodes
 
 FIXTURE = Path(__file__).parents[1] / "format_0_6_0" / "sealed-snapshot.msgpack.zst"
-OLD_REPORTS = [create_report(3, final_mw=None), *map(create_report, range(6, 25_501, 3))]
+OLD_REPORTS = [
+    create_report(sequence, final_mw=None if sequence == 3 else 0.0, rebound_mw=None)
+    for sequence in range(3, 25_501, 3)
+]
 OLDEST = OLD_REPORTS[0]
 
 
