@@ -79,7 +79,7 @@ def use_blobs():
         mock.patch.multiple(harness, Machine=BlobMachine, LogStore=CheckedStore),
         mock.patch.object(blobs, "MIN_FILE_BYTES", 40),
         mock.patch.multiple(blob_transfer, WINDOW_BYTES=200, REPLY_BYTES=60, LOOKUPS_PER_TICK=5),
-        mock.patch.multiple(checkpoints, RETAINED_BYTES_WITH_BLOBS=500, BLOB_BYTES_PER_TICK=300),
+        mock.patch.object(checkpoints, "RETAINED_BYTES_WITH_BLOBS", 500),
         mock.patch.object(checkpoints, "LOG_TO_CHECKPOINT_RATIO", 1),
         mock.patch.object(progress, "MAX_LOG_BYTES_PER_FETCH", 3000),
     ):
@@ -237,6 +237,20 @@ def test_damaged_file_is_replaced_from_a_peer(cluster, is_deleted):
     check_every_replica(cluster)
 
 
+def test_damaged_file_is_replaced_from_a_peer_that_has_it_only_in_memory(cluster, monkeypatch):
+    monkeypatch.setattr(checkpoints, "MIN_LOG_BYTES", 10**9)
+    commit_commands(cluster, RETAINED_BLOB_COUNT * COMMANDS_PER_BLOB)
+    follower = find_follower(cluster)
+    cluster.restart_node(follower, VirtualDisk())
+    cluster.run_until(cluster.is_healthy)
+    files, path = cluster.disks[follower].durable_files, get_oldest_path(cluster, follower)
+    assert sum(path in disk.durable_files for disk in cluster.disks.values()) == 1
+    expected = files.pop(path)
+    verify_files(cluster)
+
+    cluster.run_until(lambda: files.get(path) == expected)
+
+
 def test_follower_gets_from_another_node_what_the_leader_has_lost(cluster):
     [leader], follower = cluster.list_servers(), find_follower(cluster)
     cluster.get_host(leader)._blob_transfers.handle_tick = lambda: None  # so it repairs nothing
@@ -277,6 +291,21 @@ def test_replica_with_a_missing_file_gets_a_new_incarnation_and_fetches_little(c
     assert incarnations[0] == incarnations[1] != incarnations[2]
     assert 1 <= len(set(references)) <= 5
     check_every_replica(cluster)
+
+
+def test_entries_wait_for_at_most_one_blob_in_a_checkpoint_or_a_fetch(cluster):
+    blob_counts, write = [], CheckedStore.write
+
+    def count_blobs(store, batch):
+        blob_counts.append(sum(blob.store is None for blob in batch.blobs))
+        write(store, batch)
+
+    with mock.patch.object(CheckedStore, "write", count_blobs):
+        commit_commands(cluster, 80)
+        cluster.restart_node(find_follower(cluster), VirtualDisk())
+        cluster.run_until(cluster.is_healthy)
+
+    assert max(blob_counts) == 1 and sum(blob_counts) > 2 * RETAINED_BLOB_COUNT
 
 
 def refuse_blobs(disk):

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain, takewhile
 from typing import Final
+from weakref import WeakValueDictionary
 
 from cellvpp.consensus.blobs import (
     Blob,
@@ -18,6 +19,7 @@ from cellvpp.consensus.blobs import (
     BlobStore,
     DamagedBlobError,
     compute_reference,
+    list_file_blobs,
 )
 from cellvpp.consensus.messages import BlobReply, BlobRequest
 from cellvpp.consensus.outbox import Outbox
@@ -28,6 +30,7 @@ from cellvpp.consensus.snapshots import Snapshot
 WINDOW_BYTES: Final = 4 << 20  # requested or not yet written; the log's next fsync waits for them
 MAX_UNSTORED_BYTES: Final = 256 << 20  # that a full disk has refused; the fetch then waits
 RETRY_INTERVAL_TICKS: Final = 20  # of repairs, and of the writes that a full disk has refused
+SURVEY_INTERVAL_TICKS: Final = 100  # between two searches of the states, each of which is slow
 REPLY_BYTES: Final = 4 << 20  # a larger blob takes several messages
 MAX_REQUEST_COUNT: Final = 64
 LOOKUPS_PER_TICK: Final = 2000
@@ -91,10 +94,13 @@ class BlobTransfers:
         self._replicas, self._store, self._peers, self._outbox = replicas, store, peers, outbox
         self._fetches: dict[int, _Fetch] = {}  # by group
         self._requests: dict[BlobReference, _Request] = {}
-        self._retry_tick = 0
+        self._retry_tick = self._survey_tick = 0
+        self._unsurveyed_groups: list[int] = []
+        self._surveyed_blobs = WeakValueDictionary[BlobReference, Blob]()  # that had no file
 
     def handle_tick(self) -> None:
         self._update_fetches()
+        self._survey_next_group()
         damaged = {blob.reference: blob for blob in self._store.list_damaged_blobs()}
         for reference, request in list(self._requests.items()):
             fetches = self._fetches.values()
@@ -201,12 +207,22 @@ class BlobTransfers:
             self._outbox.send_message(request.node, BlobRequest(reference))
 
     def _read_content(self, reference: BlobReference) -> bytes | None:
-        """A leader's newest blobs are only in memory until its next checkpoint."""
+        """A replica's newest blobs are only in memory until its next checkpoint."""
         leaders = (replica.leader for replica in self._replicas.values() if replica.leader)
         followers = (progress for leader in leaders for progress in leader.followers.values())
         sent_blobs = (progress.find_blob(reference) for progress in followers)
         blob = next(filter(None, sent_blobs), None) or self._store.open_blob(reference)
+        blob = blob or self._surveyed_blobs.get(reference)
+        if blob is None and self._peers.tick_count >= self._survey_tick:  # the sender asks again
+            self._survey_tick = self._peers.tick_count + SURVEY_INTERVAL_TICKS
+            self._unsurveyed_groups = sorted(self._replicas, reverse=True)
         try:
             return blob.read_content() if blob else None
         except DamagedBlobError:
             return None
+
+    def _survey_next_group(self) -> None:
+        groups = self._unsurveyed_groups
+        if groups and (replica := self._replicas.get(groups.pop())):
+            blobs = list_file_blobs(replica.machine.create_snapshot())
+            self._surveyed_blobs.update({each.reference: each for each in blobs if not each.store})

@@ -6,6 +6,7 @@ log store deletes the older segments. A blob is written once.
 """
 
 from collections.abc import Iterator
+from itertools import repeat
 from typing import Final
 
 from cellvpp.consensus.blobs import Blob, Part, list_file_blobs
@@ -23,7 +24,8 @@ from cellvpp.consensus.storage import (
 RETAINED_BYTES: Final = 256 << 10
 RETAINED_ENTRY_COUNT: Final = 64
 RETAINED_BYTES_WITH_BLOBS: Final = 8 << 20  # such a snapshot is slow to send and to install
-BLOB_BYTES_PER_TICK: Final = 1 << 20
+BLOB_PAUSE_FACTOR: Final = 4  # so blobs take at most a fifth of a slow disk's time
+_MAX_BLOB_WAIT_TICKS: Final = 100
 _NO_GROUP: Final = -1  # is being written, but the pass continues
 # A pass starts once the entries since the last one are this many times its size, so checkpoints
 # add at most a quarter to the bytes written.
@@ -73,8 +75,6 @@ class Checkpointer:
             return
         limit_bytes = max(MIN_LOG_BYTES, LOG_TO_CHECKPOINT_RATIO * self._checkpoint_bytes)
         limit_bytes *= SHEDDING_LOG_FACTOR if load.shed_count else 1
-        if self._outbox.has_unwritten_blobs and self._group_being_written == _NO_GROUP:
-            return
         if self._group_being_written is None and self._log_bytes > limit_bytes:
             self._pass = self._write_checkpoints()
         self._group_being_written = next(self._pass, None)
@@ -102,13 +102,15 @@ class Checkpointer:
                     yield group
 
     def _write_blobs(self, blobs: list[Blob]) -> Iterator[int]:
-        free_bytes = BLOB_BYTES_PER_TICK
+        """Entries wait for a blob's fsyncs, so a slow disk gets a pause after each."""
         for blob in blobs:
             self._outbox.blobs.append(blob)
-            if (free_bytes := free_bytes - blob.reference.size_bytes) <= 0:
-                free_bytes = BLOB_BYTES_PER_TICK
+            yield _NO_GROUP
+            tick_count = 0
+            while self._outbox.has_unwritten_blobs and tick_count < _MAX_BLOB_WAIT_TICKS:
+                tick_count += 1
                 yield _NO_GROUP
-        yield _NO_GROUP
+            yield from repeat(_NO_GROUP, BLOB_PAUSE_FACTOR * tick_count)
 
 
 def _count_chunk_bytes(part: Part) -> int:

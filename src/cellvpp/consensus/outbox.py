@@ -22,7 +22,10 @@ class Outbox:
         self.boot_id = boot_id  # differs between the processes of one incarnation
         self.messages: defaultdict[int, list[ConsensusMessage]] = defaultdict(list)
         self.records: list[Record] = []
-        self.blobs: list[Blob] = []  # to be written before `records`
+        self.blobs: list[
+            Blob
+        ] = []  # to be written, one with each batch, as each has its own fsyncs
+        self.referenced_blobs: list[Blob] = []  # stored; `records` need their files
         self.unsent_groups: set[int] = set()  # whose leader has new entries
         self.changed_groups: set[int] = set()  # whose term or claim has changed
         self.supported_candidates: dict[int, int] = {}  # by group, the node just voted for
@@ -58,8 +61,9 @@ class Outbox:
         self._batch_id += 1
         self._awaiting_current_batch, self._awaiting_next_batch = self._awaiting_next_batch, []
         records, self.records = self.records, []
-        blobs, self.blobs = self.blobs, []
-        return WriteBatch(self._batch_id, records, blobs)
+        blobs, self.blobs = self.blobs[:1], self.blobs[1:]
+        referenced_blobs, self.referenced_blobs = self.referenced_blobs, []
+        return WriteBatch(self._batch_id, records, blobs, referenced_blobs)
 
     def confirm_batch(self, batch_id: int) -> None:
         if not self.is_writing or batch_id != self._batch_id:

@@ -217,7 +217,7 @@ class Replica:
         chunk = reader.read_chunk()
         entries = self.log.list_entries_after(chunk.position.log_index) if chunk.is_last else []
         record = ChunkRecord(self.group, self.term, self.vote_floor, chunk, tuple(entries))
-        self._outbox.blobs += reader.chunk_blobs  # keeps their files until the record is written
+        self._outbox.referenced_blobs += reader.chunk_blobs
         self._outbox.records.append(record)
         return not chunk.is_last
 

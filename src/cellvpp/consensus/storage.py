@@ -172,6 +172,7 @@ class WriteBatch(msgspec.Struct, frozen=True, gc=False):
     id: int
     records: list[Record]
     blobs: Sequence[Blob] = ()
+    referenced_blobs: Sequence[Blob] = ()  # keeps their files until `records` are written
 
 
 @dataclass
