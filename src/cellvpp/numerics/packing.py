@@ -3,7 +3,7 @@
 import numpy as np
 import zstandard
 
-from cellvpp.numerics.arrays import Float32Array
+from cellvpp.numerics.arrays import Float32Array, Int32Array
 
 
 def pack_columns(columns: Float32Array) -> bytes:
@@ -12,6 +12,9 @@ def pack_columns(columns: Float32Array) -> bytes:
     return zstandard.compress(planes.tobytes(), 1)
 
 
-def unpack_columns(data: bytes, column_count: int) -> Float32Array:
-    planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(4, -1)
-    return planes.T.copy().view("<f4").reshape(column_count, -1)
+def unpack_columns(data: bytes, column_count: int, rows: Int32Array | None = None) -> Float32Array:
+    """Return all rows, or only `rows`."""
+    planes = np.frombuffer(zstandard.decompress(data), np.uint8).reshape(4, column_count, -1)
+    if rows is not None:
+        planes = planes.take(rows, axis=2)
+    return planes.reshape(4, -1).T.copy().view("<f4").reshape(column_count, -1)

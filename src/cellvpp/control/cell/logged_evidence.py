@@ -100,8 +100,10 @@ class HomeTable:
         for batch, (start, end) in zip(self._batches, self._list_spans(), strict=True):
             columns[:HOME_TIME_COUNT, :start] -= batch.elapsed_s
             if start < end:
-                unpacked = unpack_columns(batch.packed_columns, HOME_COLUMN_COUNT)
-                columns[:, start:end] = unpacked.take(self._rows[start:end] - row_start, axis=1)
+                rows = self._rows[start:end] - row_start
+                columns[:, start:end] = unpack_columns(
+                    batch.packed_columns, HOME_COLUMN_COUNT, rows
+                )
             row_start = batch.row_end
         return columns
 
