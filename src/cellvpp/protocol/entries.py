@@ -69,7 +69,7 @@ class LoggedRelief(NamedTuple):
     """The cells whose offers a voltage outside the band reduces; see `evidence/relief.py`."""
 
     model_version: int
-    age_s: float  # of the sample, at the time of the entry
+    age_s: float  # of the offers that last used its sample, at the time of the entry
     cells: Int32Array  # positions in the shard
     fractions: Float32Array  # (cells, 2)
 
