@@ -153,14 +153,16 @@ def test_queued_frame_outlives_the_head_of_its_group():
     assert scheduler.has_ready_task
 
 
-@pytest.mark.parametrize(("start_s", "expected"), [(9.0, [4, 2]), (13.0, [2, 4])])
-def test_new_head_is_not_ranked_by_a_round_that_may_be_undelivered(start_s, expected):
+@pytest.mark.parametrize(
+    ("start_s", "version", "expected"), [(9.0, 2, [4, 2]), (13.0, 2, [2, 4]), (9.0, 1, [2, 4])]
+)
+def test_new_head_is_not_ranked_by_a_round_that_may_be_undelivered(start_s, version, expected):
     scheduler, groups = create_busy_scheduler(), []
     for scheduler.now_s, group in [(3.0, 4), (4.0, 2), (8.0, 4)]:
-        scheduler.record_round(group, scheduler.now_s + 20)
+        scheduler.record_round(group, scheduler.now_s + 20, model_version=1)
     scheduler.now_s = start_s
     for group in (2, 4):
-        scheduler.discount_recent_round(group, delivery_timeout_s=4.0)
+        scheduler.discount_recent_round(group, delivery_timeout_s=4.0, version=version)
         scheduler.start_task(group, map(groups.append, [group]), stage=Stage.PENDING)
     scheduler.finish_tasks()
     assert groups == expected

@@ -73,6 +73,7 @@ class HeadContext:
         self.publish = outbox.publish
         self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
         self.is_closed = False
+        self._frame_version = self.topology.index.version  # the model of a cell head's frames
         self._scheduler = scheduler
         self._outbox = outbox
         self._replicas = replicas
@@ -168,11 +169,12 @@ class HeadContext:
         """Rank the next round by its earliest lease. Offers need rounds too, which sets a limit."""
         latest_s = self.now_s + _MAX_RANKED_LEASE_COUNT * self.timing.envelope_lease_s
         earliest_s = expiry_s.min(initial=latest_s, where=is_leased & (expiry_s > self.now_s))
-        self._scheduler.record_round(self.group, float(earliest_s))
+        self._scheduler.record_round(self.group, float(earliest_s), self._frame_version)
 
     def discount_recent_round(self) -> None:
         """Call this when the head changes the model version of its frames."""
-        self._scheduler.discount_recent_round(self.group, self.timing.offer_validity_s)
+        version = self._frame_version = self.topology.index.version
+        self._scheduler.discount_recent_round(self.group, self.timing.offer_validity_s, version)
 
     def close(self) -> None:
         self.is_closed = True

@@ -61,6 +61,7 @@ def _is_read(queued: _QueuedTask) -> bool:
 class _Round(NamedTuple):
     sent_s: float
     expiry_s: float  # of its shortest lease
+    model_version: int = 0
 
 
 _NO_ROUND: Final = _Round(-math.inf, -math.inf)
@@ -104,18 +105,20 @@ class Scheduler:
         number = next(self._numbers)
         self._tasks.append(_QueuedTask(group, task, self.now_s, priority, stage, number))
 
-    def record_round(self, group: int, expiry_s: float) -> None:
+    def record_round(self, group: int, expiry_s: float, model_version: int = 0) -> None:
         """Record that `group` has sent leases, of which the first ends at `expiry_s`."""
         self._previous_rounds[group] = self._rounds.get(group, _NO_ROUND)
-        self._rounds[group] = _Round(self.now_s, expiry_s)
+        self._rounds[group] = _Round(self.now_s, expiry_s, model_version)
         self.starting_groups.discard(group)
 
-    def discount_recent_round(self, group: int, delivery_timeout_s: float) -> None:
+    def discount_recent_round(self, group: int, delivery_timeout_s: float, version: int) -> None:
         """Rank `group` by its previous round, unless the newest is `delivery_timeout_s` old.
 
-        A gateway that switches its model may drop the envelopes that it has yet to deliver.
+        A gateway that switches its model may drop the envelopes that it has yet to deliver. A
+        newest round that already has the model `version`, as after an election, keeps its rank.
         """
-        if self.now_s < self._rounds.get(group, _NO_ROUND).sent_s + delivery_timeout_s:
+        newest = self._rounds.get(group, _NO_ROUND)
+        if newest.model_version != version and self.now_s < newest.sent_s + delivery_timeout_s:
             self._rounds[group] = self._previous_rounds[group]
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
@@ -230,7 +233,7 @@ class Scheduler:
         rounds = (self._rounds.get(queued.group, _NO_ROUND) for queued in renewals)
         return not self.load.has_spare_capacity and any(
             sent_s + _RISK_FRACTION * (expiry_s - sent_s) < self.now_s < expiry_s
-            for sent_s, expiry_s in rounds
+            for sent_s, expiry_s, _ in rounds
         )
 
     def _rank_task(self, queued: _QueuedTask) -> tuple[float, ...]:
