@@ -2,7 +2,7 @@
 
 import pytest
 
-from cellvpp.consensus.messages import Append
+from cellvpp.consensus.messages import Append, NodeLoad
 from cellvpp.errors import ProtocolError, SafetyError
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import Cluster, start_cluster
@@ -84,6 +84,18 @@ def test_minority_commits_nothing_and_its_leader_steps_down():
     assert cluster.histories[0].commands == []
     assert cluster.get_machine(leader).term is None
     assert not cluster.get_host(leader).has_quorum(0)
+
+
+def test_busy_leader_without_a_quorum_steps_down_later():
+    cluster = start_cluster()
+    [leader] = cluster.list_servers()
+    cluster.get_host(leader).peers.announce_load(NodeLoad(has_spare_capacity=False), stall_s=0.0)
+    cluster.isolate_node(leader)
+    cluster.run_for(1.0)
+    assert cluster.get_machine(leader).term is not None
+    assert set(cluster.list_servers()) - {leader}
+    cluster.run_for(1.0)
+    assert cluster.get_machine(leader).term is None
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.1])

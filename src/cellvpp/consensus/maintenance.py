@@ -18,6 +18,9 @@ RESUMES_PER_PEER_PER_TICK: Final = 4
 ADD_NODE_INTERVAL_TICKS: Final = 10
 # A group with a spare voter survives a restart unsealed, so a short outage costs no node its vote.
 SPARE_VOTER_SEAL_FACTOR: Final = 5
+# After a node's loss, one stall of a busy peer is a lost quorum. A busy node that stepped down for
+# it would be elected again, and would have to start all of its heads at once.
+BUSY_STEP_DOWN_S: Final = 1.5
 
 
 class Maintenance:
@@ -109,7 +112,10 @@ class Maintenance:
             del self._ticks_without_quorum[replica.group]
             return True
         self._ticks_without_quorum[replica.group] += 1
-        if self._ticks_without_quorum[replica.group] > self._timing.missed_heartbeat_limit:
+        timeout_ticks = self._timing.missed_heartbeat_limit
+        if not self._peers.get_load(self._peers.identity.node).has_spare_capacity:
+            timeout_ticks = max(timeout_ticks, self._timing.count_ticks(BUSY_STEP_DOWN_S))
+        if self._ticks_without_quorum[replica.group] > timeout_ticks:
             replica.step_down()
         return False
 
