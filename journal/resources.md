@@ -79,4 +79,4 @@ of the resource's homes, or use existing kernels. Times are in ms for each targe
 | a kernel for `list_answers_w`; not kept | 1.45 | 1.2 |
 
 Together, and with the `sum_spans` kernel, the cell head's steps for a target went from 1.01 to 1.03 times that unchanged code to 0.69 to 0.70, in three runs each. That is under a tenth of all the nodes' work.
-Every report is the same, with 1, 20 and 200 resources. The goal still needs frames and arrays that cover only a resource's cells, and one plan for many targets.
+Every report is the same, with 1, 20 and 200 resources. [A burst of targets](target-bursts.md) continues from here.
