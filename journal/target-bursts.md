@@ -54,7 +54,8 @@ All together, by `benchmarks.resource_cost` in virtual time, alternating on seed
 | 180,000 homes, 200 uneven resources | 3.3, 3.6, 3.6 | 3.2, 3.4, 2.8 | 5.5, 5.6, 5.8 | 6.6, 5.7, 5.1 |
 
 Slots change when a plan starts. With unlimited slots on both sides, the reports' expected powers and ranges are the same to the bit, for ideal and realistic devices and uneven resources.
-Of 40 new seeds, the same two fail before and after. 200 blocks that start at one instant each get a report in every interval, which meets its target.
+So are the final values. Of 192 of their ranges, 3 are up to 0.3% narrower, probably because a frame no longer adds other resources' setpoints to the range that offline homes were sent.
+Of 40 new seeds, the same two fail before and after. With bounds checks and the other changes up to ff293f83, one of them does. 200 blocks that start at one instant each get a report in every interval, which meets its target.
 
 ## What failed
 
