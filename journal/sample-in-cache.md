@@ -3,7 +3,7 @@
 ## Problem
 
 In real conditions, the state estimate, the volt-var curves and the rows were half of a node's CPU time. The curves were 70% of that: about
-twenty AC solutions of the whole shard in each round, each with arrays of 7 to 21 MB for 250,000 homes. The goal was a factor of 2.5.
+twenty AC solutions of the whole shard in each round, with arrays of up to 14 MB for 250,000 homes. The goal was a factor of 2.5.
 
 **The goal is met in the one pair of runs at 250,000 homes (3.3), and missed in smaller shards (1.8 to 2.1). Without curves there is no gain.**
 
@@ -29,7 +29,7 @@ The old arrays of the large shard were above the allocator's threshold, which pr
 
 ## Each change
 
-These replay 26 recorded rounds of 250,000 homes, half under a cloud: only the estimate, the curves and the rows. Each version and its
+These replay 26 recorded rounds of 250,000 homes, the last ten under a cloud: only the estimate, the curves and the rows. Each version and its
 predecessor took turns on one core, round by round, so only the figures in one row are comparable.
 
 | change | part, in ns per home and round | before | after |
@@ -59,7 +59,7 @@ The screens still select every inverter to de-energise. `lease_check` only shows
 
 ## Evidence that the results are the same
 
-- On six recordings, N is the same bit for bit. The voltage rooms with curves differ by at most 3.5e-4 pu, with a mean below 3e-6 pu. The tolerances are unchanged.
+- On seven recordings, N is the same bit for bit. The voltage rooms with curves differ by at most 3.5e-4 pu, with a mean below 3e-6 pu. The tolerances are unchanged.
 - 1,600 random states covered five kinds of grid and two curves. The check never passed where the screens selected an inverter (204 states), and failed needlessly in 33.
   In the 1,467 states with N within 0.1 pu of the band, 99% of the largest differences were below 4.4e-4 pu, and the worst was 1.2e-3 pu. In a voltage collapse, neither version converges, and they differ by up to 0.55 pu.
 - With bounds checks, 400 of those states and 24 new seeds raised no index error. One seed fails its recovery, and fails before this work too.
