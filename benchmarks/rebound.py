@@ -31,7 +31,7 @@ def capture_arguments(target_mw):
 def repeat_arrays(record):
     if isinstance(record, np.ndarray):
         return np.tile(record, COPY_COUNT)
-    return type(record)(*map(repeat_arrays, record))
+    return type(record)(*map(repeat_arrays, record)) if isinstance(record, tuple) else record
 
 
 def measure_cpu_ms(function):

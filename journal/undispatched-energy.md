@@ -1,60 +1,74 @@
-# A baseline from the devices' undispatched energy
+# A baseline from the batteries' undispatched energy
 
-**Status.** The product does not have this yet. The design passes the twin test as a prototype, `benchmarks/alternatives/undispatched_devices.py`, except for chargers.
-
-**Problem.** A device's baseline is its preferred power at its present energy. A full battery that a dispatch has discharged prefers to charge, so not charging
-[counts as delivery](bugs/upward-dispatch-lowers-baseline.md). Call a home's preferred export, less what it would prefer without the dispatch, its *rebound*.
+**Problem.** A device's baseline was its preferred power at its present energy. A full battery that a dispatch had discharged preferred to charge, so not charging
+[counted as delivery](bugs/upward-dispatch-lowers-baseline.md). Call a home's preferred export, less what it would prefer without the dispatch, its *rebound*.
+[The manual](../docs/dispatch.md#rebound) has the rules.
 
 ## Measurements
 
-The difference from the [twin run](usual-lapses.md), in mean W a home: 1,500 homes from noon, one seed. Each case settles within 3 W of its request in every column.
-The tolerance is 3%, or 2 W a home. Bold figures are outside it.
+The difference from the [twin run](usual-lapses.md), in mean W a home: `python -m checks.twin`, 1,500 homes, one seed. The tolerance is 3%, or 2 W a home, and bold figures are outside it.
+Empty cells were not run. The cases of one and two hours, except `regulation-full`, ran before the last correction of the estimate between readings.
 
-| case | requested | today | rebound from the devices | from the head | from the head, with undispatched demand |
+| case | settled | before | rebound offset | and envelopes from undispatched needs | the audit's truth |
 | --- | --- | --- | --- | --- | --- |
-| `up-full`, 15 minutes | 170 | **59.4** | **176.7** | **176.7** | 169.3 |
-| `up-full-2h` | 170 | **15.4** | | 173.9 | |
-| `up-full-with-zeros`, one a minute | 158.7 | **55.6** | **165.8** | **165.6** | 157.7 |
-| `up-full-taper-60` | 170 | **22.9** | **180.1** | **180.1** | 167.7 |
-| `up-full-taper-900` | 170 | **111.0** | 174.1 | 174.1 | 168.6 |
-| `up-full-polled` | 170 | **61.2** | **175.5** | **173.0** | 166.4 |
-| `up-full-failover` | 170 | **60.6** | **177.8** | **177.6** | 169.4 |
-| `regulation-full`, an hour | 37.9 | **-20.3** | **42.8** | **42.5** | 38.1 |
-| `regulation-half` | 37.9 | 37.7 | | 39.8 | 39.7 |
-| `up-half` | 170 | 168.6 | 168.6 | 168.6 | 168.6 |
-| `down-half` | -300 | -301.2 | | -301.2 | -301.2 |
-| `up-half-2h` | 170 | **112.0** | | 169.0 | |
-| `down-half-2h` | -300 | **-238.0** | | -295.5 | |
-| `churn-up`, realistic field | 170 | 170.4 | 170.4 | 169.1 | 169.2 |
-| `up-chargers` | 170 | **163.8** | 169.9 | **163.8** | |
+| `up-full`, 15 minutes | 169.2 | **59.4** | **177.9** | 170.0 | 169.1 |
+| `up-full-2h` | 169.9 | **15.4** | | 169.0 | 169.9 |
+| `up-full-with-zeros` | 157.9 | **55.6** | **164.6** | 159.0 | 157.8 |
+| `up-full-taper-60` | 169.5 | **22.9** | **179.8** | 171.7 | 169.4 |
+| `up-full-taper-900` | 169.5 | **111.0** | 174.6 | 171.6 | 169.4 |
+| `up-full-polled` | 169.5 | **61.2** | **175.4** | 171.2 | 168.8 |
+| `up-full-failover` | 169.2 | **60.6** | **178.5** | 171.2 | 169.1 |
+| `regulation-full`, an hour | 37.7 | **-20.3** | **42.1** | 37.8 | 37.7 |
+| `up-half-2h` | 169.9 | **112.0** | | 168.3 | 169.7 |
+| `down-half-2h` | -299.9 | **-238.0** | | -291.5 | -300.1 |
+| `up-nearly-full` | 169.7 | | | 169.5 | 169.9 |
+| `up-mixed`, an hour | 169.9 | | | 168.1 | 169.4 |
+| `churn-up-full`, realistic field | 168.3 | | | 167.8 | 168.5 |
+| `down-empty` | -299.9 | | | -299.7 | -299.7 |
+| `up-chargers` | 170.0 | **163.8** | **163.8** | **163.8** | 169.9 |
 
-The first column is `python -m checks.twin`. The others are the prototype with `devices --real-demand`, `head --real-demand` and `head`. Empty cells were not run.
+The scorecard's seed 1. The later figures include other changes of the same day, and the truth is stricter.
 
-## The design
+| row | on target, before | after | error at the interval's end in MW, before | after | mean range in MW, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `regulation` | 96.7% | 96.7% | 1.94 | 1.94 | 34.0 | 33.3 |
+| `regulation-full` | 80% | 86.7% | 6.23 | 7.76 | 39.3 | 52.1 |
+| `regulation-three-phase` | 92.7% | 92.7% | 3.25 | 3.26 | 46.1 | 45.4 |
+| `regulation-three-phase-full` | 60% | 62.7% | 35.8 | 48.8 | 76.6 | 94.5 |
+| `regulation-real` | 98% | 98% | | | | |
+| `cloud` | 64.7% | 64.7% | | | | |
+| `absolute-three-phase` | 93.7% | 90.6% | | | | |
 
-1. **The head integrates each battery's undispatched energy** from its reading at the first target. That battery's wish is the real one's while no limit clips it, and else the load less the sun.
-2. **It learns the limits.** Two tapered readings of one battery give the taper, and the median over the shard applies to all. One tapered reading then gives that battery's full energy.
-   The cells' `stored_wh` and `storable_wh` give the mean of the others. This needs `battery_energy_wh` in every round; today it comes only in some.
-3. **Both powers are clipped to the home's envelope,** and their difference is its rebound.
-4. **The rebound takes the path of a certain lapse:** less in `Offers.baseline_w`, more in `fallback_w`, the forecast and the estimates. Plans then offset it, and final values include it, with no change above the cell head.
-5. **Envelopes are planned from the undispatched ranges.** A discharged battery can absorb its roof's power, so its home needs less, and neighbours get that room. Their curtailment fell by
-   11 to 14 W a home, which the twin shows as delivery and no baseline inside the real envelopes can.
+The audit found nothing in any row. Capacity for an hour is 94 to 96% of the largest hold.
+
+**Cost** (`python -m benchmarks.rebound`, CPU time on a busy machine). For 250,000 homes with 41,700 batteries, the kernel takes 3 to 4 ms a round, also when idle; the worst of six runs had 7.
+During a dispatch, every second round logs about 280 kB, which takes 2 ms to pack. A poll for device readings has one more array.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| who estimates | the cell head | the devices: every gateway would need a model of its battery. A prototype of both agreed within 0.3 W a home (`benchmarks/alternatives/undispatched_devices.py` in commit afa3ceb1) |
+| its path to the dispatcher | a field of `Forecast` and `Estimate`. `Offers.baseline_w` stays the meters' baseline, so absolute targets clear as before | that of a certain lapse: `fallback_mw` would exceed the target, and opposite signs would cancel in the range |
+| envelopes | only the allocation's claims use the undispatched need. Rows, reserves and relief keep the real one | replacing the ranges, as the prototype did: the relief of an undervoltage would count export that a charging battery does not make |
+| a battery's full energy | the new optional `battery_storable_wh` | an estimate, which remains for other gateways; see below |
+| the end, in the audit | `Setpoints.is_zero_target`. The energy and the powers are the simulator's own | setpoints alone, which a target of 0 keeps above zero. The scenario's desk, which misses blocks and other clients |
+| recovery after the end | a third energy, `earlier_deficit_wh`, so `recovery_mwh` keeps its meaning | 0 from the end on |
 
 ## Wrong guesses
 
-- That the head cannot match the devices, because it knows neither taper nor reserve. With step 2 the two sources agree within 0.3 W in the six cases of full direct batteries. So gateways need no change.
-- That a baseline with the true undispatched energy must match the twin. It was 2 to 6% off, and 13% under regulation. At 16:00, when no envelope binds, it was within 0.2%, which led to step 5.
+- That a uniform prior would do for a full energy that no taper has shown. Few batteries are nearly full, so a high energy is evidence of a high full energy. With default charges at noon, the
+  estimate was 45% too high after 15 minutes, and `offline-churn` met 126 targets of 225 for the 201 required.
+- That logging every minute would do. A new head applies the present wish to the whole gap, and in seed 7 that left 26 Wh in each battery's deficit. It is now every 8 s.
+- That a battery's reported scale is constant. The simulator draws new gains at a model change, and 2% of a full battery then looked like a deficit of 3 kW. A step of the full energy now moves the undispatched one too.
+- That a reading without the energy needs no integration. It gave false deficits under frequent failovers (seed 58000014 with resources and variants).
 
-## What the product still needs
+## What remains
 
-| part | note |
-| --- | --- |
-| the audit's truth | `DeviceCopies` is the model, but it copies all equipment. It needs only a second energy for each battery and vehicle, and their preferred powers in `compute_true_baseline_w` |
-| start and end | from a resource's first target that is not zero until 300 s after its last, also for a shard that gets no share and for polled blocks. The prototype never ends |
-| the log | the undispatched energy and the full energy of each battery, the taper and the time of the last target. The prototype keeps them through a failover for free, and has no model change |
-| step 5 | the prototype replaces both ends of the range. That lowers a full battery's import request, and raises an empty one's export request, so check the offers. No audit of the network was run |
-| ranges | nothing bounds the rebound's error. It was 1.8 W a home in `regulation-half` and 4.5 in `down-half-2h`, where full energies are estimated |
-| reports | `fallback_mw` would include the rebound, and `delivered_mw` and `metered_mw` the power that offsets it. In `up-full` that reaches 260 W a home, more than the target. It probably belongs in `delivered_mw` |
-| capacity, history | `sustained_w`, `recovery_wh` and the counters' `change_ws` are uncorrected. The sampled twins of `battery_sample.py` can then go |
-| chargers | telemetry has no vehicle's energy, so the head learns when the twin would have finished only once the real one does. This needs a field from the gateway, or a range |
-| gateways without `battery_energy_wh` | no rebound can be estimated for each battery |
+- **Chargers** have no rebound, in the product or the audit. With 150 chargers in 300 homes at 19:30, the second quarter of an hour settles 100 kW for a true 80.
+  Telemetry has no vehicle's energy, so the head sees that the undispatched vehicle would have finished only after its final values have closed.
+  The expected rebound is the withheld energy times the rate at which vehicles finish, which the head could learn. Each true step is 7 kW, so small plants would need much wider ranges. This was not built.
+- **`down-half-2h`** is within 3%, but the ranges of its last six rows exclude the twin. The audit agrees with the settlement, so the two runs' envelopes probably differ: requests and rows follow the real batteries.
+- The efficiency is assumed, and the simulator has the same 95%. Another value was not measured. Nor does any range cover a change of weather while a shard has no head.
+- A battery that moves to another shard gets an imputed deficit, and none if that shard has no dispatched battery. A failover in a dispatch's first 4 s forgets that time.
+- A home's backfill in history has no rebound.

@@ -11,8 +11,10 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, ScenarioBlock, Target
 from checks.twin.comparison import LEAD_S, ROW_S, Case
 
-# A vehicle's baseline follows the energy that a dispatch has moved.
-EXPECTED_FAILURES = {"up-chargers"}
+EXPECTED_FAILURES = {
+    "up-chargers",  # a vehicle's baseline follows the energy that a dispatch has moved
+    "down-half-2h",  # the ranges of its last rows; see journal/undispatched-energy.md
+}
 _UP_W, _DOWN_W = 170.0, -300.0
 _FAILOVERS = (
     KillNode(at_s=200, node="cell_head", duration_s=5),

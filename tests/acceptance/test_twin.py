@@ -1,10 +1,12 @@
 """Settlement and the audit against an undispatched twin. `checks.twin` has the long cases."""
 
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.simulator.targets import DeskTable, Target
 from checks.twin.cases import create_scenario
 from checks.twin.comparison import LEAD_S, ROW_S, Case, compare_with_twin
+from tests.known_issues import mark_known_issue
 
 HOME_COUNT = 900
 
@@ -39,3 +41,11 @@ def test_full_batteries_deliver_the_increase_that_is_settled():
     result = compare_with_twin(create_case(170, 1.0, row_count=3))
     assert result.list_failures() == []
     assert result.twin_w.mean() == pytest.approx(170 * HOME_COUNT, rel=0.03)
+
+
+@mark_known_issue("a paused vehicle's later charging counts as its baseline")
+def test_paused_chargers_deliver_the_increase_that_is_settled():
+    desk = DeskTable(targets=(Target(LEAD_S, 0.1),))
+    scenario = create_scenario(300, 4 * ROW_S, desk, "19:30")
+    scenario = replace(scenario, grid=replace(scenario.grid, batteries=0, ev_chargers=150))
+    assert compare_with_twin(Case(scenario, first_row=3)).list_failures() == []
