@@ -50,19 +50,22 @@ in memory, so a short pause needs no snapshot. During a fetch the leader keeps u
 
 ## Measurements
 
-`python -m benchmarks.full_archives`: three nodes and a fleet of 12,000 homes as processes, on a busy machine, one run each. 200 resources follow
+`python -m benchmarks.full_archives`: three nodes and a fleet of 12,000 homes as processes, on a busy machine. 200 resources follow
 schedules of 48 hours. The old reports are synthetic, and 168 resources share their files, so 26.9 GB take 5.0 GB of disk.
 The hashes, settlement and references are at full size. "Before" has no old operations. Stalls below 0.2 s are not logged.
 
-| | before, 1 day (0.9 GB) | after, 30 days (26.9 GB) |
+| | before, 1 day (0.9 GB) | after, 30 days (26.9 GB): three runs |
 | --- | --- | --- |
-| resident memory of a node | 1.3 GB, and 2.2 GB in a catch-up | 1.1 to 1.35 GB throughout |
-| killed head, until healthy | 8 s, 18 s | 9 s, 10 s |
-| longest stall in those | 0.21 s, 1.95 s | none, 0.26 s |
-| replaced disk, until healthy | 20 s | 58 s, for 5.0 GB |
-| longest stall in that | 2.04 s | 0.57 s |
-| backup | 9 s | 33 s, with no stall |
-| missed intervals of 20 resources | 0 | 0 |
+| resident memory of a node | 1.3 GB, and 2.2 GB in a catch-up | 1.1 to 1.4 GB throughout |
+| killed head, until healthy | 8 s, 18 s | 7 to 15 s |
+| longest stall in those | 1.95 s | 0.26 s, 0.25 s, none |
+| replaced disk, until healthy | 20 s | 58 s, 133 s, 38 s, for 5.0 GB |
+| longest stall in that | 2.04 s | 0.57 s, 0.89 s, none |
+| head's longest stall while a follower is paused | none | 0.42 s, 1.47 s, none; not traced |
+| backup | 9 s | 33 s, 57 s, 25 s |
+| missed intervals of 20 resources | 0 | 0 in each |
+
+Only the third run has the pacing of blobs. A log of 1.8 GB that the old code had written migrated on processes, with no missed interval.
 
 The old code's memory and stall grow with the state. Its crash at 4 GiB was not run on processes: that takes over 18 GB of disk.
 
@@ -72,8 +75,9 @@ is new 0.07 ms, a sequence that no resource has 27 ms. The snapshot's chunks hav
 ## What remains
 
 - The restore of a snapshot is still one step, of which 160 ms decode summaries and schedules.
-- A re-formation needs every node, so it waits for one that is fetching: about 5 minutes for 27 GB, at the measured rate.
+- A re-formation needs every node, so it waits for one that is fetching: 3 to 12 minutes for 27 GB, at the measured rates.
 - A read of an old report reads and verifies its whole file on the event loop.
+- Blobs share the log's writer thread, so an entry can wait for the three fsyncs of one blob.
 - `backup --base` downloads the archives again.
 
 **Tests.** `tests/consensus/test_blobs.py`, with a fuzz of crashes, damaged disks and partitions, and `tests/control/cluster/test_archives.py`,
