@@ -110,6 +110,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [A lost site and a second failure](second-failure.md)
 - [A head that answers heartbeats and renews nothing](starved-heads.md)
 - [The stall of a takeover](takeover-stall.md)
+- [The latency of a takeover](takeover-latency.md)
 - [Actuation has its own deadline](actuation-deadline.md)
 - [Shedding load](load-shedding.md)
 - [Limits grow under overload](overload-growth.md)

@@ -3,13 +3,16 @@
 import pytest
 
 from cellvpp.control import node
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import Telemetry
-from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.messages import Shares, Summary
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages, release_packets, start_cluster
+from tests.known_issues import mark_known_issue
 
 STALL_S = 0.4
 
@@ -83,3 +86,34 @@ def test_new_head_of_slow_homes_offers_from_the_stored_answers_of_their_gateway(
     cluster.run_for(0.3)
     [head] = cluster.list_heads(group)
     assert head.envelopes.offering.is_offering.mean() > 0.9
+
+
+def post_late_target(delay_s):
+    """Return the report of a step whose shares are `delay_s` late, and the true change."""
+    scenario = Scenario(
+        grid=GridSpec(homes=3000, cells=15, feeders=1),
+        field=FieldSettings("realistic", battery_state_of_charge=0.6),
+        cluster=ClusterTable(separate_heads=True),
+    )
+    cluster = VirtualCluster(scenario)
+    cluster.wait_until_ready()
+    for target_mw in [-0.3, -0.4] * 4:
+        cluster.run_for(4 - cluster.post_target(target_mw).latency_ms / 1000)
+    cluster.loop.call_later(delay_s, release_packets, cluster, hold_messages(cluster, Shares))
+    report = cluster.post_target(-0.7)
+    cluster.run_for(4 - report.latency_ms / 1000)
+    return report, measure_change_mw(cluster)
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [
+        0.6,
+        pytest.param(1.58, marks=mark_known_issue("the prediction is for 4 s after the shares")),
+        pytest.param(1.7, marks=mark_known_issue("the wait for slow homes passes the cutoff")),
+    ],
+)
+def test_report_of_late_shares_has_every_cell_and_a_true_range(delay_s):
+    report, true_mw = post_late_target(delay_s)
+    assert report.unavailable_cell_count == 0
+    assert report.expected_range_mw[0] <= true_mw <= report.expected_range_mw[1]
