@@ -168,6 +168,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Takeovers before replacement](replacement-after-takeovers.md)
 - [The cost of planning](planner-cost.md)
 - [The cost of a sample](estimate-cost.md)
+- [A sample, one MV tree at a time](sample-in-cache.md)
 - [The cost of a round's check](check-cost.md)
 - [Reuse in the second half of a round](plan-and-check-reuse.md)
 - [The cost of frames, offers and dispatches](frames-cost.md)
