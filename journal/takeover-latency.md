@@ -31,7 +31,6 @@ Both have the faster estimate of the same day, and neither has the heap reserve.
 | **Offers before the estimate.** They need only its fractions for cells whose devices relieve a voltage, so the log has those | from telemetry to offers, 112 to 131 ms instead of 452 to 590 | 12 bytes a round for each such cell |
 | **A heap reserve** for the largest shard that a node follows | live, for 125,000 homes: six heads were built in 44 to 67 ms, and two without it in 41 and 237. Their first telemetry took 7 to 13 ms, against 42 | 700 bytes a home of that shard: 1.1 to 1.5 GB, or 8%, with 3,000,000 homes. Calm nodes only review its size, five times a second |
 | unpack only the listed rows of the logged evidence | not measured alone; it was 21 ms of 340 | |
-| read no unused lease slot | not measured alone; all small page faults of a head took 12 to 16 ms | |
 | [no step-down for one stall, the right rank, and one grant request](bugs/busy-leader-steps-down-for-one-stall.md) | no lapse instead of 120, at three times the capacity | |
 
 A setpoint stays inside a logged envelope, which homes enforce. Only the relief of a voltage rests on an estimate, and a head inherits it only while the offers that used
@@ -75,6 +74,7 @@ So with the faster estimate, the change gains no more here than the worst case, 
 | --- | --- |
 | a grace period for the offers of a round that is late on a busy node | A survivor's own shards can lose their offers during its takeovers. With this, a node's loss at 72 to 90% load cost two intervals in only 1 of 16 runs. But a model change at about twice the capacity lost 11, 6 and 1 leases, against 3, 0 and 0. Left out |
 | fit late shares into their cutoff and interval | right, but [left out](bugs/late-shares-predict-beyond-the-interval.md) |
+| start a ledger with known maxima, so that a new head reads no unused lease slot | under 16 ms, and not measured alone. The model checker of leases writes the slots directly, so its checks then failed. Reverted |
 | prepare a planned successor | not built. Heads already move only up to 2.55 s after a dispatch, and a hand-over now offers within about 0.5 s of its election |
 | poll before the head is built | not built. It would save the gateway's 15 to 20 ms, or a round trip between sites, but the poll's options come from the head |
 
