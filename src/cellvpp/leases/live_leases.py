@@ -42,8 +42,7 @@ class LiveLeases:
         )
         self._first_sequence = 0  # all earlier ones have expired
         self._expiries: deque[tuple[int, float]] = deque()
-        # Of the live leases; None after one may have ended. A new head so reads no unused slot.
-        self._maxima: Int32Array | None = np.full(shape, _NO_LEASE, np.int32)
+        self._maxima: Int32Array | None = None  # of the live leases; None after one may have ended
 
     def add_round(
         self, sequence: int, limits: Int32Array, is_leased: BoolArray, expiry_s: float | None = None
