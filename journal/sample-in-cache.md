@@ -55,7 +55,7 @@ The screens still select every inverter to de-energise. `lease_check` only shows
 - **Voltages for one cell only,** with a cold start of each solution, took the same time. So the curves are bound by arithmetic, not by the cache.
 - **The start from the voltages at unity costs service.** On `enwl-14-1` of `real/lv-feeders`, seeds 1, 5 and 6 curtail 66.4, 59.2 and 54.4% with it, 62.0, 58.5
   and 54.4% without it, and 62.0, 58.4 and 53.8% before this work. Seeds 2 to 4 differ by at most 0.2 points. The likely cause is that the fractions then move within
-  their tolerance in every round, while limits fall at once and grow slowly. Commit e12647b7 has it, and should be reverted for its gain of 2%.
+  their tolerance in every round, while limits fall at once and grow slowly. Commit e12647b7 has it, and was reverted. The figures above include its gain of 2%.
 
 ## Evidence that the results are the same
 

@@ -137,7 +137,7 @@ def sweep_absorption_relief(
         first_slot, first_port_slot = trees.cells.start[cell], trees.feeders.start[tree]
         for device in devices[device_start[index] : device_start[index + 1]]:
             fraction = tile_lanes(
-                load_vector(fractions, (device.fraction_row, len(corners)), corners), lanes
+                load_vector(fractions, (device.home, len(corners)), corners), lanes
             )
             covered_w = fraction * (device.rating_va[1] * _W_PER_VAR * np.float32(device.may_stop))
             power_w = load_vector(shares, (device.share_row,), lanes) * device.range_w[1]

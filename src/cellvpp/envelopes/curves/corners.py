@@ -50,6 +50,7 @@ from cellvpp.numerics.simd import (
     load_vector,
     maximise_groups,
     multiply_add,
+    prefetch_element,
     repeat_lanes,
     select_by_sign,
     select_even_lanes,
@@ -69,12 +70,9 @@ SOLUTION_COUNT: Final = 3
 _ZERO: Final[Any] = np.float32(0)
 _VAR_PER_W: Final[Any] = np.float32(-ABSORBED_VAR_PER_W)
 
-_Voltages = tuple[RecordArray, Float32Array, Float32Array]  # a cell's rows, offsets and shift
-
 DEVICE_DTYPE: Final = np.dtype(
     [
         ("home", np.uint32),
-        ("fraction_row", np.uint32),
         ("bus", np.uint32),  # counts from the first bus of its cell
         ("share_row", np.uint16),
         ("phase_set", np.uint8),
@@ -130,7 +128,7 @@ class Model(NamedTuple):
 class Memory(NamedTuple):
     """From which the next round's solutions start."""
 
-    rise_pu: Float32Array  # (LV buses, P, lanes) what settled curves add to each voltage
+    fractions: Float32Array  # (homes, lanes)
     terminal_pu: Float32Array  # (cells, 2, P, lanes) at unity, and what settled curves add to that
 
 
@@ -138,7 +136,6 @@ class Scratch(NamedTuple):
     space: Space
     solutions: tuple[Solution, ...]
     devices: RecordArray
-    fractions: Float32Array  # (devices, lanes)
     bounds: RecordArray  # (1,)
     absorption: AbsorptionSpace
 
@@ -170,7 +167,7 @@ def _list_devices(
                 device.rating_va[half] = homes.ratings_va[half][home]
             device.home, device.bus, device.load_w = home, homes.buses[home], load_w
             device.share_row, device.phase_set = homes.share_rows[home], homes.phase_sets[home]
-            device.may_stop, device.fraction_row = may_stop, count
+            device.may_stop = may_stop
             device.var_per_w = _VAR_PER_W * np.float32(homes.is_absorbing[home])
             may_harm, is_credited = device.rating_va[_HARM] > 0, device.rating_va[_RELIEF] > 0
             has_harm |= may_harm
@@ -212,9 +209,11 @@ def _inject_power(
     for device in devices:
         power_w, own = _compute_power_w(device, shares, lanes), power_va[device.bus]
         power_var = select_larger(power_w - device.load_w, 0) * device.var_per_w
-        if kind == _SETTLED or (kind == _FIRM and not device.may_stop):
+        if kind == _UNITY:
+            prefetch_element(fractions, np.int64(device.home) * len(lanes))
+        elif not (kind == _FIRM and device.may_stop):
             rating_va = _load_pair(device.rating_va, lanes)
-            fraction = load_vector(fractions, (device.fraction_row,), lanes)
+            fraction = load_vector(fractions, (device.home,), lanes)
             power_w = limit_active_power(power_w, fraction, rating_va)
             power_var = multiply_add(fraction, rating_va, power_var)
         only_phase = ONLY_PHASE[device.phase_set]
@@ -229,64 +228,40 @@ def _inject_power(
 
 
 @inline_kernel
-def _compute_target(curve: Curve, device: Record, voltages: _Voltages, lanes: Vector) -> Vector:
-    rows, offset_pu, shift_pu = voltages
-    magnitude_pu, only_phase = rows[device.bus].magnitude_pu, ONLY_PHASE[device.phase_set]
-    if only_phase < len(shift_pu):
-        home_pu = load_vector(shift_pu, (only_phase,), lanes) + offset_pu[device.bus, only_phase]
-        home_pu += load_vector(magnitude_pu, (only_phase,), lanes)
-    else:
-        home_pu = lanes
-        for phase in range(len(shift_pu)):
-            own_pu = load_vector(shift_pu, (phase,), lanes) + offset_pu[device.bus, phase]
-            own_pu += load_vector(magnitude_pu, (phase,), lanes)
-            home_pu = multiply_add(own_pu, SINGLE_SHARE[device.phase_set, phase], home_pu)
-    return compute_fractions(curve, home_pu, _ZERO)
-
-
-@inline_kernel
 def _measure_errors(
     curve: Curve,
     devices: RecordArray,
-    voltages: _Voltages,
+    voltages: tuple[RecordArray, Float32Array, Record],
     arrays: tuple[Float32Array, Float32Array],
-    lanes: Vector,
 ) -> Vector:
     """Write how far the curve is above each fraction, and return the largest magnitudes.
 
-    `arrays` has the fractions and the errors.
+    `voltages` has one cell's rows, their offsets and its record. `arrays` has the fractions and the
+    errors.
     """
-    (fractions, errors), largest = arrays, lanes
+    (rows, offset_pu, cell), (fractions, errors) = voltages, arrays
+    shift_pu, lanes = cell.shift_pu, create_zeros(cell.lanes)
+    largest = lanes
     for index in range(np.uint64(0), np.uint64(len(devices))):
         device = devices[index]
-        error = _compute_target(curve, device, voltages, lanes)
-        error -= load_vector(fractions, (device.fraction_row,), lanes)
+        magnitude_pu, home_pu = rows[device.bus].magnitude_pu, lanes
+        only_phase = ONLY_PHASE[device.phase_set]
+        if only_phase < len(shift_pu):
+            home_pu = (
+                load_vector(shift_pu, (only_phase,), lanes) + offset_pu[device.bus, only_phase]
+            )
+            home_pu += load_vector(magnitude_pu, (only_phase,), lanes)
+        else:
+            for phase in range(len(shift_pu)):
+                own_pu = load_vector(shift_pu, (phase,), lanes) + offset_pu[device.bus, phase]
+                own_pu += load_vector(magnitude_pu, (phase,), lanes)
+                home_pu = multiply_add(own_pu, SINGLE_SHARE[device.phase_set, phase], home_pu)
+        error = compute_fractions(curve, home_pu, _ZERO)
+        error -= load_vector(fractions, (device.home,), lanes)
         error = select_by_sign(_load_pair(device.rating_va, lanes), error, 0)
         store_vector(errors, (index,), error)
         largest = select_larger(compute_absolute(error), largest)
     return largest
-
-
-@inline_kernel
-def _predict_fractions(
-    curve: Curve,
-    devices: RecordArray,
-    unity: _Voltages,
-    arrays: tuple[Float32Array, RecordArray, Float32Array],
-    lanes: Vector,
-) -> None:
-    """Start from the curve at a cell's `unity` voltages plus what the curves last added to them.
-
-    That has each new load and limit, so it saves one solution. `arrays` has that rise, rows as
-    scratch, and the fractions.
-    """
-    (unity_rows, offset_pu, shift_pu), (rise_pu, rows, fractions) = unity, arrays
-    for bus in range(np.uint64(0), np.uint64(len(rise_pu))):
-        own_pu = load_field(unity_rows[bus].magnitude_pu)
-        store_field(rows[bus].magnitude_pu, own_pu + load_vector(rise_pu, (bus,), own_pu))
-    for device in devices:
-        target = _compute_target(curve, device, (rows, offset_pu, shift_pu), lanes)
-        store_vector(fractions, (device.fraction_row,), target)
 
 
 @inner_kernel
@@ -295,36 +270,32 @@ def _solve_corners(
     tree: int,
     model: Model,
     kind: int,
-    scratch: Scratch,
-    rise_pu: Float32Array,
+    arrays: tuple[RecordArray, Float32Array],
+    space: Space,
+    solution: Solution,
 ) -> None:
-    """Iterate from each cell's `terminal_pu`."""
-    space, solution, unity = scratch.space, scratch.solutions[kind], scratch.solutions[_UNITY]
-    supply, bus_start, fractions = network.supply, network.cell_bus_start, scratch.fractions
+    """Iterate from each cell's `terminal_pu`. `arrays` has the devices and the fractions."""
+    (all_devices, fractions), supply, bus_start = arrays, network.supply, network.cell_bus_start
     for iteration in range(MAX_ITERATION_COUNT):
         has_changed = iteration == 0
         for index, cell in enumerate(range(supply.cell_start[tree], supply.cell_start[tree + 1])):
             own, first_device = solution.cells[index], space.device_start[index]
-            devices = scratch.devices[first_device : space.device_start[index + 1]]
-            row, lanes = get_first_row(network, tree, cell), create_zeros(own.lanes)
-            first_bus, stop_bus = bus_start[cell], bus_start[cell + 1]
-            rows, offset_pu = solution.rows[row:], model.offset_pu[first_bus:]
-            if iteration == 0 and kind == _SETTLED:
-                voltages = unity.rows[row:], offset_pu, unity.cells[index].shift_pu
-                predicted = rise_pu[first_bus:stop_bus], rows, fractions
-                _predict_fractions(model.curve, devices, voltages, predicted, lanes)
-                own.step_count = 1  # the prediction is its full step
+            devices = all_devices[first_device : space.device_start[index + 1]]
             is_due, is_solved = iteration == 0 or has_drifted(supply, cell, own), False
             for _ in range(begin_visit(own, iteration)):
                 if (iteration > 0 or is_solved) and kind == _SETTLED and needs_comparison(own):
-                    voltages, arrays = (rows, offset_pu, own.shift_pu), (fractions, space.errors)
-                    largest = _measure_errors(model.curve, devices, voltages, arrays, lanes)
+                    rows = solution.rows[get_first_row(network, tree, cell) :]
+                    voltages = rows, model.offset_pu[bus_start[cell] :], own
+                    largest = _measure_errors(
+                        model.curve, devices, voltages, (fractions, space.errors)
+                    )
                     iterated = fractions, space.errors, space.steps[first_device:]
                     is_due |= step_fractions(model.curve, own, devices, iterated, largest)
                 if not is_due:
                     break
-                tables = model.injected_va[first_bus:stop_bus], model.shares, fractions
-                _inject_power(devices, tables, kind, space.power_va, lanes)
+                injected_va = model.injected_va[bus_start[cell] : bus_start[cell + 1]]
+                tables = injected_va, model.shares, fractions
+                _inject_power(devices, tables, kind, space.power_va, create_zeros(own.lanes))
                 solve_cell(network, tree, cell, space, solution)
                 is_due, is_solved = False, True
             if is_solved:
@@ -336,29 +307,12 @@ def _solve_corners(
 
 
 @inline_kernel
-def _remember_solutions(
-    network: Network, tree: int, unity: Solution, settled: Solution, memory: Memory
-) -> None:
-    cell_start = network.supply.cell_start
-    for index, cell in enumerate(range(cell_start[tree], cell_start[tree + 1])):
-        before, after = unity.cells[index], settled.cells[index]
-        unity_pu, row = load_field(before.terminal_pu), get_first_row(network, tree, cell)
-        store_vector(memory.terminal_pu, (cell, _UNITY), unity_pu)
-        store_vector(memory.terminal_pu, (cell, _SETTLED), load_field(after.terminal_pu) - unity_pu)
-        shift_pu = load_field(after.shift_pu) - load_field(before.shift_pu)
-        for offset, bus in enumerate(get_span(network.cell_bus_start, cell)):
-            rise_pu = load_field(settled.rows[row + offset].magnitude_pu) + shift_pu
-            rise_pu -= load_field(unity.rows[row + offset].magnitude_pu)
-            store_vector(memory.rise_pu, (bus,), rise_pu)
-
-
-@inline_kernel
 def _has_response(devices: RecordArray, fractions: Float32Array, lanes: Vector) -> bool:
     """Return whether any inverter has var in any corner, or a rating that limits its export."""
     for device in devices:
         rating_va = _load_pair(device.rating_va, lanes)
         export_w = _load_pair(device.range_w, lanes) - _load_pair(device.import_w, lanes)
-        fraction = compute_absolute(load_vector(fractions, (device.fraction_row,), lanes))
+        fraction = compute_absolute(load_vector(fractions, (device.home,), lanes))
         if get_largest_lane(select_larger(fraction, export_w - rating_va) * rating_va) > 0:
             return True
     return False
@@ -479,14 +433,19 @@ def bound_corners(
                 if kind != _UNITY:
                     own_pu = load_field(unity) + own_pu * np.float32(kind == _SETTLED)
                 start_cell(solutions[kind].cells[index], own_pu)
-            _solve_corners(network, tree, model, kind, scratch, memory.rise_pu)
-        _remember_solutions(network, tree, solutions[_UNITY], solutions[_SETTLED], memory)
+            arrays = scratch.devices, memory.fractions
+            _solve_corners(network, tree, model, kind, arrays, space, solutions[kind])
+        for index, cell in enumerate(cells):
+            unity_pu = load_field(solutions[_UNITY].cells[index].terminal_pu)
+            settled_pu = load_field(solutions[_SETTLED].cells[index].terminal_pu)
+            store_vector(memory.terminal_pu, (cell, _UNITY), unity_pu)
+            store_vector(memory.terminal_pu, (cell, _SETTLED), settled_pu - unity_pu)
         devices = scratch.devices[: space.device_start[len(cells)]]
-        if not _has_response(devices, scratch.fractions, create_zeros(solutions[0].cells[0].lanes)):
+        if not _has_response(devices, memory.fractions, create_zeros(solutions[0].cells[0].lanes)):
             continue
         relief = scratch.absorption.rows[:0]
         if has_stopping:
-            responses = scratch.devices, space.device_start, model.shares, scratch.fractions
+            responses = scratch.devices, space.device_start, model.shares, memory.fractions
             sweep_absorption_relief(network, tree, absorption, responses, scratch.absorption)
             relief = scratch.absorption.rows
         compared = solutions[_UNITY], solutions[_SETTLED], solutions[firm_kind]

@@ -53,7 +53,7 @@ class Responses(NamedTuple):
 
 
 class CurveCorrection:
-    """Keeps what the curves add to each corner's voltages, from which its next solution starts."""
+    """Keeps each corner's responses, from which its next solution starts."""
 
     def __init__(self, tiers: Tiers) -> None:
         self._tiers, self._sizes = tiers, Sizes.from_tiers(tiers)
@@ -64,9 +64,7 @@ class CurveCorrection:
         self._absorption = AbsorptionTrees.from_tiers(tiers)
         lane_count, phase_count = shares.shape[1], tiers.cells.trees.phase_count
         self._memory = corners.Memory(
-            allocate_aligned(
-                (len(tiers.cells.trees.branches), phase_count, lane_count), np.float32, is_zero=True
-            ),
+            allocate_aligned((len(self._share_rows), lane_count), np.float32, is_zero=True),
             np.zeros((len(tiers.ratio), 2, phase_count, lane_count), np.float32),
         )
         self._memory.terminal_pu[:, 0] = 1
@@ -135,7 +133,6 @@ class CurveCorrection:
                 for _ in range(corners.SOLUTION_COUNT)
             ),
             np.empty(sizes.home_count, corners.DEVICE_DTYPE),
-            allocate_aligned((sizes.home_count, lane_count), np.float32),
             allocate_aligned((1,), corners.get_bounds_dtype(phase_count)),
             AbsorptionSpace.allocate(self._absorption, sizes, phase_count),
         )

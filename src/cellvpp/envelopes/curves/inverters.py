@@ -62,9 +62,7 @@ class Curve(NamedTuple):
     """A `VoltVarCurve` for kernels."""
 
     first_fraction: np.float32  # below its first point
-    # Each has its first voltage, its inverse width and the fraction's change.
-    first_ramps: tuple[np.float32, ...]  # two, which stay in registers; they may be flat
-    other_ramps: Float32Array  # (ramps, 3)
+    ramps: Float32Array  # (ramps, 3) the first voltage, the inverse width and the fraction's change
     largest_slope: float  # in fractions per pu; above zero
 
     @classmethod
@@ -72,8 +70,7 @@ class Curve(NamedTuple):
         points_pu, changes = np.array(curve.voltages_pu), np.diff(curve.var_fractions)
         ramps = np.column_stack([points_pu[:-1], 1 / np.diff(points_pu), changes])[changes != 0]
         slope = float(abs(ramps[:, 1] * ramps[:, 2]).max(initial=FRACTION_TOLERANCE))
-        ramps = np.vstack([ramps, np.zeros((max(2 - len(ramps), 0), 3))], dtype=np.float32)
-        return cls(np.float32(curve.var_fractions[0]), tuple(ramps[:2].flat), ramps[2:], slope)
+        return cls(np.float32(curve.var_fractions[0]), ramps.astype(np.float32), slope)
 
 
 class Iteration(NamedTuple):
@@ -133,18 +130,11 @@ def inject_power(
 
 
 @inline_kernel
-def _add_ramp(fractions: Vector, voltage_pu: Vector, ramp: Any) -> Vector:
-    position = select_larger((voltage_pu - ramp[0]) * ramp[1], 0)
-    return multiply_add(select_smaller(position, 1), ramp[2], fractions)
-
-
-@inline_kernel
 def _evaluate_curve(curve: Curve, voltage_pu: Vector) -> Vector:
-    fractions = create_zeros(voltage_pu) + curve.first_fraction
-    fractions = _add_ramp(fractions, voltage_pu, curve.first_ramps[:3])
-    fractions = _add_ramp(fractions, voltage_pu, curve.first_ramps[3:])
-    for index in range(len(curve.other_ramps)):
-        fractions = _add_ramp(fractions, voltage_pu, curve.other_ramps[index])
+    fractions, ramps = create_zeros(voltage_pu) + curve.first_fraction, curve.ramps
+    for ramp in range(len(ramps)):
+        position = select_larger((voltage_pu - ramps[ramp, 0]) * ramps[ramp, 1], 0)
+        fractions = multiply_add(select_smaller(position, 1), ramps[ramp, 2], fractions)
     return fractions
 
 

@@ -81,13 +81,7 @@ _MARGIN_PU: Final = np.float32(METER_ERROR_PU)
 _PHASORS: Final = PHASORS.astype(np.complex64)
 _NO_PAIR: Final = (np.float32(0), np.float32(0))
 _DEVICE_DTYPE: Final = np.dtype(
-    [
-        ("fraction_row", "u4"),
-        ("bus", "u4"),
-        ("weight_row", "u2"),
-        ("phase_set", "u2"),
-        ("rating_va", "f4"),
-    ]
+    [("home", "u4"), ("bus", "u4"), ("weight_row", "u2"), ("phase_set", "u2"), ("rating_va", "f4")]
 )
 
 
@@ -219,7 +213,7 @@ def _list_devices(
         for home in get_span(homes.start, cell):
             device, bus = scratch.devices[count], np.uint32(homes.buses[home])
             phase_set, rating_va = homes.phase_sets[home], homes.rating_va[home]
-            device.fraction_row, device.bus, device.phase_set = home, bus, phase_set
+            device.home, device.bus, device.phase_set = home, bus, phase_set
             device.weight_row = homes.share_rows[home] * homes.may_stop[home]
             device.rating_va, count = rating_va, np.uint32(count + (rating_va > 0))
             only_phase = ONLY_PHASE[phase_set]
@@ -253,13 +247,10 @@ def _inject_power(
     for device in devices:
         own, only_phase = power_va[device.bus].imaginary_part, ONLY_PHASE[device.phase_set]
         fraction = (
-            load_vector(model.weights, (device.weight_row,), lanes)
-            * fractions[device.fraction_row, 0]
+            load_vector(model.weights, (device.weight_row,), lanes) * fractions[device.home, 0]
         )
         has_second = load_vector(_HAS_FRACTION, (1,), lanes)
-        own_var = (
-            multiply_add(has_second, fractions[device.fraction_row, 1], fraction) * device.rating_va
-        )
+        own_var = multiply_add(has_second, fractions[device.home, 1], fraction) * device.rating_va
         if only_phase < phase_count:
             add_vector(own, (only_phase,), own_var)
             continue
@@ -300,7 +291,7 @@ def _measure_errors(
                 own_pu += idle_pu[device.bus, phase]
                 home_pu = multiply_add(own_pu, SINGLE_SHARE[device.phase_set, phase], home_pu)
         error = compute_fractions(curve, home_pu, _MARGIN_PU)
-        error -= load_vector(fractions, (device.fraction_row,), zeros)
+        error -= load_vector(fractions, (device.home,), zeros)
         store_vector(errors, (index,), error)
         largest = select_larger(compute_absolute(error), largest)
     return largest

@@ -436,7 +436,7 @@ def step_fractions(
 ) -> bool:
     """Move the fractions of a cell's `devices` toward the curve, and return whether they moved.
 
-    `arrays` has the fractions, and the devices' part of `Space.errors` and `Space.steps`.
+    `arrays` has the homes' fractions, and the devices' part of `Space.errors` and `Space.steps`.
     """
     (fractions, errors, steps), zeros = arrays, create_zeros(largest_errors)
     slack = FRACTION_TOLERANCE - get_largest_lane(largest_errors)
@@ -448,9 +448,7 @@ def step_fractions(
     cell.step_count += 1
     if not step_count:  # most first errors are those of single homes, which a full step removes
         for index in indices:
-            add_vector(
-                fractions, (devices[index].fraction_row,), load_vector(errors, (index,), zeros)
-            )
+            add_vector(fractions, (devices[index].home,), load_vector(errors, (index,), zeros))
         cell.allowed_shift_pu = FRACTION_TOLERANCE / curve.largest_slope
         return True
     for index in indices:
@@ -460,5 +458,5 @@ def step_fractions(
             step = adapt_step(step, error, load_vector(steps, (index, _ERROR), zeros))
         store_vector(steps, (index, _STEP), step)
         store_vector(steps, (index, _ERROR), error)
-        add_vector(fractions, (devices[index].fraction_row,), step * error)
+        add_vector(fractions, (devices[index].home,), step * error)
     return True
