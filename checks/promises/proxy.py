@@ -29,7 +29,7 @@ STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
 BLOCK_PREFIXES = ("block_", "next_block_")
 UNUSED_TELEMETRY_FIELDS = """net_export_ws change_ws curtailed_dispatch_ws counter_epoch
-    measured_w battery_energy_wh net_export_w capabilities fetch_age_ms
+    measured_w battery_energy_wh battery_storable_wh net_export_w capabilities fetch_age_ms
     net_export_var storable_wh fetched_duration_ms export_limit_w import_limit_w"""
 
 

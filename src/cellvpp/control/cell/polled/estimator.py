@@ -288,8 +288,11 @@ class PolledEstimator:
         ramps = create_ramps(terms, self._ramps.settle_s)
         ramps = ramps._replace(has_limit=self._ramps.has_limit[homes])
         planned_w = weigh_changes_w(ramps, self._changes_w[rows].take(homes, axis=1), float(time_s))
-        sent_w = self._compute_active_changes_w(self.sent_terms or self._held_terms, homes, time_s)
-        unsent_w = planned_w - planned_w.clip(sent_w.clip(max=0), sent_w.clip(min=0))
+        # Like the planned terms, those that have just ended still act while the devices settle.
+        sent, times_s = self.sent_terms or self._held_terms, (time_s, time_s - ramps.settle_s)
+        sent_w = np.array([self._compute_active_changes_w(sent, homes, each) for each in times_s])
+        range_w = sent_w.min(axis=0, initial=0), sent_w.max(axis=0, initial=0)
+        unsent_w = planned_w - planned_w.clip(*range_w)
         estimate.unsent_w[:] += np.bincount(
             self.devices.cells[homes], unsent_w * reachable[homes], len(estimate.unsent_w)
         )
