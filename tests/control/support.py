@@ -3,17 +3,19 @@
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.simulator.virtual.clusters import hold_packets
 
 
-def start_cluster(events=(), timing=None, **cluster_options):
+def start_cluster(events=(), timing=None, field=None, **cluster_options):
     """Return a cluster of 1,800 homes in 9 cells on 3 feeders, with converged envelopes."""
     scenario = Scenario(
         grid=GridSpec(homes=1800, cells=9, feeders=3),
         cluster=ClusterTable(**cluster_options),
         timing=timing or Timing(),
+        field=field or FieldSettings(),
         events=list(events),
     )
     cluster = VirtualCluster(scenario)

@@ -14,6 +14,7 @@ from cellvpp.protocol.requests import DerateFeeder, GetCapacity
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Capacity, FeederView, Report
 from cellvpp.simulator.field_events import CloudEdge
+from cellvpp.simulator.field_settings import FieldSettings
 from tests.control.estimation.test_estimates import measure_change_mw
 from tests.control.support import hold_messages, start_cluster
 from tests.simulator.virtual.clusters import hold_packets, record_messages
@@ -68,7 +69,8 @@ class ShrinkingShard:
     """A dispatch of half of the capacity, during which one shard's offers fall and recover."""
 
     def __init__(self, monkeypatch):
-        self.cluster = cluster = start_cluster(timing=Timing(target_validity_s=30))
+        field = FieldSettings(battery_state_of_charge=0.5)  # so the setpoints offset no rebound
+        self.cluster = cluster = start_cluster(timing=Timing(target_validity_s=30), field=field)
         self.shard, self.offer_fraction = cluster.topology.shards[1], 1.0
         update_offers = CellOffering.update_offers
 
