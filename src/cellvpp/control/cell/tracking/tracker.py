@@ -75,7 +75,7 @@ from cellvpp.protocol.messages import MeteredBaseline
 
 _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, not slow links
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
-_ONSET_FACTOR: Final = 3.0  # of a trend's error: a cloud's first readings show a third of its slope
+_ONSET_FACTOR: Final = 3.75  # of a trend's error: a cloud's first readings understate its slope
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
 
 
