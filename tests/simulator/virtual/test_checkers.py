@@ -195,6 +195,22 @@ def test_overstated_or_changed_report_breaks_p4():
         checker.check_report(DeskRecord(0, 0, 1, -0.01, report))
 
 
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"rebound_mw": -0.002, "delivered_mw": -0.011}, "but the batteries allow"),
+        ({"target_mw": 0.0}, "is_zero_target = False"),
+    ],
+)
+def test_false_rebound_or_zero_flag_breaks_p4(fields, message):
+    cluster = VirtualCluster(Scenario(grid=GRID))
+    checker = watch_promises(cluster)
+    cluster.wait_until_ready()
+    report = replace(cluster.post_target(-0.01), request_id="other", **fields)
+    with pytest.raises(SafetyError, match=message):
+        checker.check_report(DeskRecord(0, 0, 1, -0.01, report))
+
+
 def test_polled_power_beyond_the_sent_terms_breaks_p4():
     field = FieldSettings(polled_fraction=1, polled_battery_fraction=1, poll_interval_s=8)
     block = ScenarioBlock(at_s=0, duration_s=28, export_change_mw=-0.01)

@@ -139,6 +139,8 @@ def test_block_beyond_the_direct_homes_is_met_from_its_start_to_its_end():
     steady = outcomes.select_period(START_S + 2 * POLL_INTERVAL_S, BLOCK.end_s - 8)
     assert (steady.list_field("polled_mw") < -0.4).all()
     assert np.diff(steady.list_field("expected_range_mw")).max() < 0.2 * 1.39
+    run.cluster.run_for(15)
+    assert measure_power_mw(run.cluster, has_rebound=False)[0] == 0
 
 
 def test_block_releases_no_capacity():

@@ -99,6 +99,8 @@ def test_infeasible_target_leaves_the_report_of_another_resource_unchanged():
 def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
     cluster = start_cluster(resources={"north": [0, 1]})
     healthy = hold_targets(cluster, 1, default=-0.3, north=0.08)["north"]
+    twin = start_cluster(resources={"north": [0, 1]})
+    hold_targets(twin, 1, default=-0.3, north=0.08)
     hold_packets(
         cluster,
         lambda each: isinstance(each.message, Summary | Outcome) and each.message.shard == 1,
@@ -108,7 +110,9 @@ def test_silent_shard_neither_changes_nor_delays_a_resource_outside_it():
         assert reports["default"].affected_feeders == [2, 3, 4, 5]
         report = reports.pop("north")
         assert report.affected_feeders == []
-        assert report.shortfall_mw <= abs(report.rebound_mw)  # which grows after the plan
+        expected = hold_targets(twin, 1, default=-0.3, north=0.08)["north"]
+        assert report.delivered_mw == expected.delivered_mw
+        assert report.shortfall_mw == expected.shortfall_mw < 2e-5  # the rebound outgrows the plan
         assert report.latency_ms < 2 * healthy.latency_ms
         check_targets(cluster, {"north": report})
 
@@ -132,6 +136,8 @@ def test_silent_shard_delays_no_turn_in_another_shard(monkeypatch, order):
     reports = post_targets(cluster, **dict.fromkeys(order, -0.03))
     assert reports["d"].latency_ms < 20
     assert min(reports[name].latency_ms for name in "abc") > 2000
+    if order == "abcd":  # `b` waits for the timeout of the slot of `a`
+        assert 120 < reports["b"].latency_ms - reports["a"].latency_ms < 150
     check_targets(cluster, {"d": reports["d"]})
 
 

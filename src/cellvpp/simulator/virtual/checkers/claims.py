@@ -38,7 +38,8 @@ class SentTerms:
             # A report is for its interval's end, by when a home may have fetched a larger term.
             # A term that also ends a battery's charging can exceed its rating.
             sent_w = np.int64(0) if battery_w is None else battery_w.astype(np.int64)
-            signed_w = np.maximum(devices.battery_w[homes], abs(sent_w) + 1) * np.sign(sent_w)
+            rating_w = devices.battery_w[homes]
+            signed_w = np.clip(abs(sent_w) + 1, rating_w, 2 * rating_w) * np.sign(sent_w)
             # Homes follow an end within two settle times, and the drift of their clocks.
             ends_s = frame.token.time_s + end_ms / 1000 / (1 - timing.margins.clock_drift)
             ends_s += 2 * timing.margins.settle_s
@@ -61,7 +62,7 @@ def find_false_claims(
     """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints.
 
     `requested` is None in closed loop, where `delivered_mw` includes the effect of older setpoints.
-    `polled` is from `SentTerms`. No frame shows `rebound_mw`; the audit compares with true power.
+    `polled` is from `SentTerms`. The caller bounds `rebound_mw`, which no frame shows.
     """
     claims = [
         ("confirmed_mw", report.confirmed_mw, "confirmed", confirmed),

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Hashable
+from typing import Final
 
 from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
@@ -24,6 +25,10 @@ from cellvpp.simulator.virtual.checkers.claims import SentTerms, find_false_clai
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
+# A report predicts the rebound for its interval's end, and a head can overestimate it.
+_SHIFT_FACTOR: Final = 1.5
+_POWER_FRACTION: Final = 0.05
+
 
 class ShortfallChecker:
     """Add `check_report` to the observers of each desk."""
@@ -41,6 +46,8 @@ class ShortfallChecker:
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
         self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
+        self._zero_flags: dict[int, set[bool]] = defaultdict(set)  # of each sequence's frames
+        self._peak_shift_w = self._peak_power_w = 0.0
         self._open_loop_s: dict[int, float] = {}  # by shard: when its last closed loop ended
         cluster.network.add_observer(Poll, self._record_poll)
         cluster.environment.request_observers.append(self._record_request)
@@ -65,6 +72,24 @@ class ShortfallChecker:
         )
         if error := next(find_false_claims(report, confirmed_w, requested_w, polled_w), None):
             raise SafetyError(f"P4: report {report.sequence} has {error}")
+        self._check_rebound(report)
+
+    def _check_rebound(self, report: Report) -> None:
+        """The true baseline relies on `is_zero_target`, and no frame shows `rebound_mw`."""
+        is_zero = report.target_net_export_mw is None and report.target_mw == 0
+        if (not is_zero) in self._zero_flags[report.sequence]:
+            raise SafetyError(f"P4: target {report.sequence} has is_zero_target = {not is_zero}")
+        simulations = self._cluster.fleet.machine.simulations.values()
+        shifts_w = (each.homes.equipment.powers.undispatched_shift_w for each in simulations)
+        self._peak_shift_w = max(self._peak_shift_w, sum(abs(each).sum() for each in shifts_w))
+        power_w = 1e6 * (abs(report.accepted_mw) + abs(report.capped_mw or 0))
+        self._peak_power_w = max(self._peak_power_w, power_w)
+        bound_w = _SHIFT_FACTOR * self._peak_shift_w + _POWER_FRACTION * self._peak_power_w + 1
+        if 1e6 * abs(report.rebound_mw or 0) > bound_w:
+            raise SafetyError(
+                f"P4: report {report.sequence} has rebound_mw = {report.rebound_mw}, "
+                f"but the batteries allow {bound_w / 1e6:.5f} MW"
+            )
 
     def _record_poll(self, packet: Packet) -> None:
         shard = packet.message.shard
@@ -110,6 +135,7 @@ class ShortfallChecker:
     def _record_setpoints(self, packet: Packet) -> None:
         frame: Setpoints = packet.message
         total_w = int(frame.change_w.sum())
+        self._zero_flags[frame.lease_id.sequence].add(frame.is_zero_target)
         self._requested_w[frame.lease_id.sequence].append(((frame.shard, frame.gateway), total_w))
 
     def _check_expiry(self, packet: Packet) -> None:
