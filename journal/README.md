@@ -173,6 +173,7 @@ their day; [the manual](../docs/README.md) describes today's product. [`bugs/`](
 - [Reuse in the second half of a round](plan-and-check-reuse.md)
 - [The cost of frames, offers and dispatches](frames-cost.md)
 - [A node's cost outside the envelope loop](fixed-cost.md)
+- [A burst of targets](target-bursts.md)
 - [Corners in SIMD lanes, and fewer passes over the homes](fleet-cost.md)
 - [The cost of operations: memory, start, backup and reads](operations-cost.md)
 - [Where the time goes after the envelope and dispatch redesigns](cost-profile.md)
