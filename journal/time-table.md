@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+The newest tables are [at the end](#after-060).
+
 `python -m benchmarks.stages --nodes 12 --fleets 6 --seed 4108`, with and without `--real`, once each on an idle 32-core AMD EPYC. 3,000,000 three-phase homes on an uneven
 grid follow a regulation signal for 160 s, through a cloud and a killed cell head. *Before* is 55867c6a, and *after* is fb831435. The tracing is part of the cost.
 
@@ -161,3 +163,101 @@ Little code separates 80dba771 from *after*, so the hosts probably differ by a f
 - **The slowest report** is a takeover. A new head estimates its state, for 200 to 400 ms, before it sends any offers.
 - **30 million homes saturate the machine.** Nodes took 660 ns and the fleet 500, which is all 32 cores, although the fleet skipped 70% of its steps. Both together must fall well below 1,000 ns, and memory is 110 GB.
 - **Typical reports** are within 10% of their limit. They could only be faster if they did not wait for slow homes.
+
+## After 0.6.0
+
+The sections above precede 0.6.0. This one covers the safety fixes after it, and the speed work that followed them. **Nodes take 24% less CPU time than in 0.6.0, and the slowest report takes 0.81 s instead of 1.10.
+Both miss their goals, 700 ns and 0.7 s, and memory grew by 11%.**
+
+### Three alternating runs
+
+`python -m benchmarks.stages --real --nodes 12 --fleets 6 --duration-s 120 --seed 88417` on an idle 32-core machine, with 3,000,000 homes. A run of 30,000 homes first compiled the kernels.
+No run has a violation, a missed deadline or an unforced lapse.
+
+| | 0.6.0 (3f8ac56e): runs | median (range) | df0fb0c9: runs | median (range) |
+| --- | --- | --- | --- | --- |
+| node CPU, ns per home-second | 1,719; 1,518; 1,389 | 1,518 (1,389 to 1,719) | 1,274; 1,135; 1,156 | 1,156 (1,135 to 1,274) |
+| fleet and audit CPU | 821; 775; 739 | 775 (739 to 821) | 770; 694; 697 | 697 (694 to 770) |
+| typical report, ms | 472; 462; 467 | 467 (462 to 472) | 462; 497; 459 | 462 (459 to 497) |
+| slowest report, ms | 1,103; 1,152; 1,086 | 1,103 (1,086 to 1,152) | 810; 849; 650 | 810 (650 to 849) |
+| a typical round's state and rows, half of the nodes, ms | 357; 273; 259 | 273 (259 to 357) | 151; 143; 128 | 143 (128 to 151) |
+| its leases sent | 714; 510; 516 | 516 (510 to 714) | 432; 378; 344 | 378 (344 to 432) |
+| peak memory, GB | 16.7; 16.7; 17.1 | 16.7 (16.7 to 17.1) | 18.8; 18.5; 18.5 | 18.5 (18.5 to 18.8) |
+| start, s | 35.0; 35.6; 31.8 | 35.0 (31.8 to 35.6) | 31.4; 31.6; 31.7 | 31.6 (31.4 to 31.7) |
+| intervals on target, of 30 | 18; 18; 18 | 18 | 20; 20; 20 | 20 |
+| wait of the machine's cores for their host, s | 9; 26; 1 | | 21; 0; 14 | |
+
+The host was not steady: one core copied 23 to 37 GB/s, and the first pair had the least. The typical report did not change. The gains of the start and of the fleet are smaller than the range of 0.6.0.
+Later commits were not measured at this size. They include the reverts of two small gains, in the [corners](sample-in-cache.md#what-failed) and in a [new ledger](takeover-latency.md#what-failed).
+
+### The table before and after
+
+These are single runs of that command with different seeds and at different times, so only the alternating runs above show a gain. They do not separate the cost of the safety fixes from the gain of the speed work.
+
+- **0.6.0** is an independent run of 0.6.0 on an idle 32-core machine, for 160 s with seed 88212.
+- **afa3ceb1** has the safety fixes, and precedes the speed work. It ran for 160 s with seed 88301, on a machine that was not quite idle. Its kernel cache was cold, so its start is left out.
+- **df0fb0c9** is the third run above, which has the median CPU time. Its slowest report is the best of the three.
+
+| | 0.6.0 | afa3ceb1 | df0fb0c9 | limit |
+| --- | --- | --- | --- | --- |
+| node CPU, ns per home-second | 1,545 | 1,314 | 1,156 | 4; 15 with today's tables |
+| target to report, typical; slowest, ms | 518; 1,131 | 454; 1,042 | 459; 650 | about 410 |
+| peak memory, GB | | 17.4 | 18.5 | |
+| start, s | | | 32 | 15 |
+| intervals on target | 38 of 40 | 25 of 40 | 20 of 30 | |
+
+Times are in ms, for half of the machines, 90% and the last:
+
+| phase | typical: 0.6.0 | afa3ceb1 | df0fb0c9 | slowest 1%: 0.6.0 | afa3ceb1 | df0fb0c9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| plan logged | 12 | 3 | 3 | 86 | 35 | 34 |
+| shares received | 19; 21; 27 | 8; 9; 9 | 8; 9; 9 | 91; 602; 691 | 39; 504; 615 | 38; 191; 209 |
+| shares logged | 30; 39; 42 | 19; 25; 27 | 21; 29; 31 | 98; 619; 701 | 47; 511; 621 | 50; 214; 231 |
+| setpoints at gateways | 42; 65; 65 | 28; 33; 33 | 32; 41; 41 | 111; 705; 705 | 55; 631; 631 | 63; 236; 236 |
+| outcomes | 449; 463; 476 | 430; 437; 444 | 432; 442; 448 | 519; 1,025; 1,119 | 459; 919; 1,027 | 457; 617; 641 |
+| report logged | 508 | 452 | 456 | 1,128 | 1,038 | 648 |
+| round: state and rows | 326; 517; 621 | 215; 293; 351 | 128; 198; 234 | 501; 684; 1,080 | 331; 509; 937 | 212; 300; 664 |
+| round: plan, or its timeout | 564; 794; 912 | 368; 581; 721 | 285; 447; 557 | 809; 1,162; 1,579 | 796; 950; 1,033 | 518; 726; 807 |
+| round: leases sent | 646; 898; 1,012 | 442; 667; 786 | 344; 563; 627 | 919; 1,420; 1,685 | 880; 1,022; 1,100 | 597; 799; 865 |
+
+Up to the 90%, each phase divides into these percentages of computing (messages and background), sockets, disk and waiting. The rest is descheduled time.
+
+| phase | 0.6.0 | afa3ceb1 | df0fb0c9 | waiting for | in df0fb0c9, the last had, over the median |
+| --- | --- | --- | --- | --- | --- |
+| plan logged | 73; 6; 5; 15 | 36; 5; 19; 39 | 59; 7; 11; 21 | the desk and the replicas | |
+| shares received | 74; 4; 0; 22 | 67; 4; 1; 25 | 66; 4; 0; 29 | the dispatcher | 5 ms background, 4 ms messages, 1.10 times the homes |
+| shares logged | 62; 10; 12; 12 | 62; 9; 14; 11 | 63; 8; 12; 12 | the replicas | 6 ms messages, 5 ms background, 1.05 times the homes |
+| setpoints at gateways | 55; 8; 0; 37 | 33; 10; 0; 55 | 44; 10; 0; 45 | the heads | 11 ms messages, 5 ms background |
+| outcomes | 42; 2; 1; 55 | 22; 2; 1; 74 | 25; 2; 1; 72 | slow homes | 130 ms background, 8 ms messages, 1.04 times the homes |
+| report logged | 68; 6; 1; 23 | 34; 7; 3; 54 | 31; 10; 4; 53 | the last shard and the replicas | |
+| round: state and rows | 84; 2; 0; 13 | 91; 2; 0; 6 | 94; 2; 0; 3 | a dispatch's pause | 101 ms background, 16 ms messages, 1.08 times the homes |
+| round: plan, or its timeout | 91; 2; 0; 6 | 88; 2; 0; 9 | 87; 2; 0; 10 | a dispatch's pause | 119 ms waiting, 100 ms background, 1.11 times the homes |
+| round: leases sent | 91; 2; 1; 5 | 88; 2; 1; 7 | 89; 2; 2; 6 | a pause or the replicas | 116 ms waiting, 113 ms background, 1.11 times the homes |
+| node processes, whole run | | 28; 2; 1; 69 | 24; 2; 1; 73 | | |
+
+### Intervals on target
+
+On seed 88301, a live pair on a busy machine had 30 of 40 intervals on target with 0.6.0, and 25 with afa3ceb1. Five intervals under the cloud missed by 2.0 to 2.6%, for a tolerance of 2%.
+The nodes took 595 and 638 CPU-seconds. That seed was not run with df0fb0c9. On seed 88417, the count rose from 18 to 20 of 30.
+
+### What each part gained alone
+
+Most of these are from a busy machine and smaller grids. Each record has its method, and what failed.
+
+| part | gain alone | record |
+| --- | --- | --- |
+| the state estimate, curves and rows | 3.3 times in one pair with 250,000 homes, and 1.8 to 2.1 with 100,000. None without curves | [sample](sample-in-cache.md) |
+| plans, the check and the ledger | 4 to 9% of that part | [reuse](plan-and-check-reuse.md) |
+| everything outside the envelope loop | 8% of that part | [fixed cost](fixed-cost.md) |
+| a takeover | from telemetry to offers, 112 to 131 ms instead of 452 to 590. Its heap reserve costs 1.1 to 1.5 GB | [takeover](takeover-latency.md) |
+| 200 targets at once | a median report of 0.82 to 0.95 s instead of 1.2 to 2.6, for a goal of 0.4 | [bursts](target-bursts.md) |
+
+### What stands in the way now
+
+- **Nodes are about 300 times above the limit of the bytes,** and 77 times above that of today's tables. A round is 87 to 94% computing, and sockets and disks take 3% of a node's time.
+- **The plan and the leases are now most of a round:** 216 of 344 ms. Homes with a battery or a new reading are in every cell, so [few cells could be skipped](plan-and-check-reuse.md), and fewer plans cost service.
+- **The rest of a node has a flat profile** of about 440 ns. Nearly half of it does not depend on the homes, and [only fewer events](fixed-cost.md#what-stands-in-the-way) would halve it.
+- **The slowest report is twice its limit.** Its last shard received its shares after 209 to 336 ms, against 628 to 721 in 0.6.0, and then still awaits slow homes for 400 ms.
+  A new head must first [be built, store its telemetry and offer](takeover-latency.md#what-stands-in-the-way).
+- **A burst of targets** passes through [one thread](target-bursts.md#what-stands-in-the-way), at 3 to 5 ms for each.
+- **The start** still takes twice its limit. 30,000,000 homes were not run again.
