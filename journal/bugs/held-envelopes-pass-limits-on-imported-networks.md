@@ -16,7 +16,14 @@ below the branch gave 101.4%. The joint ceiling uses the parent's voltage. A tra
 **Cost.** Only while read loads are within a few percent below a rating. In the test's cell, export on the other phases is 29 kW up to a loading of 94.7%,
 1.8 kW from 96.9 to 99.9%, and 29 kW again from 100.7%.
 
-**Not covered.** A branch that only unread loads fill: their bound fills many branches, and a ceiling for it would stop the export of their feeders.
+At first the ceiling also bounded other cells' export, and MV branches. One nearly full branch then stopped its whole feeder, which only the scorecard showed:
+
+| solar curtailed | no joint ceiling | for the whole feeder | for its own cell |
+| --- | --- | --- | --- |
+| EPRI ckt5 | 4.7% | 91.9% | 4.7% |
+| SMART-DS p1rdt12732 | 39.0% | 47.3% | 39.0% |
+
+**Not covered.** Other cells' export, and MV branches. Nor is a branch that only unread loads fill: their bound fills many branches, and a ceiling for it would stop the export of their feeders.
 
 **Test.** `test_export_does_not_overload_a_phase_that_load_nearly_fills`.
 

@@ -82,3 +82,16 @@ def test_held_envelopes_keep_the_limits_of_an_imported_network(seed):
 def test_curves_keep_an_unbalanced_mv_conductor_inside_the_band():
     result = run_seed(99310075, has_blocks=True, has_resources=True, has_variants=True)
     assert [each for each in result.failures if "P2: " in each] == []
+
+
+@mark_known_issue("E10: rebound_mw exceeds what the batteries allow")
+def test_rebound_stays_near_the_true_one():
+    for seed in (99500117, 99500236, 99500077):
+        result = run_seed(seed, has_blocks=True, has_resources=True, has_variants=True)
+        assert [each for each in result.failures if "rebound_mw" in each] == []
+
+
+@mark_known_issue("E10: four final ranges miss by 0.15 kW")
+def test_final_ranges_hold_on_a_small_plant_with_variants():
+    result = run_seed(99500032, has_blocks=True, has_resources=True, has_variants=True)
+    assert [each for each in result.failures if "final_value" in each] == []

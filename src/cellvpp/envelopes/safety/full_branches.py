@@ -1,10 +1,11 @@
 """The voltage that a nearly full branch needs, because its load draws more current at a lower one.
 
-Invariant: all import together lowers no bus by more than its *import ceiling*, and all import and
-export together by no more than its *joint ceiling*. Export adds no power to the branch, but lowers
-its voltage from other phases and by absorption. Only a branch that read loads nearly fill has a
-joint ceiling, unless they surely overload it. A ceiling has the shape of voltage rows. It is
-infinite on the upper side, and where the lower voltage limit comes first.
+Invariant: all import together lowers no bus by more than its *import ceiling*, and the import and
+export of its own cell together by no more than its *joint ceiling*. Export adds no power to the
+branch, but lowers its voltage from other phases and by absorption. Only an LV branch that read
+loads nearly fill has a joint ceiling, unless they surely overload it. Other cells' export has none,
+because one such branch would stop that of its whole feeder. A ceiling has the shape of voltage
+rows. It is infinite on the upper side, and where the lower voltage limit comes first.
 """
 
 from copy import copy
@@ -25,7 +26,7 @@ from cellvpp.envelopes.safety.sweeps import (
     find_trees,
     minimise_over_rows,
 )
-from cellvpp.envelopes.safety.tiers import Tiers, add_absorption, sum_ports
+from cellvpp.envelopes.safety.tiers import Tiers, sum_ports
 from cellvpp.envelopes.safety.trees import Trees
 from cellvpp.numerics.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
 
@@ -47,7 +48,7 @@ class ImportCeilings:
     ) -> None:
         """`gains`, the ratio of AC to linear effect in the cells' rows, may change in place."""
         self._trees = JointTrees(tiers.cells.trees, feeders, tiers.port_nodes, tiers.ratio)
-        self._tiers, self._reach, self._gains = tiers, reach, gains
+        self._reach, self._gains = reach, gains
         bus_count, planning = len(gains), tiers.planning
         self._ceilings_pu: dict[int, Float32Array] = {}  # by kind, if any row is finite
         cells = self._trees.cells
@@ -58,12 +59,9 @@ class ImportCeilings:
             room_pu = _compute_joint_room_pu(cells, state.cells, buses, rating_va, planning)
             self._store_rows(_JOINT, buses, room_pu)
         tier, rating_va = state.feeders, tiers.feeder_current_rating_va
-        buses, rating_va = _find_full_buses(feeders, tier, rating_va, planning)
-        if len(buses):
+        if len(_find_full_buses(feeders, tier, rating_va, planning)[0]):
             tier = tier._replace(voltage_room_pu=tier.voltage_room_pu + tiers.feeder_margin_pu)
             self._store_rows(_IMPORT_ONLY, np.s_[bus_count:], _compute_feeder_room_pu(tiers, tier))
-            room_pu = _compute_joint_room_pu(feeders, tier, buses, rating_va, planning)
-            self._store_rows(_JOINT, bus_count + buses, room_pu)
 
     def remove_ceilings(self) -> None:
         self._ceilings_pu = {}
@@ -129,27 +127,26 @@ class ImportCeilings:
 
         The result is None if `upper_w` fits.
         """
-        cells, port_nodes = self._trees.cells, self._trees.port_nodes
+        cells, feeders, port_nodes, _ = self._trees
         ceiling_pu = self._ceilings_pu[kind]
         # Only the cells that have a ceiling need a sweep.
         selected = find_trees(cells, ceiling_pu[: len(self._gains)] < np.inf)
-        upper_pu, feeders = self._compute_usage_pu(kind, upper_w, selected)
+        upper_pu = self._compute_usage_pu(kind, upper_w, selected)
         if not (is_exceeded := upper_pu > ceiling_pu + _TOLERANCE_PU).any():
             return None
-        lower_pu, _ = self._compute_usage_pu(kind, lower_w, selected)
+        lower_pu = self._compute_usage_pu(kind, lower_w, selected)
         free_pu, ratios = ceiling_pu - lower_pu, np.ones((2, *lower_pu.shape), np.float32)
         growth_pu = (upper_pu - lower_pu).clip(_TOLERANCE_PU)
         np.divide(free_pu.clip(0), growth_pu, out=ratios[VOLTAGE], where=is_exceeded)
         ratios[VOLTAGE, free_pu < -_TOLERANCE_PU] = -1
         cell_ratios, feeder_ratios = map(np.copy, np.split(ratios, [len(self._gains)], axis=1))
-        roots = cells.bus_start[:-1]
-        terminal_ratios = minimise_by_tree(cells, cell_ratios[VOLTAGE])
-        np.minimum.at(feeder_ratios[VOLTAGE], port_nodes, terminal_ratios)
-        port_shares = minimise_over_rows(feeders, feeder_ratios, feeders.list_trees())
         if kind == _IMPORT_ONLY:
-            port_shares[EXPORT] = 1
-        # All power of a port passes the flow row of its transformer.
-        cell_ratios[FLOW, roots] = port_shares.T.reshape(len(roots), -1, 2)
+            roots = cells.bus_start[:-1]
+            terminal_ratios = minimise_by_tree(cells, cell_ratios[VOLTAGE])
+            np.minimum.at(feeder_ratios[VOLTAGE], port_nodes, terminal_ratios)
+            port_shares = minimise_over_rows(feeders, feeder_ratios, feeders.list_trees())[IMPORT]
+            # All import of a port passes the flow row of its transformer.
+            cell_ratios[FLOW, roots, :, IMPORT] = port_shares.reshape(len(roots), -1)
         shares = minimise_over_rows(cells, cell_ratios, find_trees(cells, cell_ratios < 1))
         if kind == _IMPORT_ONLY:
             shares[EXPORT] = 1
@@ -157,23 +154,17 @@ class ImportCeilings:
 
     def _compute_usage_pu(
         self, kind: int, limits_w: Int32Array, selected: Int32Array
-    ) -> tuple[Float32Array, Trees]:
-        """Return the usage of the rows, and the MV trees with the absorption of `limits_w`.
-
-        The rows of cells outside `selected` have only what comes through their MV tree.
-        """
+    ) -> Float32Array:
+        """The rows of cells outside `selected` have only what comes through their MV tree."""
         cells, feeders, port_nodes, ratio = self._trees
         power_w = self._reach.compute_power_w(limits_w)
         if kind == _IMPORT_ONLY:
             power_w[EXPORT] = 0
-            port_w = sum_ports(cells, power_w)
-        else:
-            port_w, base_w = self._tiers.sum_absorbing_ports(cells, limits_w, self._reach)
-            feeders = add_absorption(feeders, base_w)
+        port_w = sum_ports(cells, power_w) * np.float32(kind == _IMPORT_ONLY)
         feeder_pu = compute_usage(feeders, port_w)[VOLTAGE]
         cell_pu = self._gains * compute_usage(cells, power_w, selected)[VOLTAGE]
         cell_pu += cells.expand_to_buses(feeder_pu[port_nodes] * ratio[:, None, None])
-        return np.concatenate([cell_pu, feeder_pu]), feeders
+        return np.concatenate([cell_pu, feeder_pu])
 
 
 def compile_ceiling_kernels(tiers: Tiers) -> None:
