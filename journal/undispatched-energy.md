@@ -72,3 +72,8 @@ During a dispatch, every second round logs about 280 kB, which takes 2 ms to pac
 - The efficiency is assumed, and the simulator has the same 95%. Another value was not measured. Nor does any range cover a change of weather while a shard has no head.
 - A battery that moves to another shard gets an imputed deficit, and none if that shard has no dispatched battery. A failover in a dispatch's first 4 s forgets that time.
 - A home's backfill in history has no rebound.
+
+## The live check of promises
+
+No frame shows the rebound, so three checks of `checks.promises` allow for twice the run's largest `rebound_mw`: metered power, setpoints against the target, and zero targets.
+That is 3 kW on the town, beside targets of megawatts, and nothing without a rebound. Two mutations grew by that allowance. It rests on the product's own figure, which only the seeds' checker bounds.

@@ -224,7 +224,9 @@ def discard_readings(record: Record) -> None:
 
 
 def misstate_metered_power(record: Record) -> None:
-    next(report for report in record.history if report["metered_mw"])["metered_mw"] += 0.001
+    lowest_mw, highest_mw = report_checks.compute_rebound_range_mw(record)
+    report = next(report for report in record.history if report["metered_mw"])
+    report["metered_mw"] += 0.001 + highest_mw - lowest_mw
 
 
 def exceed_targets(record: Record) -> None:
@@ -233,9 +235,10 @@ def exceed_targets(record: Record) -> None:
 
 
 def deliver_for_zero_target(record: Record) -> None:
+    lowest_mw, highest_mw = report_checks.compute_rebound_range_mw(record)
     for report in record.history:
         if report["target_mw"] == 0:
-            report["delivered_mw"] += 0.001
+            report["delivered_mw"] += 0.001 + 2 * (highest_mw - lowest_mw)
 
 
 def overstate_net_export(record: Record) -> None:

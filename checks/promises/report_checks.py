@@ -101,6 +101,12 @@ def check_shortfall_is_explicit(record: Record) -> Results:
         )
 
 
+def compute_rebound_range_mw(record: Record) -> tuple[float, float]:
+    """No frame shows the rebound, and it grows between reports: so twice the run's extremes."""
+    rebounds_mw = [0.0, *(report["rebound_mw"] for report in record.history)]
+    return 2 * min(rebounds_mw), 2 * max(rebounds_mw)
+
+
 def check_metered_power(record: Record) -> Results:
     """`metered_mw` and `metered_home_fraction` are the sums of the same shards' readings."""
     # By sequence and link. A gateway can send another reading to a new head.
@@ -108,12 +114,13 @@ def check_metered_power(record: Record) -> Results:
     for frame in record.list_frames("MeterReading"):
         row = frame["total_w"] / 1e6, frame["home_count"].sum() / home_count
         rows[frame["sequence"]][frame.link].add(row)
+    rebound_mw = compute_rebound_range_mw(record)
     for report in record.history:
         metered_mw, fraction = report["metered_mw"], report["metered_home_fraction"]
         if metered_mw is not None:
             yield (
                 any(
-                    _is_subset_sum(np.array(choice), np.array([metered_mw, fraction]))
+                    _is_subset_sum(np.array(choice), np.array([metered_mw, fraction]), rebound_mw)
                     for choice in product(*rows[report["sequence"]].values())
                 ),
                 f"report {report['sequence']}: no sum is {metered_mw} MW from {fraction:.2%}",
@@ -125,6 +132,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
     frames, list_shards = defaultdict(list), cache(lambda: list(iterate_shards(record)))
     for frame in record.list_frames("Setpoints"):
         frames[frame["lease_id"][1]].append(frame)
+    rebound_mw = compute_rebound_range_mw(record)
     for previous, report in pairwise([record.history[0], *record.history]):
         target_mw, sent = report["target_mw"], frames[report["sequence"]]
         if not (target_mw and sent):
@@ -142,6 +150,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
             )
         if any(fallbacks_mw):  # the weather moves a lapse between two corrections
             opposing_mw += compute_tolerance_mw(opposing_mw, record.count_elements("status"))
+        opposing_mw += max(-sign * each for each in rebound_mw)
         yield (
             total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
             f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
@@ -173,7 +182,8 @@ def check_fallback_has_lapses(record: Record) -> Results:
 
 def check_zero_targets(record: Record) -> Results:
     """P4: a zero target delivers no more than offsets `unconfirmed_mw`, less its pending lapses."""
-    shards = list(iterate_shards(record))
+    shards, rebound_mw = list(iterate_shards(record)), compute_rebound_range_mw(record)
+    spread_mw = rebound_mw[1] - rebound_mw[0]  # it differs from what the plan has offset
     for report in record.history:
         if report["target_mw"] == 0:
             issued_s = record.get_issue_time_s(report)
@@ -181,6 +191,7 @@ def check_zero_targets(record: Record) -> Results:
             down_mw, up_mw = sum(_bound_pending_w(each, issued_s, end_s) for each in shards) / 1e6
             delivered_mw, offset_mw = report["delivered_mw"], -report["unconfirmed_mw"]
             lowest_mw, highest_mw = min(offset_mw - down_mw, 0), max(offset_mw + up_mw, 0)
+            lowest_mw, highest_mw = lowest_mw - spread_mw, highest_mw + spread_mw
             yield (
                 lowest_mw - ROUNDING_MW <= delivered_mw <= highest_mw + ROUNDING_MW,
                 f"report {report['sequence']}: {delivered_mw} MW, not {lowest_mw} to {highest_mw}",
@@ -226,11 +237,14 @@ def _find_largest_limits_w(rounds: list[Frame]) -> list[np.ndarray]:
     ]
 
 
-def _is_subset_sum(rows: np.ndarray, expected: np.ndarray) -> bool:
+def _is_subset_sum(rows: np.ndarray, expected: np.ndarray, range_mw: tuple[float, float]) -> bool:
+    """The first column of `expected` may exceed the sum by any value in `range_mw`."""
     sums = np.zeros((1, len(expected)))
     for row in rows:
         sums = np.vstack([sums, sums + row])
-    return bool((np.abs(sums - expected) < ROUNDING_MW).all(axis=1).any())
+    errors = expected - sums
+    errors[:, 0] -= errors[:, 0].clip(*range_mw)
+    return bool((np.abs(errors) < ROUNDING_MW).all(axis=1).any())
 
 
 def _compute_deviation_mw(report: dict) -> tuple[float, float]:
