@@ -85,3 +85,7 @@ So with the faster estimate, the change gains no more here than the worst case, 
 - **A model's activation** still estimates first, because the logged relief is for another network.
 - **The incomplete reports after a site's return** with 30,000,000 homes are not explained, and that size was not run again. Their latencies fit a gateway's answer that misses its deadline, and they coincide with the moves of replicas.
   A virtual run of 72 nodes showed that cause once, but garbage collections of the whole simulation stalled its nodes, so it proves nothing.
+
+## The heap reserve is reverted
+
+With it, `make run` on 4 cores peaked at 9,891 MB, above the README's 9 GiB. Its gain rests on eight builds of a head. Commit cd09337a has the design.

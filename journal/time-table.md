@@ -249,7 +249,7 @@ Most of these are from a busy machine and smaller grids. Each record has its met
 | the state estimate, curves and rows | 3.3 times in one pair with 250,000 homes, and 1.8 to 2.1 with 100,000. None without curves | [sample](sample-in-cache.md) |
 | plans, the check and the ledger | 4 to 9% of that part | [reuse](plan-and-check-reuse.md) |
 | everything outside the envelope loop | 8% of that part | [fixed cost](fixed-cost.md) |
-| a takeover | from telemetry to offers, 112 to 131 ms instead of 452 to 590. Its heap reserve costs 1.1 to 1.5 GB | [takeover](takeover-latency.md) |
+| a takeover | from telemetry to offers, 112 to 131 ms instead of 452 to 590. Its heap reserve cost 1.1 to 1.5 GB in these runs, and was then reverted | [takeover](takeover-latency.md) |
 | 200 targets at once | a median report of 0.82 to 0.95 s instead of 1.2 to 2.6, for a goal of 0.4 | [bursts](target-bursts.md) |
 
 ### What stands in the way now

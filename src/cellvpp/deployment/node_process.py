@@ -30,7 +30,6 @@ from cellvpp.deployment.model_cleanup import clean_model_store
 from cellvpp.model.topology import Topology
 from cellvpp.numerics.cached_bitcode import compress_cached_bitcode
 from cellvpp.runtime.clock import Clock, read_monotonic_s
-from cellvpp.runtime.process.heap_reserve import HeapReserve
 from cellvpp.runtime.process.logs import configure_logging
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.process.tuning import trim_heap, tune_interpreter
@@ -110,10 +109,9 @@ async def _serve_node(
             recovered.log_bytes = sys.maxsize  # starts a checkpoint
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
-        run_job, reserve = ThreadPoolExecutor(1, "model").submit, HeapReserve()
-        roles = reserve.wrap_roles(environment.roles)
+        run_job = ThreadPoolExecutor(1, "model").submit
         with store.blobs.withdraw_damaged_file():
-            node = ControlNode(settings, recovered, environment.clock(), roles, run_job)
+            node = ControlNode(settings, recovered, environment.clock(), environment.roles, run_job)
         runtime = NodeRuntime(
             node,
             endpoint._replace(listener=peer_socket),
@@ -133,7 +131,6 @@ async def _serve_node(
             store.blobs.verify_files(),
             runtime.adapt_keepalives(),
             runtime.free_stopped_heads(),
-            reserve.maintain_size(runtime.node),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
         ]
