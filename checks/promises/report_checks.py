@@ -103,7 +103,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
 
 def compute_rebound_range_mw(record: Record) -> tuple[float, float]:
     """No frame shows the rebound, and it grows between reports: so twice the run's extremes."""
-    rebounds_mw = [0.0, *(report["rebound_mw"] for report in record.history)]
+    rebounds_mw = [0.0, *(report.get("rebound_mw") or 0.0 for report in record.history)]
     return 2 * min(rebounds_mw), 2 * max(rebounds_mw)
 
 
