@@ -174,6 +174,7 @@ async def test_stream_includes_reports_that_are_made_while_it_seeks_a_node(stall
         first.is_frozen = True
         second.refusal = Refusal("unavailable", "no head") if stalled_count == 2 else None
         streamed = asyncio.ensure_future(anext(stream))
+        await asyncio.sleep(0)  # starts the stream, so its timeout precedes the next sleep's end
         await asyncio.sleep(1)  # longer than the start's timeout, and shorter than a stream's
         reports = [cluster.add_report(issued_at=datetime.now(UTC)) for _ in range(2)]
         second.refusal = None
